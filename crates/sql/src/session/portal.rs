@@ -25,6 +25,8 @@ pub(super) struct Portal {
     /// The columns, if the statement does not know them.
     pub columns: Option<Vec<ResultColumn>>,
     pub cursor: Cursor,
+    /// Whether its statement is an unnamed one that this transaction parsed.
+    pub is_fresh: bool,
     /// Orders it against savepoints.
     number: u64,
     /// Held, and its transaction has committed.
@@ -77,6 +79,7 @@ impl Portal {
 
     pub fn close(&mut self) {
         (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
+        self.is_fresh = false;
         self.params.clear();
         self.stream.close();
     }

@@ -10,7 +10,7 @@ use pg_query::NodeEnum;
 
 use super::backend::Interrupt;
 use super::portal::Progress;
-use super::statement::ends_failure;
+use super::statement::{Kind, ends_failure};
 use super::template::{Occurrence, Template};
 use super::timeout::Deadline;
 use super::{Block, Formats, Output, Session, Statement, Tag};
@@ -124,7 +124,7 @@ impl Session {
     /// A type of 0 is to be inferred.
     pub async fn parse(&mut self, name: &str, text: &str, types: &[Oid]) -> Result<()> {
         self.start_request();
-        let _deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&self.cx);
         if name.is_empty() {
             self.cx.session.prepared.remove(name);
         }
@@ -141,8 +141,25 @@ impl Session {
             }
             None => Box::pin(self.parse_anew(text.into(), &declared, name.is_empty())).await?,
         };
+        let statement = deadline.bound(pin!(self.settle(statement))).await?;
         self.note_catalog_revealed();
-        self.keep_prepared(name, statement, false)
+        self.keep_prepared(name, statement, false)?;
+        self.cx.session.has_fresh_unnamed |= name.is_empty();
+        Ok(())
+    }
+
+    /// Waits for any DDL that holds a new statement's tables, as PostgreSQL does, and gives what the
+    /// statement means afterwards. The types of its parameters and columns are fixed from here on.
+    pub(super) async fn settle(&mut self, mut statement: Arc<Statement>) -> Result<Arc<Statement>> {
+        while let Kind::Plan(plan) | Kind::Cursor(plan) = &statement.kind {
+            plan.lock_tables(&mut self.cx).await?;
+            self.cx.refresh_catalog().await?;
+            if statement.is_current(&self.cx) {
+                break;
+            }
+            statement = statement.compile_again(&self.cx)?;
+        }
+        Ok(statement)
     }
 
     /// Only a statement that is `passing` takes a template, which fixes what `'today'` means.
@@ -247,6 +264,9 @@ impl Session {
             self.cx.refresh_catalog().await?;
         }
         if !statement.is_current(&self.cx) {
+            if name.is_empty() && self.cx.session.has_fresh_unnamed {
+                statement.confirm_same_types(&self.cx)?;
+            }
             statement = statement.recompile_with_same_columns(&self.cx)?;
             self.note_catalog_revealed();
             if let Some(prepared) = self.cx.session.prepared.get_mut(name) {
@@ -310,6 +330,7 @@ impl Session {
             );
         }
         portal.formats = formats;
+        portal.is_fresh = name.is_empty() && self.cx.session.has_fresh_unnamed;
         if !portal_name.is_empty() {
             portal.charge(&self.cx, portal_name)?;
         }

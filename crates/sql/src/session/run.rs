@@ -120,6 +120,9 @@ impl Session {
             {
                 return Ok(());
             }
+            if portal.is_fresh {
+                statement.confirm_same_types(&self.cx)?;
+            }
             let recompile = if flexible {
                 Statement::recompile
             } else {
@@ -224,6 +227,7 @@ impl Session {
         }
         let query = Some(inner(&prepare.query)?.clone());
         let statement = self.compile(outer.text.clone(), false, query, &declared).await?;
+        let statement = self.settle(statement).await?;
         self.keep_prepared(&prepare.name, statement, true)
     }
 

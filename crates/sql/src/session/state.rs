@@ -44,6 +44,8 @@ pub struct State {
     pub(crate) has_queried: bool,
     /// Whether the client has a savepoint open.
     pub(crate) has_savepoint: bool,
+    /// Whether the unnamed statement was parsed in this transaction.
+    pub(super) has_fresh_unnamed: bool,
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
     /// Whether the client's present statement may have changed more than rows, locks and sequences.
@@ -107,6 +109,7 @@ impl State {
             in_transaction: false,
             has_queried: false,
             has_savepoint: false,
+            has_fresh_unnamed: false,
             owed: Clearance::default(),
             had_side_effects: false,
             applied_settings: 0,

@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::Scope;
 use super::generations::Generations;
+use crate::catalog::{Oid, altered_concurrently};
 use crate::parse::parse;
 use crate::routine::ProcedureCall;
 use crate::statement::compile_prepared;
@@ -173,16 +174,32 @@ impl Statement {
     /// The same, for a client that has been told the columns too.
     pub(super) fn recompile_with_same_columns(&self, cx: &Context) -> Result<Arc<Statement>> {
         let fresh = self.recompile(cx)?;
-        let shape = |statement: &Statement| {
-            let columns = statement.columns().into_iter().flatten();
-            columns
-                .map(|column| (column.name.clone(), column.ty.oid(), column.typmod))
-                .collect::<Vec<_>>()
-        };
-        if shape(self) != shape(&fresh) {
+        if !self.has_columns_of(&fresh) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
         Ok(fresh)
+    }
+
+    /// For a statement that its client has not prepared, but only just sent. Fails with 40001 if
+    /// another session's DDL has since changed the types that were inferred for it. Its locks do not
+    /// prevent that on a replica, or for what it does not lock, such as a function.
+    pub(super) fn confirm_same_types(&self, cx: &Context) -> Result<()> {
+        let has_same_types = |fresh: Arc<Statement>| {
+            self.param_types.iter().map(Type::oid).eq(fresh.param_types.iter().map(Type::oid))
+                && self.has_columns_of(&fresh)
+        };
+        if cx.catalog.is_changed() || self.compile_again(cx).map_or(true, has_same_types) {
+            return Ok(());
+        }
+        Err(altered_concurrently())
+    }
+
+    fn has_columns_of(&self, other: &Statement) -> bool {
+        fn shape(statement: &Statement) -> impl Iterator<Item = (&str, Oid, i32)> {
+            let columns = statement.columns().into_iter().flatten();
+            columns.map(|column| (column.name.as_str(), column.ty.oid(), column.typmod))
+        }
+        shape(self).eq(shape(other))
     }
 
     fn compile_with<'a>(
@@ -191,7 +208,7 @@ impl Statement {
         types: impl Iterator<Item = Option<&'a Type>>,
     ) -> Result<Arc<Statement>> {
         // An enum's labels and a row's fields are part of their types, and may have changed.
-        let renewed = |ty: &Type| cx.catalog.type_by_oid(ty.oid()).unwrap_or_else(|| ty.clone());
+        let renewed = |ty: &Type| cx.catalog.renewed(ty).into_owned();
         let types: Vec<_> = types.map(|ty| ty.map(renewed)).collect();
         let node = match self.borrows {
             Some(index) => parse(&self.text)?.into_iter().nth(index).map(|it| Arc::new(it.node)),

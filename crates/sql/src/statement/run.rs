@@ -103,9 +103,7 @@ impl Plan {
         if self.reads_views && cx.session.settings.restricts_views {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "access to non-system views is restricted");
         }
-        for &(oid, mode) in &self.locks {
-            cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
-        }
+        self.lock_tables(cx).await?;
         if self.needs_snapshot {
             state.snapshot = cx.exec.pinned.clone();
             if let Some(pinned) = &state.snapshot
@@ -137,6 +135,14 @@ impl Plan {
             (true, Some(error)) => Err(error.clone()),
             (is_current, _) => Ok(is_current),
         }
+    }
+
+    #[inline]
+    pub(crate) async fn lock_tables(&self, cx: &mut Context) -> Result<()> {
+        for &(oid, mode) in &self.locks {
+            cx.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()?;
+        }
+        Ok(())
     }
 
     /// A stable function reads with its caller's snapshot, which the session's catalog may have
