@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction};
 use ledgerline_memory::Account;
-use ledgerline_value::{self as value, Result, SqlError, error, state};
+use ledgerline_value::{self as value, Result, SqlError, Volatility, error, state};
 
-use crate::catalog::{Catalog, CatalogCache, Namer, Oid, SearchPath};
+use crate::catalog::{Catalog, CatalogCache, Function, Namer, Oid, SearchPath};
 use crate::table::{ActionPlans, Deferred, TablesInUse};
 
 /// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
@@ -110,6 +110,21 @@ impl Context {
             self.confirm_temporaries()?;
         }
         Ok(snapshot)
+    }
+
+    /// Sets the snapshot that a function's statements will read, and gives the one to put back.
+    /// `statement` is that of the statement that calls it, if that has one.
+    pub(crate) fn pin_for(
+        &mut self,
+        function: &Function,
+        statement: Option<&Snapshot>,
+    ) -> Result<Option<Snapshot>> {
+        let pinned = match statement.or(self.exec.pinned.as_ref()) {
+            _ if function.volatility == Volatility::Volatile => None,
+            Some(snapshot) => Some(snapshot.clone()),
+            None => Some(self.txn.statement().sql()?),
+        };
+        Ok(std::mem::replace(&mut self.exec.pinned, pinned))
     }
 
     /// No other transaction has this number, and one that asks later gets a higher one.

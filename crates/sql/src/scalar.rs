@@ -9,7 +9,7 @@ use crate::exec::{Run, RunState};
 use crate::expr::{Expr, Kind, Scope};
 use crate::panics::pure;
 use crate::plan::lower_over_table;
-use crate::{Context, Variables};
+use crate::{Context, EngineResult, Variables};
 
 /// It may call any function, but holds no subquery, aggregate or set-returning function: run
 /// those as `SELECT expression`.
@@ -21,6 +21,8 @@ pub struct Scalar {
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
     pub(crate) literals: Vec<LocalLiteral>,
+    /// Whether it calls a routine that reads with its caller's snapshot.
+    needs_snapshot: bool,
     expr: Expr,
 }
 
@@ -64,12 +66,14 @@ impl Scalar {
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
+        let is_stable_call = |expr: &Expr| matches!(&expr.kind, Kind::Routine(function) if function.volatility != Volatility::Volatile);
         Scalar {
             ty: expr.ty.clone(),
             uses,
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
             literals: Vec::new(),
+            needs_snapshot: expr.find(&is_stable_call).is_some(),
             expr: lower_over_table(cx, expr),
         }
     }
@@ -107,7 +111,33 @@ impl Scalar {
 
     /// `inputs` are the parameters, or the table's row by [`ColumnId`].
     pub async fn eval(&self, cx: &mut Context, inputs: &[Value]) -> Result<Value> {
-        Run::new(cx, inputs, &mut RunState::default()).eval(&self.expr, inputs).await
+        let mut state = Scalar::start(cx, self.needs_snapshot)?;
+        Run::new(cx, inputs, &mut state).eval(&self.expr, inputs).await
+    }
+
+    /// Evaluates the arguments of one statement, which share its snapshot.
+    pub(crate) async fn eval_all(
+        cx: &mut Context,
+        all: &[Scalar],
+        inputs: &[Value],
+    ) -> Result<Vec<Value>> {
+        let mut state = Scalar::start(cx, all.iter().any(|scalar| scalar.needs_snapshot))?;
+        let (mut run, mut values) =
+            (Run::new(cx, inputs, &mut state), Vec::with_capacity(all.len()));
+        for scalar in all {
+            values.push(run.eval(&scalar.expr, inputs).await?);
+        }
+        Ok(values)
+    }
+
+    /// Stable routines must all read one snapshot, from before any of the expression's own writes.
+    #[inline]
+    fn start(cx: &mut Context, needs_snapshot: bool) -> Result<RunState> {
+        let mut state = RunState::default();
+        if needs_snapshot && cx.exec.pinned.is_none() {
+            state.snapshot = Some(cx.txn.statement().sql()?);
+        }
+        Ok(state)
     }
 
     /// The same with no future; `None` if it calls something that may have to wait.

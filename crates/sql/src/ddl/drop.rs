@@ -354,6 +354,7 @@ async fn fire_truncate_triggers(cx: &mut Context, tables: &[Oid], before: bool) 
                 Command::Truncate,
                 None,
                 None,
+                None,
             )
             .await?;
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledgerline_value::{Array, Builtin, Comparison, Result, Value, Volatility, bail};
+use ledgerline_value::{Array, Builtin, Comparison, Result, Value, bail};
 use smallvec::SmallVec;
 
 use super::key_table::KeyTable;
@@ -14,7 +14,7 @@ use crate::expr::{ColId, Expr, Kind, Scope, call_scalar, compare_rows};
 use crate::logical::SubqueryTest;
 use crate::plan::Subplan;
 use crate::rows::row_bytes;
-use crate::{EngineResult, Rows, routine};
+use crate::{Rows, routine};
 
 pub(super) type Args = SmallVec<[Value; 8]>;
 
@@ -162,17 +162,12 @@ impl Run<'_> {
         self.cx.env.holdings.admit(value?)
     }
 
-    /// Sets the snapshot that a function's statements will read, and gives the one to put back.
+    /// See [`crate::Context::pin_for`].
     pub(super) fn pin_for(
         &mut self,
         function: &Function,
     ) -> Result<Option<ledgerline_engine::Snapshot>> {
-        let pinned = match self.state.snapshot.as_ref().or(self.cx.exec.pinned.as_ref()) {
-            _ if function.volatility == Volatility::Volatile => None,
-            Some(snapshot) => Some(snapshot.clone()),
-            None => Some(self.cx.txn.statement().sql()?),
-        };
-        Ok(std::mem::replace(&mut self.cx.exec.pinned, pinned))
+        self.cx.pin_for(function, self.state.snapshot.as_ref())
     }
 
     async fn eval_subplan(&mut self, subplan: &Subplan, args: &[Value]) -> Result<Value> {

@@ -126,7 +126,7 @@ impl WritePlan {
         }
         Box::pin(async {
             self.end(run, after).await?;
-            after.drain(run.cx).await
+            after.drain(run).await
         })
         .await
     }

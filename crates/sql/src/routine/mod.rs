@@ -20,6 +20,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use ledgerline_engine::Snapshot;
 use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
@@ -56,7 +57,8 @@ pub fn call_set<'a>(
     invoke(cx, invocation).map(|result| result.map(drop)).boxed()
 }
 
-/// Rows are by column id. Gives the row to go on with, or `None` to skip it.
+/// Rows are by column id. Gives the row to go on with, or `None` to skip it. `snapshot` is that of
+/// the statement that fires it, if that is still running.
 pub async fn fire_trigger(
     cx: &mut Context,
     (table, row_type): (&Relation, &Type),
@@ -64,6 +66,7 @@ pub async fn fire_trigger(
     event: Command,
     old: Option<&[Value]>,
     new: Option<&[Value]>,
+    snapshot: Option<&Snapshot>,
 ) -> Result<Option<Vec<Value>>> {
     if trigger.function == built_in::SUPPRESS_REDUNDANT_UPDATES {
         return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
@@ -102,8 +105,10 @@ pub async fn fire_trigger(
     let invocation =
         Invocation { function: &function, args, table: Some(table), set: None, may_commit: false };
     let _in_use = cx.exec.tables_in_use.hold(&[table.oid]);
+    let caller = cx.pin_for(&function, snapshot)?;
     cx.exec.trigger_depth += 1;
     let returned = invoke(cx, invocation).await;
+    cx.exec.pinned = caller;
     cx.exec.trigger_depth -= 1;
     let Value::Record(returned) = returned? else { return Ok(None) };
     let mut row = vec![Value::Null; table.columns.len()];

@@ -96,10 +96,7 @@ impl ProcedureCall {
         params: &[Value],
         may_commit: bool,
     ) -> Result<Vec<Value>> {
-        let mut args = Vec::with_capacity(self.arguments.len());
-        for argument in &self.arguments {
-            args.push(argument.eval(cx, params).await?);
-        }
+        let mut args = Scalar::eval_all(cx, &self.arguments, params).await?;
         let (function, args) = (&*self.procedure, &mut args[..]);
         let result =
             invoke(cx, Invocation { function, args, table: None, set: None, may_commit }).await?;

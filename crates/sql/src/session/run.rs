@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, Value, bail, error};
+use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DiscardMode, ExecuteStmt, PrepareStmt};
 
@@ -245,15 +245,16 @@ impl Session {
         } else if execute.params.len() != statement.param_types.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
         }
-        let mut params: Vec<Value> = Vec::new();
+        let mut arguments = Vec::new();
         for (node, ty) in execute.params.iter().zip(&statement.param_types) {
             let given = Scalar::compile_for_table(&self.cx, node, None, "EXECUTE parameter")?;
-            let (number, from) = (params.len() + 1, given.ty.clone());
+            let (number, from) = (arguments.len() + 1, given.ty.clone());
             let cast = given.cast(&self.cx, ty, NO_TYPMOD, Coercion::Assignment)?.ok_or_else(|| {
                 error!(DATATYPE_MISMATCH, "parameter ${number} of type {from} cannot be coerced to the expected type {ty}")
             })?;
-            params.push(cast.eval(&mut self.cx, &[]).await?);
+            arguments.push(cast);
         }
+        let params = Scalar::eval_all(&mut self.cx, &arguments, &[]).await?;
         let oids =
             |columns: &[ResultColumn]| columns.iter().map(|c| c.ty.oid()).collect::<Vec<_>>();
         if portal

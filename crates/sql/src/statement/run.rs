@@ -165,7 +165,7 @@ impl Plan {
         let mut after = AfterQueue::default();
         let count = self.write_all(run, &mut after, result).await?;
         if !after.is_empty() {
-            Box::pin(after.drain(run.cx)).await?;
+            Box::pin(after.drain(run)).await?;
         }
         Ok(count)
     }

@@ -13,6 +13,7 @@ use ledgerline_value::{Result, Value};
 use super::foreign_key::{self, Obligation};
 use super::target::TriggerRule;
 use crate::catalog::Oid;
+use crate::exec::Run;
 use crate::rows::row_bytes;
 use crate::{Command, Context};
 
@@ -128,22 +129,22 @@ impl AfterQueue {
     }
 
     /// Takes every step, and those that they add.
-    pub async fn drain(&mut self, cx: &mut Context) -> Result<()> {
+    pub async fn drain(&mut self, run: &mut Run<'_>) -> Result<()> {
         while let Some(step) = self.steps.pop_front() {
             match step {
-                Step::Key(obligation) => foreign_key::meet(cx, obligation, true, self).await?,
-                Step::Row(rule, rows) if cx.exec.deferred.defers_trigger(&rule.trigger) => {
-                    cx.defer_trigger(&rule.relation, rule.trigger.oid, rule.event, rows)?;
+                Step::Key(obligation) => foreign_key::meet(run.cx, obligation, true, self).await?,
+                Step::Row(rule, rows) if run.cx.exec.deferred.defers_trigger(&rule.trigger) => {
+                    run.cx.defer_trigger(&rule.relation, rule.trigger.oid, rule.event, rows)?;
                 }
                 Step::Row(rule, [old, new]) => {
-                    rule.fire(cx, old.as_deref(), new.as_deref()).await?;
-                    cx.catalog.confirm_in_place(&rule.relation)?;
-                    cx.breathe().await?;
+                    rule.fire(run, old.as_deref(), new.as_deref()).await?;
+                    run.cx.catalog.confirm_in_place(&rule.relation)?;
+                    run.cx.breathe().await?;
                 }
                 Step::Statement(rule, ended) => {
                     if self.writes(rule.relation.oid, rule.event).ended == ended {
-                        rule.fire(cx, None, None).await?;
-                        cx.catalog.confirm_in_place(&rule.relation)?;
+                        rule.fire(run, None, None).await?;
+                        run.cx.catalog.confirm_in_place(&rule.relation)?;
                     }
                 }
             }

@@ -110,8 +110,9 @@ impl TableWriter {
         if self.in_catalog {
             cx.catalog.confirm_in_place(&self.target.relation)?;
         }
-        self.target.end(&mut Run::new(cx, &[], &mut self.state), &mut self.writing.after).await?;
-        self.writing.after.drain(cx).await
+        let run = &mut Run::new(cx, &[], &mut self.state);
+        self.target.end(run, &mut self.writing.after).await?;
+        self.writing.after.drain(run).await
     }
 }
 

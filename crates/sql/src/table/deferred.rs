@@ -239,7 +239,7 @@ impl Context {
                 let Some((table, trigger)) = found else { return Ok(()) };
                 let [old, new] = rows.each_ref().map(Option::as_deref);
                 let table = (&**table, &table.row_type());
-                routine::fire_trigger(self, table, trigger, command, old, new).await.map(drop)
+                routine::fire_trigger(self, table, trigger, command, old, new, None).await.map(drop)
             }
         }
     }

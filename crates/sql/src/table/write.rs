@@ -11,7 +11,7 @@ use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Layout, Target, violation};
 use crate::exec::{Author, Run, eval};
 use crate::expr::identical;
-use crate::{Context, EngineResult, routine};
+use crate::{EngineResult, routine};
 
 /// The engine's counter from which all tables without a primary key draw their rows' keys. It is
 /// beyond the OIDs, which name the counters of sequences.
@@ -345,7 +345,7 @@ impl Target {
             if !self.applies(run, rule, old, new.as_deref()).await? {
                 continue;
             }
-            let Some(result) = rule.fire(run.cx, old, new.as_deref()).await? else {
+            let Some(result) = rule.fire(run, old, new.as_deref()).await? else {
                 return Ok(false);
             };
             if let Some(new) = new.as_deref_mut() {
@@ -369,7 +369,7 @@ impl Target {
         }
         for rule in self.per_statement.iter().filter(|rule| rule.trigger.before) {
             if self.applies(run, rule, None, None).await? {
-                rule.fire(run.cx, None, None).await?;
+                rule.fire(run, None, None).await?;
             }
         }
         Ok(())
@@ -393,12 +393,21 @@ impl Target {
 impl TriggerRule {
     pub(super) fn fire<'a>(
         &'a self,
-        cx: &'a mut Context,
+        run: &'a mut Run<'_>,
         old: Option<&'a [Value]>,
         new: Option<&'a [Value]>,
     ) -> BoxFuture<'a, Result<Option<Vec<Value>>>> {
         let table = (&*self.relation, &self.row_type);
-        Box::pin(routine::fire_trigger(cx, table, &self.trigger, self.event, old, new))
+        let snapshot = run.state.snapshot.as_ref();
+        Box::pin(routine::fire_trigger(
+            run.cx,
+            table,
+            &self.trigger,
+            self.event,
+            old,
+            new,
+            snapshot,
+        ))
     }
 }
 

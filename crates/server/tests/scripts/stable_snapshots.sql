@@ -1,0 +1,40 @@
+-- All the stable calls in one expression read one snapshot, which has none of that expression's writes.
+CREATE TABLE account (id int PRIMARY KEY, balance int);
+INSERT INTO account VALUES (1, 100);
+CREATE FUNCTION balance() RETURNS int LANGUAGE sql STABLE AS 'SELECT balance FROM account';
+CREATE FUNCTION debit() RETURNS int LANGUAGE sql AS 'UPDATE account SET balance = balance - 1 RETURNING 0';
+CREATE FUNCTION in_plpgsql() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN debit() + balance(); END';
+SELECT in_plpgsql();
+CREATE FUNCTION in_sql() RETURNS int LANGUAGE sql SET work_mem = '4MB' AS 'SELECT debit() + balance()';
+SELECT in_sql();
+CREATE PROCEDURE show(a int, b int, INOUT c int) LANGUAGE plpgsql AS 'BEGIN c := b; END';
+CALL show(debit(), balance(), NULL);
+PREPARE second (int, int) AS SELECT $2;
+EXECUTE second(debit(), balance());
+-- The next expression has them.
+DO $$ DECLARE seen int; BEGIN seen := debit(); RAISE NOTICE '%', 1 / (balance() - 95); END $$;
+-- A stable trigger function reads with its statement's snapshot, and cannot write.
+CREATE TABLE entry (id int, seen bigint);
+CREATE FUNCTION count_entries() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN
+    new.seen := (SELECT count(*) FROM entry);
+    RETURN new;
+END $$;
+CREATE TRIGGER counted BEFORE INSERT ON entry FOR EACH ROW EXECUTE FUNCTION count_entries();
+INSERT INTO entry VALUES (1), (2), (3) RETURNING *;
+CREATE FUNCTION require_unseen() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN
+    ASSERT NOT EXISTS (SELECT FROM entry WHERE id > 3);
+    RETURN NULL;
+END $$;
+CREATE TRIGGER each_row AFTER INSERT ON entry FOR EACH ROW EXECUTE FUNCTION require_unseen();
+CREATE TRIGGER once AFTER INSERT ON entry EXECUTE FUNCTION require_unseen();
+BEGIN;
+INSERT INTO entry VALUES (4), (5) RETURNING *;
+ROLLBACK;
+CREATE FUNCTION write_anyway() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN
+    DELETE FROM account;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER writes AFTER DELETE OR TRUNCATE ON entry EXECUTE FUNCTION write_anyway();
+DELETE FROM entry;
+TRUNCATE entry;
+TABLE account;

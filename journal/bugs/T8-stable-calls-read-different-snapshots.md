@@ -1,0 +1,27 @@
+# T8: stable functions in one expression read different snapshots
+
+## How it showed
+
+At READ COMMITTED, `RETURN balance(1) + balance(2)` in a volatile routine now and then showed half a transfer.
+`debit() + balance(1)` saw the debit, where PostgreSQL does not. The arguments of `CALL` and `EXECUTE` did the
+same. A trigger function that was declared `STABLE` saw its own statement's rows, and could write.
+
+## Cause
+
+An expression that needs no plan was evaluated with no snapshot, so each stable call in it took a new one. Triggers
+were fired without looking at their functions' volatility.
+
+## Fix
+
+A `Scalar` that calls a stable or immutable routine takes one snapshot before it is evaluated, and the arguments of
+a `CALL` or an `EXECUTE` share one. A trigger's function is pinned as any other is, to the snapshot of the
+statement that fires it. A deferred trigger, and one of `COPY` or `TRUNCATE`, has no such statement, and takes one
+snapshot for each call.
+
+## Cost
+
+A trigger function that is declared `STABLE` and writes now fails with 0A000, as in PostgreSQL.
+
+## Test
+
+`crates/server/tests/scripts/stable_snapshots.sql`, whose answers are PostgreSQL's.
