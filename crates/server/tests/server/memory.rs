@@ -146,6 +146,28 @@ async fn a_copy_into_an_existing_table_may_be_larger_than_the_budget() {
 }
 
 #[tokio::test]
+async fn a_large_copy_leaves_the_generated_values_of_old_rows_alone() {
+    const ROWS: usize = 4000;
+    let (_node, mut raw) = small_node().await;
+    let fee = |amount| {
+        format!(
+            "CREATE OR REPLACE FUNCTION fee() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {amount}'"
+        )
+    };
+    raw.query(&fee(100)).await;
+    raw.query("ALTER TABLE t ADD fee int GENERATED ALWAYS AS (fee()) STORED").await;
+    raw.query("INSERT INTO t VALUES (-1, 'old')").await;
+    raw.query(&fee(200)).await;
+
+    let mut messages = vec![query("COPY t FROM STDIN")];
+    messages.extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+    messages.push(message(b'c', &[]));
+    assert_eq!(raw.exchange(&messages).await, format!("G, COPY {ROWS}, ready I"));
+    let fees = "SELECT fee FROM t WHERE id <= 0 ORDER BY id";
+    assert_eq!(raw.query(fees).await, "T, (100), (200), SELECT 2, ready I");
+}
+
+#[tokio::test]
 async fn a_large_copy_does_not_fail_on_rows_that_were_there_before() {
     const ROWS: usize = 4000;
     let old_rows_that_would_be_refused_now = [

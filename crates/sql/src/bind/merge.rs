@@ -63,6 +63,7 @@ impl Binder<'_> {
                     table,
                     event,
                     Some(&assigned.cloned().collect()),
+                    true,
                 )?);
             }
         }

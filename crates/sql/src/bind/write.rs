@@ -115,13 +115,18 @@ impl Binder<'_> {
         Ok(table)
     }
 
+    /// As in PostgreSQL 15, an update that `is_clause` of an upsert or a `MERGE` counts as assigning
+    /// every generated column.
     pub(super) fn write_target(
         &mut self,
         table: &Table,
         event: Command,
         assignments: Option<&Assignments>,
+        is_clause: bool,
     ) -> Result<Target> {
-        let assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
+        let mut assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
+        let generated = table.relation.live_columns().filter(|(_, it)| is_clause && it.generated);
+        assigned.extend(generated.map(|(id, _)| id));
         let target = Target::compile(self.cx, &table.relation, event, &assigned)?;
         target.parents.iter().for_each(|key| self.note_lock(key.parent, LockMode::RowShare));
         Ok(target)
@@ -157,7 +162,7 @@ impl Binder<'_> {
         if table.columns.iter().chain(&xmax).any(|id| read.contains(*id)) {
             self.require(&table.relation, Privileges::SELECT)?;
         }
-        let target = self.write_target(&table, event, assigned)?;
+        let target = self.write_target(&table, event, assigned, false)?;
         let xmax = xmax.filter(|id| read.contains(*id));
         Ok((Write { table, target, action, returning, xmax }, returned))
     }
@@ -444,7 +449,7 @@ impl Binder<'_> {
         let condition =
             Expr::all_of(self.condition(Place::hoisting("WHERE"), clause.where_clause.as_deref())?);
         self.level().items.pop();
-        let target = self.write_target(table, Command::Update, Some(&assignments))?;
+        let target = self.write_target(table, Command::Update, Some(&assignments), true)?;
         Ok(OnConflict {
             arbiters,
             update: Some(ConflictUpdate { target, excluded, assignments, condition }),

@@ -93,7 +93,8 @@ pub(super) async fn rewrite(
     // pass them again.
     let passed = if computed.is_none() { &table_of(old)?.checks[..] } else { &[] };
     table_mut(&mut checked)?.checks.retain(|check| check.validated && !passed.contains(check));
-    let copied = new.live_columns().filter(|(_, column)| !column.generated);
+    // Only a new generated column is computed. The function behind an old one may have been replaced.
+    let copied = new.live_columns().filter(|(id, it)| !it.generated || *id < old.columns.len());
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
 
     let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;

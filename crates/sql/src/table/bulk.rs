@@ -50,7 +50,8 @@ impl TableWriter {
         Ok(writer)
     }
 
-    /// For rewriting a table: the same, but with no triggers and no foreign key checks.
+    /// For rewriting a table: the same, but with no triggers and no foreign key checks. A generated
+    /// column that is among `columns` keeps the value that it is given.
     pub async fn for_rewrite(
         cx: &mut Context,
         table: &Relation,
@@ -61,7 +62,9 @@ impl TableWriter {
             table.triggers.clear();
             table.foreign_keys.clear();
         }
-        TableWriter::compile(cx, &bare, columns)
+        let mut writer = TableWriter::compile(cx, &bare, columns)?;
+        writer.target.generated.retain(|(id, _)| !columns.contains(id));
+        Ok(writer)
     }
 
     fn compile(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<TableWriter> {

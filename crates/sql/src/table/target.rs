@@ -19,6 +19,7 @@ pub struct Target {
     pub relation: Arc<Relation>,
     pub layout: Layout,
     pub event: Command,
+    /// Those that this write computes. An update leaves the others as they were stored.
     pub generated: Vec<(ColumnId, Expr)>,
     pub not_null: Vec<ColumnId>,
     pub checks: Vec<(String, Expr)>,
@@ -76,6 +77,7 @@ impl Target {
             Ok(lower_over_table(cx, &bind_stored(cx, relation, stored)?))
         };
 
+        let assigned = &with_generated(relation, assigned)[..];
         let (mut before_row, mut after_row, mut per_statement) = (vec![], vec![], vec![]);
         for trigger in table.triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
             let condition = (trigger.when.as_ref())
@@ -97,17 +99,16 @@ impl Target {
         }
 
         let touches = |id: ColumnId| {
-            event != Command::Update
-                || !before_row.is_empty()
-                || assigned.contains(&id)
-                || relation.columns[id].generated
+            event != Command::Update || !before_row.is_empty() || assigned.contains(&id)
         };
         let touches_any = |ids: &[ColumnId]| ids.iter().any(|&id| touches(id));
         let (mut generated, mut not_null, mut checks) = (vec![], vec![], vec![]);
         let mut parents = Vec::new();
         if event != Command::Delete {
             for (id, column) in relation.live_columns() {
-                if let Some(stored) = column.default.as_ref().filter(|_| column.generated) {
+                if let Some(stored) =
+                    column.default.as_ref().filter(|_| column.generated && touches(id))
+                {
                     let value = crate::bind::bind_generated(cx, relation, id, stored)?;
                     generated.push((id, lower_over_table(cx, &value)));
                 }
@@ -166,6 +167,18 @@ impl Target {
             lock: if event == Command::Delete { RowLock::Update } else { RowLock::NoKeyUpdate },
         })
     }
+}
+
+/// The columns that an update assigns, and the generated ones that it must then compute: those that
+/// read one of them, or all if the table has a trigger that could change any.
+fn with_generated(relation: &Relation, assigned: &[ColumnId]) -> Vec<ColumnId> {
+    let mut triggers = relation.table().into_iter().flat_map(|table| &table.triggers);
+    let may_change_any = triggers.any(|it| it.on_update && it.before && it.for_each_row);
+    let generated = relation.live_columns().filter(|(_, column)| {
+        let mut inputs = column.default.iter().flat_map(|expression| &expression.columns);
+        column.generated && (may_change_any || inputs.any(|id| assigned.contains(id)))
+    });
+    assigned.iter().copied().chain(generated.map(|(id, _)| id)).collect()
 }
 
 fn is_for(trigger: &Trigger, event: Command) -> bool {
