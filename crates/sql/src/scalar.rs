@@ -98,14 +98,11 @@ impl Scalar {
         typmod: i32,
         how: Coercion,
     ) -> Result<Option<Scalar>> {
-        let converted = Binder::new(cx, &[], None).try_coerce(self.expr, ty, how)?;
-        Ok(converted.map(|expr| {
-            let expr = Binder::fit(expr, typmod, how == Coercion::Explicit);
-            Scalar {
-                columns: self.columns,
-                literals: self.literals,
-                ..Scalar::new(cx, &expr, self.uses)
-            }
+        let converted = Binder::new(cx, &[], None).try_coerce_to_fit(self.expr, ty, typmod, how)?;
+        Ok(converted.map(|expr| Scalar {
+            columns: self.columns,
+            literals: self.literals,
+            ..Scalar::new(cx, &expr, self.uses)
         }))
     }
 

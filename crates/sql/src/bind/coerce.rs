@@ -1,8 +1,8 @@
 //! Giving expressions the types that their places need.
 
 use ledgerline_value::{
-    Cast, Category, Coercion, NO_TYPMOD, Result, TimeZone, Type, Value, bail, common_type, error,
-    wire,
+    Cast, Category, Coercion, NO_TYPMOD, Result, SqlError, TimeZone, Type, Value, bail,
+    common_type, error, wire,
 };
 
 use super::{Binder, LocalLiteral};
@@ -29,12 +29,10 @@ impl Binder<'_> {
                 return Ok(None);
             }
             let fields = expr.args.into_iter().zip(target.fields.iter());
-            let args = fields.map(|(arg, field)| self.try_coerce(arg, &field.ty, how));
+            let args = fields
+                .map(|(arg, field)| self.try_coerce_to_fit(arg, &field.ty, field.typmod, how));
             let args = args.collect::<Result<Option<Vec<_>>>>()?;
             return Ok(args.map(|args| {
-                let typmods = target.fields.iter().map(|field| field.typmod);
-                let fit = |(arg, typmod)| Binder::fit(arg, typmod, how == Coercion::Explicit);
-                let args = args.into_iter().zip(typmods).map(fit).collect();
                 Expr::new(Kind::Row(target.fields.clone()), args, ty.clone()).at(location)
             }));
         }
@@ -92,6 +90,33 @@ impl Binder<'_> {
         Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)))
     }
 
+    /// The same for a place with a modifier, which it applies. That also says how a literal is read
+    /// as an interval: `'30'` is 30 days in an `interval day`.
+    pub fn try_coerce_to_fit(
+        &mut self,
+        mut expr: Expr,
+        ty: &Type,
+        typmod: i32,
+        how: Coercion,
+    ) -> Result<Option<Expr>> {
+        if (&expr.ty, ty) == (&Type::Unknown, &Type::Interval) && typmod != NO_TYPMOD {
+            match &expr.kind {
+                Kind::Const(Value::Text(text)) => {
+                    let interval = wire::parse_literal(&self.cx.env, ty, typmod, text)
+                        .map_err(|error| error.at(expr.location))?;
+                    expr = Expr::constant(interval, Type::Interval).at(expr.location);
+                }
+                // No client sees this: the statement just gets no template.
+                Kind::Param(at) if self.is_hoisted(*at) => {
+                    return Err(SqlError::internal("this literal cannot be a parameter"));
+                }
+                _ => {}
+            }
+        }
+        let converted = self.try_coerce(expr, ty, how)?;
+        Ok(converted.map(|expr| Binder::fit(expr, typmod, how == Coercion::Explicit)))
+    }
+
     /// Whether a literal means the same in another time zone on another day. Sessions share plans,
     /// so one that does not must be read when the plan is run.
     fn reads_alike_everywhere(&self, cast: &Cast, text: &Value, value: &Value) -> bool {
@@ -130,8 +155,8 @@ impl Binder<'_> {
 
     pub(super) fn assign(&mut self, expr: Expr, column: &Column) -> Result<Expr> {
         let (from, location) = (expr.ty.clone(), expr.location);
-        match self.try_coerce(expr, &column.ty, Coercion::Assignment)? {
-            Some(expr) => Ok(Binder::fit(expr, column.typmod, false)),
+        match self.try_coerce_to_fit(expr, &column.ty, column.typmod, Coercion::Assignment)? {
+            Some(expr) => Ok(expr),
             None => Err(error!(
                 DATATYPE_MISMATCH,
                 "column \"{}\" is of type {} but expression is of type {from}",

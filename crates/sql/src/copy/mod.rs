@@ -244,7 +244,9 @@ fn parse_row(
             Some(Some(bytes)) if format == Format::Binary => {
                 wire::parse_binary(&cx.env, &column.ty, bytes)?
             }
-            Some(Some(bytes)) => wire::parse_text(&cx.env, &column.ty, wire::check_text(bytes)?)?,
+            Some(Some(bytes)) => {
+                wire::parse_field(&cx.env, &column.ty, column.typmod, wire::check_text(bytes)?)?
+            }
         });
     }
     Ok(())

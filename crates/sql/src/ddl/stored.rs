@@ -150,7 +150,7 @@ pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Opti
         // A string is read now, as in PostgreSQL, since its meaning may depend on the time zone
         // and the clock.
         Some(a_const::Val::Sval(string)) => {
-            let value = wire::parse_text(&cx.env, &column.ty, &string.sval)?;
+            let value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
             let ty = match &column.ty {
                 Type::BpChar => "bpchar".to_owned(),
                 Type::Array(element) if **element == Type::BpChar => "bpchar[]".to_owned(),

@@ -78,6 +78,25 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 
+impl Target {
+    #[inline]
+    fn convert(
+        &self,
+        cx: &Context,
+        value: Value,
+        from: &Type,
+        to: &Type,
+        typmod: i32,
+    ) -> Result<Value> {
+        match (&value, from, to) {
+            (Value::Text(text), Type::Unknown, Type::Interval) if self.reads_literals => {
+                wire::parse_literal(&cx.env, to, typmod, text)
+            }
+            _ => convert(cx, value, from, to),
+        }
+    }
+}
+
 impl<'a> Frame<'a> {
     /// A variable's type as the session's catalog now has it.
     #[inline]
@@ -102,7 +121,7 @@ impl<'a> Frame<'a> {
             return self.assign_part(cx, target, value, from);
         }
         let mut value = match (shape_of(&variable.ty), fields_of(&value)) {
-            (None, _) => convert(cx, value, from, &variable.ty)?,
+            (None, _) => target.convert(cx, value, from, &variable.ty, variable.typmod)?,
             _ if is_same_row_type(from, &variable.ty) => value,
             // A record that was read before the table changed must not be poured into its new columns.
             (Some(declared), Some(fields)) if same_fields(fields, &declared.fields) => {
@@ -155,7 +174,7 @@ impl<'a> Frame<'a> {
             (place, ty, typmod) = (&mut values[at], &fields[at].ty, fields[at].typmod);
         }
         if subscripts.is_empty() {
-            *place = apply_typmod(convert(cx, value, from, ty)?, ty, typmod, false)?;
+            *place = apply_typmod(target.convert(cx, value, from, ty, typmod)?, ty, typmod, false)?;
             return Ok(());
         }
         if *ty == Type::Jsonb {
@@ -172,7 +191,8 @@ impl<'a> Frame<'a> {
         let Some(subscripts) = subscripts else {
             bail!(NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
         };
-        let value = apply_typmod(convert(cx, value, from, element)?, element, typmod, false)?;
+        let value = target.convert(cx, value, from, element, typmod)?;
+        let value = apply_typmod(value, element, typmod, false)?;
         if row_types::other_version(ty, place).is_some() {
             *place = conform(&cx.catalog, place.clone(), ty)?;
         }

@@ -87,6 +87,8 @@ pub struct Target {
     pub field: Option<String>,
     /// Variables that hold the subscripts.
     pub subscripts: Vec<Slot>,
+    /// Whether its modifier says how a bare literal is read, as it does only for the `:=` statement.
+    pub reads_literals: bool,
 }
 
 pub struct Into {
@@ -149,7 +151,7 @@ pub enum Diagnostic {
 
 impl Target {
     pub fn whole(slot: Slot) -> Target {
-        Target { slot, field: None, subscripts: Vec::new() }
+        Target { slot, field: None, subscripts: Vec::new(), reads_literals: false }
     }
 }
 

@@ -1,10 +1,15 @@
 //! The text forms of arrays and records.
 
-use super::{is_space, parse_text, show, to_text, trim, write_text};
+use super::{is_space, parse_field, parse_literal, show, to_text, trim, write_text};
 use crate::array::{MAX_DIMENSIONS, MAX_ITEMS, too_large};
 use crate::{Array, CompositeType, Context, Dimension, Record, Result, Type, Value, bail, error};
 
-pub(super) fn parse_array(context: &Context, element: &Type, text: &str) -> Result<Array> {
+pub(super) fn parse_array(
+    context: &Context,
+    element: &Type,
+    typmod: i32,
+    text: &str,
+) -> Result<Array> {
     let malformed = || error!(INVALID_TEXT_REPRESENTATION, "malformed array literal: \"{text}\"");
     let mut reader =
         ArrayReader { rest: trim(text), lengths: Vec::new(), depth: None, items: Vec::new() };
@@ -27,7 +32,7 @@ pub(super) fn parse_array(context: &Context, element: &Type, text: &str) -> Resu
         false => return Err(malformed()),
     };
     let items = reader.items.iter().map(|item| match item {
-        Some(text) => parse_text(context, element, text),
+        Some(text) => parse_literal(context, element, typmod, text),
         None => Ok(Value::Null),
     });
     Array::shaped(dimensions, items.collect::<Result<_>>()?)
@@ -180,7 +185,7 @@ pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) ->
         bail!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"");
     };
     let values = parts.iter().zip(fields.iter()).map(|(part, field)| match part {
-        Some(text) => parse_text(context, &field.ty, text),
+        Some(text) => parse_field(context, &field.ty, field.typmod, text),
         None => Ok(Value::Null),
     });
     ty.record(values.collect::<Result<_>>()?, false)

@@ -44,7 +44,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         Json => json::validate(text).map(|()| Value::Json(text.into()))?,
         Jsonb => self::Jsonb::parse(text)?.into(),
         Enum(ty) => ty.by_name(text)?,
-        Array(element) => container::parse_array(context, element, text)?.into(),
+        Array(element) => container::parse_array(context, element, crate::NO_TYPMOD, text)?.into(),
         Composite(composite) => container::parse_record(context, composite, text)?,
         Int2Vector | OidVector => {
             let element = ty.element().unwrap_or(ty);
@@ -65,6 +65,16 @@ pub fn parse_literal(context: &Context, ty: &Type, typmod: i32, text: &str) -> R
             datetime::parse_interval(text, IntervalFields::of(typmod)).map(Value::from)
         }
         _ => parse_text(context, ty, text),
+    }
+}
+
+/// The same for a field of a record or of `COPY`, where the modifier reaches an array's items too.
+pub fn parse_field(context: &Context, ty: &Type, typmod: i32, text: &str) -> Result<Value> {
+    match ty {
+        Type::Array(element) => {
+            container::parse_array(context, element, typmod, text).map(Value::from)
+        }
+        _ => parse_literal(context, ty, typmod, text),
     }
 }
 

@@ -75,7 +75,7 @@ impl Compiler<'_> {
     }
 
     fn assignment(&mut self) -> Result<()> {
-        let mut target = self.writable_target()?;
+        let mut target = Target { reads_literals: true, ..self.writable_target()? };
         while self.tokens.take("[") {
             let whole = &self.program.namespace.variables[target.slot].ty;
             let has_keys = match (whole, &target.field) {
