@@ -2,7 +2,8 @@
 
 use ledgerline_log::port::Compute;
 
-use crate::node::{Node, PASSWORD, USER, code, connect, psql};
+use crate::node::{Node, PASSWORD, USER, code, connect, psql, until};
+use crate::raw::query;
 
 async fn writer_and_replica() -> (Node, Node) {
     let writer = Node::writer();
@@ -97,4 +98,56 @@ async fn a_session_that_loses_an_advisory_lock_in_a_failover_is_ended() {
     assert_eq!(second.raw().await.query(lock).await, granted);
     assert_eq!(leader.query("SELECT 1").await, "FATAL 57P01, closed");
     assert_eq!(bystander.query("SELECT 1").await, "T, (1), SELECT 1, in_hot_standby=on, ready I");
+}
+
+#[tokio::test]
+async fn a_session_with_temporary_tables_is_ended_whatever_it_sends_after_a_failover() {
+    for opener in ["LOCK TABLE t", "SET LOCAL ROLE admin", "SET CONSTRAINTS ALL DEFERRED"] {
+        let first = Node::writer();
+        let mut idle = first.raw().await;
+        idle.query("CREATE TABLE t AS SELECT 1 AS id").await;
+        idle.query("CREATE TEMP TABLE t (id int)").await;
+        let second = first.replica();
+        first.volume.promote(&second.engine);
+        let other = second.client().await;
+        other.batch_execute("CREATE TEMP TABLE anybodys (id int)").await.unwrap();
+        let schemas = "SELECT FROM pg_class WHERE relname = 't'";
+        until(async || other.query(schemas, &[]).await.unwrap().len() == 1).await;
+        first.volume.promote(&first.engine);
+
+        let sql = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {opener}; DELETE FROM t; COMMIT");
+        let replies = idle.query(&sql).await;
+        assert!(replies.ends_with("FATAL 57P01, closed"), "{opener}: {replies}");
+        assert_eq!(first.raw().await.query("TABLE t").await, "T, (1), SELECT 1, ready I");
+    }
+}
+
+#[tokio::test]
+async fn a_procedure_does_not_go_on_after_its_commit_was_lost() {
+    let first = Node::writer();
+    let (mut caller, second) = (first.raw().await, first.replica());
+    caller.query("CREATE TABLE entry (amount int PRIMARY KEY); CREATE TABLE signal ()").await;
+    first.volume.set_stalled(true);
+    let transfer = "DO $$ BEGIN
+        INSERT INTO entry VALUES (-100);
+        LOOP
+            COMMIT;
+            BEGIN
+                PERFORM pg_sleep(0.001);
+                EXIT WHEN EXISTS (TABLE signal);
+            EXCEPTION WHEN OTHERS THEN
+            END;
+        END LOOP;
+        INSERT INTO entry VALUES (100);
+    END $$";
+    caller.send(&query(transfer)).await;
+    until(async || first.engine.stats().commits_in_flight == 1).await;
+    first.volume.promote(&second.engine);
+    first.volume.set_stalled(false);
+    first.volume.promote(&first.engine);
+
+    let mut other = first.raw().await;
+    assert_eq!(other.query("INSERT INTO signal DEFAULT VALUES").await, "INSERT 0 1, ready I");
+    assert_eq!(caller.replies().await, "FATAL 08007, closed");
+    assert_eq!(other.query("TABLE entry").await, "T, SELECT 0, ready I");
 }

@@ -578,6 +578,7 @@ impl<'a> Frame<'a> {
             cx.roll_back();
         }
         cx.begin();
+        cx.confirm_nothing_lost()?;
         cx.refresh_catalog().await
     }
 

@@ -8,7 +8,6 @@ use ledgerline_memory::Charge;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
-use super::backend::Interrupt;
 use super::portal::Progress;
 use super::statement::{Kind, ends_failure};
 use super::template::{Occurrence, Template};
@@ -408,13 +407,7 @@ impl Session {
         } else if !self.cx.session.in_transaction {
             self.cx.begin();
             self.statements_run = 0;
-            if self.cx.txn.client().has_lost_session_lock() {
-                self.cx.session.backend.interrupt(Interrupt::Terminate);
-                bail!(
-                    ADMIN_SHUTDOWN,
-                    "terminating connection because a failover ended its advisory locks"
-                );
-            }
+            self.cx.confirm_nothing_lost()?;
         }
         self.show_activity(text);
         Ok(())

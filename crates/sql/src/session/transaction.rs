@@ -7,6 +7,7 @@ use ledgerline_engine::{self as engine, Isolation};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
+use super::backend::Interrupt;
 use super::settings::{Mark, Modes};
 use super::{Reveals, Session, Severity, Tag};
 use crate::catalog::Catalog;
@@ -74,6 +75,22 @@ impl Context {
         self.txn.restart(session.modes.engine_isolation());
         self.exec.read_only = session.modes.read_only;
         self.env.transaction_time = self.env.statement_time;
+    }
+
+    /// Call once a transaction has begun for the client. It may be in a later term than the last one,
+    /// and must not build on anything that a failover has taken from the session since.
+    #[inline]
+    pub(crate) fn confirm_nothing_lost(&self) -> Result<()> {
+        // A routine or a query string goes on without waiting for its commits to be durable (R2).
+        self.session.owed.ticket.check().transpose().sql()?;
+        if self.txn.client().has_lost_session_lock() {
+            self.session.backend.interrupt(Interrupt::Terminate);
+            bail!(
+                ADMIN_SHUTDOWN,
+                "terminating connection because a failover ended its advisory locks"
+            );
+        }
+        self.confirm_temporaries()
     }
 
     /// Returns once the commit has its place in the order; the clearance covers the rest.
@@ -281,6 +298,7 @@ impl Session {
         }
         if chain {
             self.cx.begin();
+            self.cx.confirm_nothing_lost()?;
             self.cx.session.modes = modes;
             self.cx.txn.set_isolation(modes.engine_isolation());
             self.cx.exec.read_only = modes.read_only;
