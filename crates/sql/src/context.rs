@@ -163,7 +163,11 @@ impl Context {
     /// Like [`Context::refresh_catalog`], but does not take the transaction's snapshot.
     pub async fn glance_at_catalog(&mut self) -> Result<()> {
         if self.txn.isolation() == Isolation::ReadCommitted || self.txn.has_writes() {
-            return self.refresh_catalog().await;
+            // It is no query, so the isolation level may still be chosen after it.
+            let has_queried = self.session.has_queried;
+            let refreshed = self.refresh_catalog().await;
+            self.session.has_queried = has_queried;
+            return refreshed;
         }
         let mut aside = self.txn.client().engine().connect(0).begin(Isolation::ReadCommitted);
         self.catalogs.refresh(&mut aside, &mut self.catalog).await?;

@@ -188,3 +188,23 @@ async fn a_failed_copy_leaves_nothing_and_the_rest_of_its_data_is_ignored() {
     assert_eq!(raw.exchange(&bad).await, "G, ERROR 22P02, ready I");
     assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (0), SELECT 1, ready I");
 }
+
+#[tokio::test]
+async fn each_call_in_a_pipeline_may_commit() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query(
+        "CREATE TABLE t (id int);
+        CREATE PROCEDURE p(n int) LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO t VALUES (n); COMMIT; INSERT INTO t VALUES (10 * n); END'",
+    )
+    .await;
+    let replies = raw.exchange(&[run("CALL p(1)"), run("CALL p(2)"), sync()]).await;
+    assert_eq!(replies, "1, 2, CALL, 1, 2, CALL, ready I");
+    assert_eq!(raw.query("SELECT sum(id) FROM t").await, "T, (33), SELECT 1, ready I");
+
+    // A query that is suspended cannot outlive its transaction.
+    let suspended = [parse("", "TABLE t"), bind("open", "", &[]), execute("open", 1)].concat();
+    let replies = raw.exchange(&[suspended, run("CALL p(3)"), sync()]).await;
+    assert_eq!(replies, "1, 2, (1), s, 1, 2, ERROR 2D000, ready I");
+}

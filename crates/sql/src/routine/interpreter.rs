@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
-use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error, state};
+use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, datetime, error, state};
 
 use super::assign::convert;
 use super::compiled::{Routine, in_body};
@@ -579,7 +579,9 @@ impl<'a> Frame<'a> {
         }
         cx.begin();
         cx.confirm_nothing_lost()?;
-        cx.refresh_catalog().await
+        cx.env.transaction_time = datetime::now();
+        // The snapshot is left to the first query, which may come after a `LOCK`.
+        cx.glance_at_catalog().await
     }
 
     fn take_open(&mut self, cx: &Context, at: Iteration) -> Result<Iterating> {

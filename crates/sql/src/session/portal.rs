@@ -179,6 +179,12 @@ impl Portals {
         unread.min_by_key(|(_, portal)| portal.number).map(|(name, _)| name.clone())
     }
 
+    /// Whether any has a query under way, or is a cursor that no commit has kept yet.
+    pub fn any_needs_transaction(&self) -> bool {
+        let mut all = self.named.values().chain(&self.unnamed);
+        all.any(|portal| portal.stream.is_running() || portal.cursor.hold && !portal.lasting)
+    }
+
     pub fn keep_held(&mut self) {
         for portal in self.named.values_mut() {
             portal.lasting = true;

@@ -142,7 +142,11 @@ impl Session {
     ) -> Result<Option<Tag>> {
         let statement = portal.statement.clone().expect("an open portal has a statement");
         let Some(node) = statement.node.as_deref() else { return Ok(Some(Tag::Empty)) };
-        let may_commit = !self.cx.session.in_block && self.statements_run == 1;
+        // A routine may also commit the earlier statements of a pipeline, if all of them have ended.
+        let is_routine = matches!(node, NodeEnum::CallStmt(_) | NodeEnum::DoStmt(_));
+        let may_commit = !self.cx.session.in_block
+            && (self.statements_run == 1
+                || is_routine && !self.cx.session.portals.any_needs_transaction());
         let mut rows = Rows::default();
         match (&statement.kind, node) {
             (Kind::Call(call, columns), _) => {
