@@ -1,6 +1,6 @@
 //! Set-returning functions, in `FROM` and in a select list.
 
-use ledgerline_value::{Body, Result, Type, Value, bail};
+use ledgerline_value::{Body, Result, Type, Value, apply_typmod, bail};
 
 use super::evaluate::Args;
 use super::{Operator, Reader, Run};
@@ -57,7 +57,15 @@ impl<'p> Expand<'p> {
                     Some(record)
                         if record.fields.iter().map(|f| &f.ty).eq(fields.iter().map(|f| &f.ty)) =>
                     {
-                        record.values.iter().for_each(|value| out.push_value(value.clone()));
+                        // The binder trusts the modifiers, which may be only a column list's.
+                        for (value, field) in record.values.iter().zip(fields.iter()) {
+                            out.push_value(apply_typmod(
+                                value.clone(),
+                                &field.ty,
+                                field.typmod,
+                                false,
+                            )?);
+                        }
                     }
                     _ => bail!(
                         DATATYPE_MISMATCH,

@@ -163,9 +163,7 @@ impl<'a> Frame<'a> {
                     Err(error) => self.catch(cx, error)?,
                 },
                 Ok(Flow::Return(value)) => {
-                    if let Some(outermost) = self.protected.first() {
-                        cx.leave(&outermost.savepoint);
-                    }
+                    self.leave_blocks(cx);
                     routine.habits.note(ran);
                     if !self.iterations.is_empty() {
                         self.hand_over_cursors(cx)?;
@@ -203,6 +201,8 @@ impl<'a> Frame<'a> {
             }
             Op::Return(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
+                // No handler of the routine's own may catch a value that does not fit.
+                self.leave_blocks(cx);
                 return self.result(cx, value, &ty).map(Flow::Return);
             }
             Op::End if !self.routine.may_fall_off => {
@@ -284,6 +284,12 @@ impl<'a> Frame<'a> {
             _ => unreachable!("`step` runs the others"),
         }
         Ok(Flow::Next)
+    }
+
+    fn leave_blocks(&mut self, cx: &mut Context) {
+        if let Some(outermost) = self.protected.drain(..).next() {
+            cx.leave(&outermost.savepoint);
+        }
     }
 
     pub fn set_found(&mut self, found: bool) {

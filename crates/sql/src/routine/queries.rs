@@ -137,8 +137,8 @@ impl Frame<'_> {
         into: Option<&Into>,
         discard: bool,
     ) -> Result<()> {
-        let checks_rows =
-            matches!(query, Query::Static(_)) && extra_checks::is_on(cx, ExtraCheck::TooManyRows);
+        let is_static = matches!(query, Query::Static(_));
+        let checks_rows = is_static && extra_checks::is_on(cx, ExtraCheck::TooManyRows);
         let first = into.map_or(usize::MAX, |into| 1 + usize::from(into.strict || checks_rows));
         self.open(cx, query, first).await?;
         self.row_count = match (into, self.stream.columns().is_some()) {
@@ -155,8 +155,17 @@ impl Frame<'_> {
             }
             (Some(into), true) => {
                 let is_write = self.stream.command() != Some(Command::Select);
-                let one_only = into.strict || (is_write && matches!(query, Query::Static(_)));
+                let one_only = is_static && (into.strict || is_write);
                 let (columns_of, row) = Box::pin(self.first_row(cx, one_only)).await?;
+                let count = if is_static {
+                    self.stream.abandon();
+                    row.is_some().into()
+                } else {
+                    Box::pin(self.stream.finish(cx)).await?
+                };
+                if into.strict && count > 1 {
+                    return Err(too_many_rows());
+                }
                 if checks_rows
                     && !one_only
                     && row.is_some()
@@ -176,10 +185,10 @@ impl Frame<'_> {
                     row.as_deref_mut(),
                     planned_in.as_deref(),
                 )?;
-                row.is_some().into()
+                count
             }
         };
-        if matches!(query, Query::Static(_)) && self.stream.command().is_some() {
+        if is_static && self.stream.command().is_some() {
             self.set_found(self.row_count > 0);
         }
         Ok(())
@@ -198,7 +207,6 @@ impl Frame<'_> {
         if one_only && row.is_some() && self.stream.advance(cx, 1).await? {
             return Err(too_many_rows());
         }
-        self.stream.abandon();
         Ok((plan, row))
     }
 
@@ -262,6 +270,7 @@ impl Frame<'_> {
         }
         self.open_static(cx, query, 1).await?;
         let (plan, row) = self.first_row(cx, false).await?;
+        self.stream.abandon();
         let columns = plan.columns.as_deref().unwrap_or_default();
         self.check_shape(columns)?;
         row.map_or(Ok(Value::Null), |row| self.item(cx, columns, row))
