@@ -42,6 +42,7 @@ pub(super) async fn add(
         let exists = error!(DUPLICATE_COLUMN, "{} already exists", described(table, name));
         return cx.or_skip::<()>(command.missing_ok, Err(exists)).map(|_| ());
     }
+    index::refuse_if_on_whole_row(cx, table, None)?;
     let old = table.clone();
     let id = declare_column(cx, table, definition)?;
     let constraints = complete_column(cx, table, id, definition).await?;
@@ -308,6 +309,11 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Resul
         stored::condition(cx, &node, &retyped, "check constraint", "CHECK")?;
     }
     for index in table.all_indexes_mut() {
+        if let Some(predicate) = index.predicate.as_ref().filter(|it| it.columns.contains(&id)) {
+            let node = parse_expression(&predicate.sql)?;
+            let (scalar, _) = stored::condition(cx, &node, &retyped, "index predicate", "WHERE")?;
+            index::require_immutable(&scalar, "predicate")?;
+        }
         for key in &mut index.keys {
             key.ty = match &key.source {
                 KeySource::Column(id) => retyped.columns[*id].ty.clone(),
@@ -318,6 +324,9 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Resul
         }
         for key in &mut index.keys {
             key.collation.take_if(|named| Collation::named(&[named.name()], &key.ty).is_err());
+            if let Some(class) = &key.operator_class {
+                index::check_pattern_class(class, &key.ty)?;
+            }
         }
         index::check_ordered(index)?;
     }

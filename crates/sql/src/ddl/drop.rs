@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, rewrite, sequence, target, view_rows};
+use super::{extension, index, rewrite, sequence, target, view_rows};
 use crate::catalog::{Column, Oid, Privileges, Relation};
 use crate::session::Severity;
 use crate::{Command, Context, EngineResult, routine};
@@ -152,6 +152,13 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
             && !doomed.contains(&Item::Relation(table))
         {
             view_rows::confirm_dependent(&cx.catalog, view, table, &doomed)?;
+        }
+    }
+    for item in &doomed {
+        if let Item::Column(table, id) = *item
+            && !doomed.contains(&Item::Relation(table))
+        {
+            index::refuse_if_on_whole_row(cx, &cx.draft(table)?, Some(id))?;
         }
     }
     if !cascaded.is_empty() {

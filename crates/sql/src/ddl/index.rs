@@ -9,8 +9,9 @@ use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::{concurrently, rewrite, stored};
-use crate::bind::output_name;
+use crate::bind::{bind_index, output_name};
 use crate::catalog::{Collation, ColumnId, Index, IndexKey, KeySource, Relation};
+use crate::expr::Expr;
 use crate::parse::parse_expression;
 use crate::{Context, EngineResult, Scalar, build_index};
 
@@ -127,7 +128,7 @@ fn column(table: &Relation, name: &str) -> Result<ColumnId> {
         .ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist"))
 }
 
-fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
+pub(super) fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
     if scalar.volatility != Volatility::Immutable {
         bail!(INVALID_OBJECT_DEFINITION, "functions in index {part} must be marked IMMUTABLE");
     }
@@ -144,13 +145,7 @@ fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> 
         None => None,
         Some(class) if class.strip_suffix("_ops") == Some(&key.ty.name()) => None,
         Some(&class @ ("text_pattern_ops" | "varchar_pattern_ops" | "bpchar_pattern_ops")) => {
-            if !matches!(key.ty, Type::Text | Type::Varchar | Type::BpChar) {
-                let ty = &key.ty;
-                bail!(
-                    DATATYPE_MISMATCH,
-                    "operator class \"{class}\" does not accept data type {ty}"
-                );
-            }
+            check_pattern_class(class, &key.ty)?;
             Some(class.to_owned())
         }
         Some(class) => return Err(SqlError::unsupported(format_args!("operator class {class}"))),
@@ -167,10 +162,48 @@ fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> 
     Ok(IndexKey { descending, nulls_first, operator_class, collation, ..key })
 }
 
+pub(super) fn check_pattern_class(class: &str, ty: &Type) -> Result<()> {
+    if !matches!(ty, Type::Text | Type::Varchar | Type::BpChar) {
+        bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
+    }
+    Ok(())
+}
+
+/// The entries of an index that takes the whole row as one value rest on all the columns that the
+/// table had. So none may be added, and none `dropped` unless the index names it, and so goes with it.
+pub(super) fn refuse_if_on_whole_row(
+    cx: &Context,
+    table: &Relation,
+    dropped: Option<ColumnId>,
+) -> Result<()> {
+    for index in table.indexes().filter(|index| index.expressions().next().is_some()) {
+        let bound = bind_index(cx, table, index)?;
+        let expressions: Vec<_> =
+            bound.keys.iter().map(|(key, _)| key).chain(&bound.predicate).collect();
+        let names = |id| {
+            index.include.contains(&id)
+                || expressions.iter().any(|it| Scalar::new(cx, it, Vec::new()).names_column(id))
+        };
+        if expressions.iter().any(|it| it.find(&Expr::is_whole_row).is_some())
+            && !dropped.is_some_and(names)
+        {
+            let what = format_args!(
+                "adding or dropping a column under \"{}\", an index on the whole row",
+                index.name
+            );
+            return Err(SqlError::unsupported(what)
+                .with_hint("Drop that first, and add it again afterwards, in one transaction."));
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Result<IndexKey> {
     let scalar = Scalar::compile_for_table(cx, node, Some(table), "index expression")?;
     require_immutable(&scalar, "expression")?;
-    if let (Some(NodeEnum::ColumnRef(_)), [id]) = (&node.node, &scalar.columns[..]) {
+    if let (Some(NodeEnum::ColumnRef(_)), [id]) = (&node.node, &scalar.columns[..])
+        && scalar.names_column(*id)
+    {
         return Ok(column_key(table, *id));
     }
     let expression = stored::expression(cx, node, &scalar)?;

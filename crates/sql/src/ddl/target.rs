@@ -8,7 +8,7 @@ use pg_query::protobuf::{Node, ObjectType, ObjectWithArgs};
 use super::access::{column_of, refuse_system_schema};
 use super::constraint;
 use super::dependency::Item;
-use super::syntax::{Name, each, parts, required, strings};
+use super::syntax::{Name, each, parts, refuse, required, strings};
 use crate::Context;
 use crate::catalog::{Relation, RelationKind};
 
@@ -47,10 +47,13 @@ pub(super) fn find_or_miss(
         },
         ObjectType | ObjectDomain => {
             let name = Name::from_parts(&parts)?;
-            match cx.find_relation(name) {
-                Ok(it) if relation_kind(&it) == kind => Ok(Item::Relation(it.oid)),
-                _ => enum_type(cx, name, kind),
-            }
+            let item = match cx.find_relation(name) {
+                Ok(it) if relation_kind(&it) == kind => Item::Relation(it.oid),
+                _ => enum_type(cx, name, kind)?,
+            };
+            let is_array =
+                matches!(&object.node, Some(NodeEnum::TypeName(it)) if !it.array_bounds.is_empty());
+            refuse(is_array, "an array type apart from its element").map(|()| item)
         }
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
