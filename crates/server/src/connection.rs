@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_host::real::Place;
 use ledgerline_sql::panics::{self, Panic};
-use ledgerline_sql::session::{Formats, Interrupt, Session};
+use ledgerline_sql::session::{Formats, Interrupt, Session, is_refusal};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -45,6 +45,8 @@ struct Connection<'a> {
     prefetcher: Prefetcher,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
+    /// A message of the request at hand was refused, and not for a mistake of the client's.
+    is_refused: bool,
 }
 
 pub async fn serve(
@@ -92,6 +94,7 @@ async fn converse(
             odometer: &odometer,
             prefetcher: Prefetcher::default(),
             is_skipping: false,
+            is_refused: false,
         };
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
@@ -137,6 +140,9 @@ impl Connection<'_> {
                 }
             };
             if self.is_skipping && frame.kind != b'S' {
+                if self.pass_over(&frame) {
+                    return;
+                }
                 continue;
             }
             let ends_request = matches!(frame.kind, b'Q' | b'S' | b'F');
@@ -145,7 +151,8 @@ impl Connection<'_> {
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
-                if self.fail(error, self.client.is_broken) {
+                self.is_refused = is_refusal(&error);
+                if self.fail(error, self.client.is_broken) || self.pass_over(&frame) {
                     return;
                 }
                 self.is_skipping = !ends_request;
@@ -200,7 +207,11 @@ impl Connection<'_> {
         client.statement_timeout = session.statement_timeout();
         let starts_work = matches!(frame.kind, b'Q' | b'B')
             || (frame.kind == b'P' && frame.body.first() == Some(&0));
-        if starts_work && client.backlog.must_refuse() && !session.in_transaction() {
+        if starts_work
+            && client.backlog.must_refuse()
+            && !session.in_transaction()
+            && !frame.message().is_some_and(|message| session.changes_settings(message))
+        {
             return Err(overload::refusal());
         }
         match frame.kind {
@@ -277,10 +288,10 @@ impl Connection<'_> {
     fn fail(&mut self, error: SqlError, is_fatal: bool) -> bool {
         self.session.send_notices(&mut self.client);
         let failure = self.session.fail(error);
-        let is_refusal = [state::INSUFFICIENT_RESOURCES, state::CANNOT_CONNECT_NOW]
+        let is_overload_or_lag = [state::INSUFFICIENT_RESOURCES, state::CANNOT_CONNECT_NOW]
             .contains(&failure.error.state);
         self.home.counters.errors.fetch_add(1, Relaxed);
-        self.home.counters.refusals.fetch_add(is_refusal.into(), Relaxed);
+        self.home.counters.refusals.fetch_add(is_overload_or_lag.into(), Relaxed);
         let is_fatal = is_fatal || failure.is_fatal;
         self.client.replies.error(&failure.error, is_fatal);
         if is_fatal {
@@ -289,8 +300,18 @@ impl Connection<'_> {
         is_fatal
     }
 
+    /// Notes what a message that has not run would have done. Says whether the connection must end.
+    #[cold]
+    fn pass_over(&mut self, frame: &Frame) -> bool {
+        let Some(message) = frame.message().filter(|_| self.is_refused) else { return false };
+        self.session.pass_over(message).is_err_and(|error| self.fail(error, true))
+    }
+
     #[inline]
     fn ready(&mut self) {
+        if std::mem::take(&mut self.is_refused) {
+            self.session.end_refused_request();
+        }
         self.session.send_notices(&mut self.client);
         let replies = &mut self.client.replies;
         self.session.become_idle(|name, value| replies.setting(name, value));

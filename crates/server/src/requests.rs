@@ -1,7 +1,7 @@
 //! A client's messages. They borrow from the bytes that were read, so decoding allocates nothing.
 
 use bytes::{Buf, BytesMut};
-use ledgerline_sql::session::Formats;
+use ledgerline_sql::session::{Formats, Message};
 use ledgerline_value::{Oid, Result, SqlError, error, wire};
 use smallvec::SmallVec;
 
@@ -58,6 +58,20 @@ pub fn take_frame(input: &mut BytesMut, logged_in: bool) -> Result<Option<Frame>
     }
     input.advance(5);
     Ok(Some(Frame { kind, body: input.split_to(length - 4) }))
+}
+
+impl Frame {
+    /// `None` for the other kinds of message, and for a malformed one.
+    pub fn message(&self) -> Option<Message<'_>> {
+        let mut fields = Fields(&self.body);
+        let mut next = || fields.string().ok();
+        match self.kind {
+            b'Q' => Some(Message::Query { text: next()? }),
+            b'P' => Some(Message::Parse { name: next()?, text: next()? }),
+            b'B' => Some(Message::Bind { statement: next().and(next())? }),
+            _ => None,
+        }
+    }
 }
 
 impl<'a> Fields<'a> {

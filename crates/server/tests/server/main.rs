@@ -15,6 +15,7 @@ mod moving_rows;
 mod node;
 mod panics;
 mod raw;
+mod refusals;
 mod roles;
 mod schedules;
 mod scripts;

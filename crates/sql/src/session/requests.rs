@@ -292,6 +292,7 @@ impl Session {
     ) -> Result<()> {
         let _deadline = Deadline::of(&self.cx);
         let statement = self.enter_prepared(name).await?;
+        self.note_intent(&statement);
         let (given, wanted) = (params.len(), statement.param_types.len());
         if !param_formats.suits(given) {
             let count = param_formats.0.len();
@@ -361,6 +362,7 @@ impl Session {
     ) -> Result<()> {
         let mut portal = self.cx.session.portals.take("portal", name)?;
         if let Some(statement) = &portal.statement {
+            self.note_intent(statement);
             self.enter(&statement.text, statement.node.as_deref())?;
         }
         let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);

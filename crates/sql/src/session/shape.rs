@@ -33,7 +33,7 @@ enum Class {
 
 pub(super) type Shapes = SmallVec<[Shape; 1]>;
 
-fn continues_word(byte: u8) -> bool {
+pub(super) fn continues_word(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
 
@@ -97,7 +97,7 @@ pub(super) fn scan(text: &str) -> Option<Shapes> {
 }
 
 /// Passes one space or one comment.
-fn skip_blank(bytes: &[u8], mut at: usize) -> Option<usize> {
+pub(super) fn skip_blank(bytes: &[u8], mut at: usize) -> Option<usize> {
     match bytes[at] {
         b'-' => Some(at + bytes[at..].iter().take_while(|b| !matches!(b, b'\n' | b'\r')).count()),
         b'/' => {
@@ -115,7 +115,7 @@ fn skip_blank(bytes: &[u8], mut at: usize) -> Option<usize> {
     }
 }
 
-fn skip_quoted(bytes: &[u8], mut at: usize) -> Option<usize> {
+pub(super) fn skip_quoted(bytes: &[u8], mut at: usize) -> Option<usize> {
     let quote = bytes[at];
     while bytes.get(at) == Some(&quote) {
         at += 2 + bytes[at + 1..].iter().position(|&byte| byte == quote)?;

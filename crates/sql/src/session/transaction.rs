@@ -338,7 +338,7 @@ impl Session {
         }
     }
 
-    fn set_block(&mut self, block: Block) {
+    pub(super) fn set_block(&mut self, block: Block) {
         self.block = block;
         self.cx.session.in_block = block != Block::None;
     }
