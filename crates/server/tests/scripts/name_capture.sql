@@ -31,6 +31,15 @@ INSERT INTO public.people VALUES ('Bob');
 REINDEX TABLE public.people;
 SELECT shout FROM public.people WHERE pg_catalog.lower(name) = 'bob';
 DISCARD ALL;
+-- So do a procedure's defaults, whatever overloads come later and whatever the caller's path.
+CREATE FUNCTION e.rate(bigint) RETURNS int RETURN 1;
+CREATE PROCEDURE charged(INOUT n int DEFAULT e.rate(1), INOUT x text DEFAULT lower('A'::varchar)) LANGUAGE sql AS 'SELECT n, x';
+SET ROLE eve;
+CREATE FUNCTION e.rate(int) RETURNS int RETURN 666;
+RESET ROLE;
+SET search_path = e, public;
+CALL charged();
+RESET search_path;
 -- Such SQL does not need USAGE on the schemas that it names, but does need the other privileges.
 CREATE SCHEMA closed;
 CREATE TABLE closed.t AS SELECT 1 AS a;

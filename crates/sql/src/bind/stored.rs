@@ -53,7 +53,7 @@ impl Binder<'_> {
     }
 
     /// A parameter's default may call a function that has defaults, even the same one.
-    pub(super) fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
+    pub fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
         if self.default_depth == MAX_DEFAULT_DEPTH {
             return Err(too_deep());
         }

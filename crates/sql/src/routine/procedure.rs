@@ -11,7 +11,6 @@ use pg_query::protobuf::{CallStmt, Node};
 use super::{Invocation, invoke};
 use crate::bind::Binder;
 use crate::catalog::{Function, ParameterMode, Privileges};
-use crate::parse::parse_expression;
 use crate::{Context, Scalar, Variables};
 
 pub struct ProcedureCall {
@@ -72,9 +71,7 @@ impl ProcedureCall {
                 // An output's argument is not evaluated, but may give a parameter its type.
                 (Some(at), _) if is_input || types[at] == Type::Unknown => exprs[at].clone(),
                 _ if !is_input => continue,
-                (None, Some(default)) => {
-                    Binder::new(cx, &[], None).call_argument(&parse_expression(&default.sql)?)?
-                }
+                (None, Some(default)) => binder.default_argument(default)?,
                 _ => return Err(SqlError::internal("a parameter without an argument")),
             };
             let cast = binder.try_coerce(argument, &parameter.ty, Coercion::Assignment)?;
