@@ -1,6 +1,7 @@
 //! SQL text to PostgreSQL's own parse tree, with a bound on nesting and with error positions.
 
 mod multiple_assignment;
+mod visit;
 
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ops::Range;
@@ -11,6 +12,7 @@ use ledgerline_value::{Result, SqlError, state};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ParseResult, Token};
 use prost::Message;
+pub(crate) use visit::visit_nodes;
 
 use crate::STACK_BYTES;
 use crate::panics::pure;

@@ -53,13 +53,22 @@ impl Mention {
     }
 }
 
-/// Every name in one query or expression, in the order of the text.
-pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
-    let broken = |cause: &dyn std::fmt::Display| SqlError::internal(format!("stored SQL: {cause}"));
+fn broken(cause: &dyn std::fmt::Display) -> SqlError {
+    SqlError::internal(format!("stored SQL: {cause}"))
+}
+
+/// Fails if there are more than a definition may have.
+pub(crate) fn tokens_of(sql: &str) -> Result<Vec<ScanToken>> {
     let tokens = pg_query::scan_tokens(sql).map_err(|cause| broken(&cause))?;
     if tokens.len() > MAX_STORED_TOKENS {
         bail!(PROGRAM_LIMIT_EXCEEDED, "a definition can have at most {MAX_STORED_TOKENS} tokens");
     }
+    Ok(tokens)
+}
+
+/// Every name in one query or expression, in the order of the text.
+pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
+    let tokens = tokens_of(sql)?;
     let mut walk =
         Walk { sql, tokens, ctes: Vec::new(), list_items: BTreeSet::new(), found: Vec::new() };
     for statement in parse_with(sql, mode)? {

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use ledgerline_value::{NO_TYPMOD, Result, SqlError};
 use pg_query::{Node, NodeEnum};
 
-use super::stored::{deparse, deparse_expression, fix_literals, freeze};
+use super::deparse::{deparse, deparse_expression};
+use super::stored::{fix_literals, freeze};
 use super::syntax::{refuse, required};
 use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid};
 use crate::parse::{Mode, parse};

@@ -11,6 +11,7 @@ mod bound_body;
 mod column;
 mod concurrently;
 mod constraint;
+mod deparse;
 pub(crate) mod dependency;
 mod drop;
 mod enums;

@@ -6,30 +6,15 @@ use std::sync::Arc;
 use ledgerline_value::builtin::{quote_ident, quote_literal};
 use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error, wire};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation, a_const};
+use pg_query::protobuf::{Node, a_const};
 
+use super::deparse::deparse_expression;
 use super::{bound_body, view, view_rows};
 use crate::bind::LocalLiteral;
-use crate::catalog::mentions::{self, Kind, WALK_STACK};
+use crate::catalog::mentions::{self, Kind};
 use crate::catalog::{Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, StoredSql};
 use crate::parse::Mode;
 use crate::{Context, Scalar};
-
-pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
-    stacker::grow(WALK_STACK, || statement.deparse(Default::default()))
-        .map_err(|cause| SqlError::unsupported("storing this SQL").with_detail(cause.to_string()))
-}
-
-pub(super) fn deparse_expression(node: &Node) -> Result<String> {
-    let target = ResTarget { val: Some(Box::new(node.clone())), ..Default::default() };
-    let select = SelectStmt {
-        target_list: vec![Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }],
-        op: SetOperation::SetopNone.into(),
-        limit_option: LimitOption::Default.into(),
-        ..Default::default()
-    };
-    Ok(deparse(&NodeEnum::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
-}
 
 /// Qualifies the names in `sql` as the session's search path resolves them. `bound` is what the
 /// binder saw it use, which settles overloaded calls. Column references keep their last

@@ -6,7 +6,8 @@ use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
-use super::stored::{self, deparse};
+use super::deparse::deparse;
+use super::stored;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
 use super::view_rows;

@@ -1,0 +1,76 @@
+//! A parse tree as SQL text that parses to the same tree.
+//!
+//! The text is stored, and a dump gives it to the superuser to run. So the parser's library, which
+//! writes it, is not trusted: what it wrote is parsed again, and refused unless the trees agree.
+
+use ledgerline_value::builtin::quote_ident;
+use ledgerline_value::{Result, SqlError};
+use pg_query::NodeEnum;
+use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation};
+use serde_json::Value as Json;
+
+use crate::catalog::mentions::{WALK_STACK, tokens_of};
+use crate::parse::{parse, visit_nodes};
+
+pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
+    let refusal = |why: String| SqlError::unsupported("storing this SQL").with_detail(why);
+    stacker::grow(WALK_STACK, || {
+        let mut quoted = statement.clone();
+        visit_nodes(&mut quoted, &mut quote_names);
+        let sql = quoted.deparse(Default::default()).map_err(|cause| refusal(cause.to_string()))?;
+        // This bounds the descriptions below.
+        tokens_of(&sql)?;
+        match parse(&sql).as_deref() {
+            Ok([again]) if is_same(&describe(&again.node)?, &describe(statement)?) => Ok(sql),
+            Err(error) if crate::session::is_refusal(error) => Err(error.clone()),
+            _ => Err(refusal("It cannot be written back with the same meaning.".into())),
+        }
+    })
+}
+
+pub(super) fn deparse_expression(node: &Node) -> Result<String> {
+    let target = ResTarget { val: Some(Box::new(node.clone())), ..Default::default() };
+    let select = SelectStmt {
+        target_list: vec![Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }],
+        op: SetOperation::SetopNone.into(),
+        limit_option: LimitOption::Default.into(),
+        ..Default::default()
+    };
+    Ok(deparse(&NodeEnum::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
+}
+
+/// The library writes these names as they are, and quotes all others.
+fn quote_names(node: &mut NodeEnum) {
+    let name = match node {
+        NodeEnum::NamedArgExpr(argument) => Some(&mut argument.name),
+        NodeEnum::WindowDef(window) => Some(&mut window.name),
+        NodeEnum::FuncCall(call) => call.over.as_mut().map(|window| &mut window.name),
+        NodeEnum::JoinExpr(join) => join.join_using_alias.as_mut().map(|it| &mut it.aliasname),
+        _ => None,
+    };
+    if let Some(name) = name.filter(|name| !name.is_empty()) {
+        *name = quote_ident(name);
+    }
+}
+
+fn describe(node: &NodeEnum) -> Result<Json> {
+    serde_json::to_value(node).map_err(|cause| SqlError::internal(cause.to_string()))
+}
+
+/// Whether two trees differ only in where their parts were written.
+fn is_same(left: &Json, right: &Json) -> bool {
+    let is_place =
+        |field: &str| ["location", "list_start", "list_end"].iter().any(|it| field.ends_with(it));
+    match (left, right) {
+        (Json::Array(left), Json::Array(right)) => {
+            left.len() == right.len() && left.iter().zip(right).all(|(a, b)| is_same(a, b))
+        }
+        (Json::Object(left), Json::Object(right)) => {
+            let agrees = |(field, a): (&String, &Json)| {
+                is_place(field) || right.get(field).is_some_and(|b| is_same(a, b))
+            };
+            left.len() == right.len() && left.iter().all(agrees)
+        }
+        _ => left == right,
+    }
+}
