@@ -229,3 +229,14 @@ async fn a_folder_stays_the_one_that_was_locked_whatever_its_path_comes_to_name(
         assert_eq!(std::fs::read(path.join(name)).unwrap(), b"stranger");
     }
 }
+
+/// The runtime has one thread, which this test keeps to itself.
+#[tokio::test]
+async fn handshakes_do_not_run_on_the_threads_that_carry_messages() {
+    use std::io::Read;
+    let (host, address) = (real::host(Some(new_cluster())), free_address());
+    host.network.listen(&address, echo()).unwrap();
+    let mut stranger = std::net::TcpStream::connect(&address).unwrap();
+    stranger.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stranger.read_exact(&mut [0; 8]).expect("no greeting came");
+}

@@ -10,6 +10,7 @@ use ledgerline_audit::history::{self, Tape};
 use ledgerline_audit::record::Recorder;
 use ledgerline_audit::run;
 
+use crate::clients::own_target;
 use crate::config::Locate;
 use crate::node::Signals;
 
@@ -60,14 +61,14 @@ async fn trial(args: &run::Args) -> anyhow::Result<()> {
     Ok(std::fs::remove_dir_all(args.dir.join("data"))?)
 }
 
-async fn record(mut args: RecordArgs) -> anyhow::Result<()> {
-    if args.cluster.is_given() {
+async fn record(args: RecordArgs) -> anyhow::Result<()> {
+    let target = if args.cluster.is_given() {
         let observer = crate::cli::observe(args.cluster)?;
-        observer.cluster.password()?;
-        args.dsn = observer.observe(false).await.dsn;
-    }
-    let dsn = args.dsn.context("say where to connect, with --dir, --config or --dsn")?;
-    let target = Target::parse(&dsn, args.authority.as_deref())?;
+        own_target(&observer.cluster, &observer.observe(false).await)?
+    } else {
+        let dsn = args.dsn.context("say where to connect, with --dir, --config or --dsn")?;
+        Target::parse(&dsn, args.authority.as_deref())?
+    };
     let tape = Tape::create(&args.out).context(args.out.display().to_string())?;
     let mut signals = Signals::watch()?;
     let recorder = Recorder::start(target, Arc::new(tape)).await?;

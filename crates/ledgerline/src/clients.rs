@@ -1,12 +1,27 @@
 //! `psql` and `bench`, pointed at a cluster without its password passing through any arguments.
 
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use ledgerline_audit::bench;
+use ledgerline_audit::client::Target;
+use ledgerline_host::real::NODE_NAME;
 
+use crate::config::Cluster;
 use crate::secrets::{AUTHORITY, DATABASE, SUPERUSER};
-use crate::status::Observer;
+use crate::status::{Observer, Status};
+
+/// The cluster's database nodes, and nobody who pretends to be one: this is the superuser's password.
+pub fn own_target(cluster: &Cluster, status: &Status) -> anyhow::Result<Target> {
+    cluster.password()?;
+    let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
+    Ok(Target::parse(dsn, authority(cluster).as_deref())?.only_nodes_named(NODE_NAME))
+}
+
+fn authority(cluster: &Cluster) -> Option<PathBuf> {
+    cluster.secrets.as_ref().filter(|_| cluster.uses_tls()).map(|folder| folder.join(AUTHORITY))
+}
 
 pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<()> {
     let status = observer.observe(false).await;
@@ -22,18 +37,17 @@ pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<(
         ("PGDATABASE", DATABASE),
         ("PGPASSWORD", &observer.cluster.password()?),
         ("PGTARGETSESSIONATTRS", "read-write"),
+        ("PGREQUIREAUTH", "scram-sha-256"),
     ]);
-    if let Some(folder) = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls())
-    {
-        psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", folder.join(AUTHORITY));
+    if let Some(authority) = authority(&observer.cluster) {
+        psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", authority);
     }
     Err(psql.exec()).context("cannot run psql; Debian has it in postgresql-client")
 }
 
 pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::Result<()> {
     if let Some(observer) = cluster {
-        observer.cluster.password()?;
-        args.dsn = observer.observe(false).await.dsn;
+        args.target = Some(own_target(&observer.cluster, &observer.observe(false).await)?);
     }
     let live = bench::Live::default();
     let report = tokio::select! {

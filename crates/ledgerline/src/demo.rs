@@ -14,7 +14,6 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use clap::Parser;
 use ledgerline_audit::bench::{self, Live, Locator, Totals};
-use ledgerline_audit::client::Target;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use serde::Serialize;
@@ -102,19 +101,21 @@ async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
     let status = observer.observe(false).await;
     println!("Ledgerline is up in {}: {}", dir.display(), status.headline);
 
+    let target = crate::clients::own_target(&observer.cluster, &status)?;
     let dsn = status.dsn.context("the cluster has no database node")?;
     println!("Connect with: psql '{dsn}'");
     println!(
         "The ledger grows for up to an hour, and its six copies take gigabytes of disk within minutes."
     );
-    let database = Locator::start(Target::parse(&dsn, None)?);
+    let database = Locator::start(target.clone());
     bench::load(&database, Some(args.riders.into()), false).await?;
     let before = Totals::read(&database).await?.payments;
     let flags = format!(
         "bench --quiet --clients 64 --threads 1 --pipeline 8 --rate {} -T {LOAD_SECONDS}",
         args.rate
     );
-    let load = bench::Args { dsn: Some(dsn), ..bench::Args::try_parse_from(flags.split(' '))? };
+    let load =
+        bench::Args { target: Some(target), ..bench::Args::try_parse_from(flags.split(' '))? };
 
     let view = Mutex::new(View { ledger: "checking the ledger".to_owned(), ..View::default() });
     let demo = Arc::new(Demo { dir, observer, live: Live::default(), view });
@@ -123,7 +124,7 @@ async fn show(args: &Args, dir: PathBuf) -> anyhow::Result<()> {
         .route("/kill/{target}", post(kill))
         .route("/start/{target}", post(start))
         .with_state(demo.clone());
-    tokio::spawn(http::serve(listener, None, console::routes(api, &token)));
+    http::start(listener, None, console::routes(api, &token))?;
     println!("\nOpen {}#token={token}", console::url(&address, false));
     println!(
         "Kill the writer, a zone or a node there, and watch the ledger. Ctrl-C ends the demo.\n"

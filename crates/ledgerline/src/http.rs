@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{self, Next};
+use axum::response::Response;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use ledgerline_host::real::Lobby;
+use ledgerline_host::real::{Lobby, strangers_thread};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -21,7 +24,26 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(300);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-pub async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
+/// Serves until the process ends, on a thread that does nothing else, since anyone may ask.
+pub fn start(
+    listener: TcpListener,
+    tls: Option<Arc<rustls::ServerConfig>>,
+    routes: Router,
+) -> std::io::Result<()> {
+    let thread = Box::leak(Box::new(strangers_thread("http")?));
+    let _runtime = thread.enter();
+    let listener = TcpListener::from_std(listener.into_std()?)?;
+    tokio::spawn(serve(listener, tls, routes.layer(middleware::from_fn(take_turns))));
+    Ok(())
+}
+
+/// A connection that pipelines gets one request in each turn, so that health checks are still answered.
+async fn take_turns(request: Request, next: Next) -> Response {
+    tokio::task::yield_now().await;
+    next.run(request).await
+}
+
+async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
     let lobby = Lobby::new(MAX_CONNECTIONS);
     loop {
         let Ok((socket, peer)) = listener.accept().await else {

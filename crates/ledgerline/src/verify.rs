@@ -10,8 +10,8 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use ledgerline_audit::client::{Connection, Error, Target};
 
+use crate::clients::own_target;
 use crate::config::Locate;
-use crate::secrets::AUTHORITY;
 use crate::status::NodeRole;
 
 /// Rows or index entries for each statement, and so for each snapshot.
@@ -88,12 +88,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// The cluster's database nodes, with the fresh replicas before the writer.
 async fn replicas_first(cluster: Locate) -> anyhow::Result<Target> {
     let observer = crate::cli::observe(cluster)?;
-    observer.cluster.password()?;
     let status = observer.observe(false).await;
-    let secrets = observer.cluster.secrets.as_ref().filter(|_| observer.cluster.uses_tls());
-    let authority = secrets.map(|folder| folder.join(AUTHORITY));
-    let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
-    let mut target = Target::parse(dsn, authority.as_deref())?;
+    let mut target = own_target(&observer.cluster, &status)?;
 
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     nodes.sort_by_key(|node| (node.trouble.is_some(), node.role == NodeRole::Writer));

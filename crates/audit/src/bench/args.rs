@@ -7,6 +7,7 @@ use clap::{ValueEnum, value_parser};
 use serde::Serialize;
 
 use super::history::MAX_RIDES;
+use crate::client::Target;
 
 /// Keys keep the client's number in their last four digits, as `pay.pgbench` does.
 pub(super) const MAX_CLIENTS: i64 = 10_000;
@@ -23,6 +24,10 @@ pub struct Args {
     /// Require TLS, and check the server's certificate against this authority
     #[arg(long, value_name = "PEM")]
     pub authority: Option<PathBuf>,
+    /// Takes the place of `dsn` and `authority`.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub target: Option<Target>,
     /// Load Farepath up to this many riders first [default: those already there, or 1000000]
     #[arg(long, value_parser = value_parser!(i64).range(20..=900_000_000))]
     pub riders: Option<i64>,

@@ -69,8 +69,10 @@ impl Live {
 /// Loads what is missing, runs, and checks. `None` if there was only loading to do.
 pub async fn run(args: &Args, live: &Live) -> Result<Option<Report>, Error> {
     let no_target = || Error::Setup("say where to connect, with --dir or --dsn".into());
-    let target =
-        Target::parse(args.dsn.as_ref().ok_or_else(no_target)?, args.authority.as_deref())?;
+    let target = match &args.target {
+        Some(target) => target.clone(),
+        None => Target::parse(args.dsn.as_ref().ok_or_else(no_target)?, args.authority.as_deref())?,
+    };
     let database = Locator::start(target);
     let riders = load::prepare(&database, args).await?;
     if args.seconds == 0 {

@@ -22,6 +22,12 @@ impl Connection {
             match connection.next_message().await? {
                 (b'R', body) => connection.authenticate(target, &body, &mut scram)?,
                 (b'E', body) => return Err(ServerError::parse(&body).into()),
+                (b'Z', _)
+                    if target.node_name.is_some()
+                        && !scram.as_ref().is_some_and(Scram::is_proved) =>
+                {
+                    return Err(impostor());
+                }
                 (b'Z', _) => return Ok(connection),
                 _ => {}
             }
@@ -49,6 +55,7 @@ impl Connection {
         let output = &mut self.output;
         match (request.try_get_u32().map_err(|_| Error::Protocol)?, scram.as_mut()) {
             (0, _) => {}
+            (3 | 5, _) if target.node_name.is_some() => return Err(impostor()),
             (3, _) => frontend::password_message(target.password.as_bytes(), output)?,
             (5, _) => {
                 let salt = request.try_into().map_err(|_| Error::Protocol)?;
@@ -72,6 +79,10 @@ impl Connection {
     }
 }
 
+fn impostor() -> Error {
+    Error::Setup("the server does not log in by SCRAM, so it is no node of this cluster".into())
+}
+
 async fn dial(target: &Target, address: &str) -> Result<Box<dyn Stream>, Error> {
     let mut socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
@@ -84,7 +95,7 @@ async fn dial(target: &Target, address: &str) -> Result<Box<dyn Stream>, Error> 
         return Ok(Box::new(socket));
     }
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-    let name = ServerName::try_from(host.to_owned())
+    let name = ServerName::try_from(target.node_name.unwrap_or(host).to_owned())
         .map_err(|_| Error::Setup(format!("{host} is not a host name")))?;
     Ok(Box::new(tokio_rustls::TlsConnector::from(tls.clone()).connect(name, socket).await?))
 }

@@ -44,6 +44,7 @@ impl Password {
 pub(super) struct Scram {
     nonce: String,
     server_signature: Option<hmac::Tag>,
+    is_proved: bool,
 }
 
 fn sign(key: &[u8], text: &str) -> hmac::Tag {
@@ -52,7 +53,13 @@ fn sign(key: &[u8], text: &str) -> hmac::Tag {
 
 impl Scram {
     pub(super) fn new() -> Self {
-        Self { nonce: BASE64_STANDARD.encode(rand::random::<[u8; 18]>()), server_signature: None }
+        let nonce = BASE64_STANDARD.encode(rand::random::<[u8; 18]>());
+        Self { nonce, server_signature: None, is_proved: false }
+    }
+
+    /// Whether the server has shown that it knows the password.
+    pub(super) fn is_proved(&self) -> bool {
+        self.is_proved
     }
 
     pub(super) fn first_message(&self) -> String {
@@ -77,8 +84,9 @@ impl Scram {
         Some(format!("{reply},p={}", BASE64_STANDARD.encode(proof)))
     }
 
-    pub(super) fn check_server(&self, outcome: &[u8]) -> Option<()> {
+    pub(super) fn check_server(&mut self, outcome: &[u8]) -> Option<()> {
         let claimed = BASE64_STANDARD.decode(outcome.strip_prefix(b"v=")?).ok()?;
-        (claimed == self.server_signature?.as_ref()).then_some(())
+        self.is_proved = claimed == self.server_signature?.as_ref();
+        self.is_proved.then_some(())
     }
 }

@@ -24,6 +24,16 @@ pub struct Target {
     pub(super) database: String,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) tls_required: bool,
+    /// Set if the servers are known to be one cluster's nodes: the name that their certificates carry.
+    /// Those speak SCRAM, so whoever asks for the password in another way, or for none, is an impostor.
+    pub(super) node_name: Option<&'static str>,
+}
+
+/// Leaves the password out.
+impl std::fmt::Debug for Target {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{}@{}", self.user, self.addresses.join(","))
+    }
 }
 
 impl Target {
@@ -59,7 +69,14 @@ impl Target {
             database: config.get_dbname().unwrap_or(user).to_owned(),
             tls: if mode == SslMode::Disable { None } else { Some(tls_config(authority)?) },
             tls_required: mode == SslMode::Require || authority.is_some(),
+            node_name: None,
         })
+    }
+
+    /// Accepts only servers that prove by SCRAM that they know the password, and whose certificates,
+    /// if those are checked, carry `name`.
+    pub fn only_nodes_named(self, name: &'static str) -> Self {
+        Self { node_name: Some(name), ..self }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{Lobby, Tls, greeting};
+use super::{Lobby, Tls, greeting, strangers_thread};
 use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -32,6 +33,13 @@ const MAX_HANDSHAKES: usize = 2048;
 const MAX_ACCEPTED_LINKS: usize = 16384;
 const LISTEN_BACKLOG: u32 = 4096;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Accepts connections, and keeps each until its peer has proved to be a member.
+static HANDSHAKES: LazyLock<tokio::runtime::Runtime> =
+    LazyLock::new(|| strangers_thread("handshakes").expect("a thread can be started"));
+
+/// A socket whose handshake is done, and its TLS session if it has one.
+type Greeted<Socket> = (Socket, Option<rustls::Connection>);
 
 pub struct TcpNetwork(Arc<Endpoint>);
 
@@ -63,8 +71,14 @@ impl TcpNetwork {
 
 impl Network for TcpNetwork {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
-        let _runtime = self.0.runtime.enter();
-        self.0.runtime.spawn(self.0.clone().accept_all(bind(address)?, inbox));
+        let _runtime = HANDSHAKES.enter();
+        let accepting = HANDSHAKES.spawn(self.0.clone().accept_all(bind(address)?, inbox));
+        // So the port is closed when the host's own runtime ends.
+        let accepting = StopsTask(accepting);
+        self.0.runtime.spawn(async move {
+            let _accepting = accepting;
+            std::future::pending::<()>().await;
+        });
         Ok(())
     }
 
@@ -81,6 +95,14 @@ impl Network for TcpNetwork {
             }
         });
         link
+    }
+}
+
+struct StopsTask(JoinHandle<()>);
+
+impl Drop for StopsTask {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }
 
@@ -118,25 +140,38 @@ impl Endpoint {
             };
             let (endpoint, inbox, place) = (self.clone(), inbox.clone(), lobby.enter(peer.ip()));
             tokio::spawn(async move {
-                match place.during(endpoint.handshake(socket, Side::Listener)).await {
-                    Some(greeted) => endpoint.serve_accepted(greeted, peer, &inbox).await,
+                let handshake = async {
+                    let (socket, session) = endpoint.handshake(socket, Side::Listener).await?;
+                    io::Result::Ok((socket.into_std()?, session))
+                };
+                match place.during(handshake).await {
+                    Some(Ok(member)) => {
+                        endpoint.runtime.clone().spawn(async move {
+                            endpoint.serve_accepted(member, peer, &inbox).await;
+                            drop(link);
+                        });
+                    }
+                    Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                        endpoint.complain(&peer.to_string(), &error);
+                    }
+                    Some(Err(_)) => {}
                     None => endpoint
                         .complain(&peer.to_string(), &io::Error::other("too many handshakes")),
                 }
-                drop(link);
             });
         }
     }
 
     async fn serve_accepted(
         &self,
-        greeted: io::Result<Connection>,
+        (socket, session): Greeted<std::net::TcpStream>,
         peer: SocketAddr,
         inbox: &Inbox,
     ) {
         let channel = Channel::new(self.traffic.clone());
         let link = Arc::new(Handle(channel.clone()));
-        let error = match greeted {
+        let error = match TcpStream::from_std(socket).map(|socket| Connection::new(socket, session))
+        {
             Ok(connection) => channel.serve(connection, &Arc::downgrade(&link), inbox).await,
             Err(error) => error,
         };
@@ -162,8 +197,9 @@ impl Endpoint {
                 self.handshake(socket, Side::Dialler).await
             };
             let (error, in_handshake) = match Box::pin(connected).await {
-                Ok(connection) => {
+                Ok((socket, session)) => {
                     outage = None;
+                    let connection = Connection::new(socket, session);
                     let since = Instant::now();
                     let error = channel.serve(connection, handle, inbox).await;
                     if since.elapsed() > SETTLED_AFTER {
@@ -187,7 +223,7 @@ impl Endpoint {
         }
     }
 
-    async fn handshake(&self, mut socket: TcpStream, side: Side) -> io::Result<Connection> {
+    async fn handshake(&self, mut socket: TcpStream, side: Side) -> io::Result<Greeted<TcpStream>> {
         socket.set_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&probes)?;
@@ -195,11 +231,11 @@ impl Endpoint {
         let handshake = async {
             greeting::exchange(&mut socket, self.tls.is_some()).await?;
             let (socket, session) = match (&self.tls, side) {
-                (None, _) => return Ok(Connection::new(socket, None)),
+                (None, _) => return Ok((socket, None)),
                 (Some(tls), Side::Dialler) => tls.connect(socket).await?,
                 (Some(tls), Side::Listener) => tls.accept(socket).await?,
             };
-            Ok(Connection::new(socket, Some(session)))
+            Ok((socket, Some(session)))
         };
         // Boxed, or every link's task would keep room for a TLS handshake all its life.
         timeout(HANDSHAKE_LIMIT, Box::pin(handshake)).await?

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle};
 
 use super::timer;
 use crate::{Instant, Priority, Runtime};
@@ -24,6 +24,12 @@ impl TokioRuntime {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self { handle: Handle::current(), cores }
     }
+}
+
+/// A runtime of one thread, for work that a stranger can cause. However much of that there is, it takes
+/// one core at most, and no turn from the threads that carry the log and the lease.
+pub fn strangers_thread(name: &str) -> std::io::Result<tokio::runtime::Runtime> {
+    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
 }
 
 /// Unlike `CLOCK_MONOTONIC` this counts through a suspend, as a lease must.

@@ -114,22 +114,21 @@ async fn start(
     let url = console::url(&node.public(&http_address), tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
-    let serve_http = |routes: Router| {
-        tokio::spawn(http::serve(listener, tls, routes.route("/metrics", get(scrape))))
-    };
+    let serve_http =
+        |routes: Router| http::start(listener, tls, routes.route("/metrics", get(scrape)));
 
     match node.role {
         Role::Db => {
             let db = Db::start(cluster, node, host, url)?;
-            serve_http(controls.db.get_or_init(|| db).routes(cluster, host)?);
+            serve_http(controls.db.get_or_init(|| db).routes(cluster, host)?)?;
         }
         Role::Meta => {
-            serve_http(Router::new());
+            serve_http(Router::new())?;
             let folder = folder.context("the metadata store has no data folder")?;
             ledgerline_meta::embedded::serve(host, folder, &node.listen.to_string())?;
         }
         Role::Storage => {
-            serve_http(Router::new());
+            serve_http(Router::new())?;
             let folder = folder.context("the node has no data folder")?;
             let config = storage_config(cluster, node, url);
             ledgerline_storage::start(

@@ -11,8 +11,9 @@ use ledgerline_log::Epoch;
 use ledgerline_protocol::message::{Ask, Fence, Reply, Request};
 use ledgerline_protocol::{History, NodeId, View, codec};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio_postgres::Client;
 
 use crate::harness::{
@@ -289,5 +290,86 @@ async fn grants_bind_on_replicas_too_and_no_error_quotes_a_row_that_may_not_be_r
         until("the grant arrives", async || query(&clerk, sql).await.ok()).await;
         query(&admin, &format!("REVOKE {right} FROM clerk")).await.unwrap();
         until("it is denied again", async || is_denied().await.then_some(())).await;
+    }
+}
+
+/// The processor time that a process's threads of one name have used, in clock ticks.
+fn ticks_of_threads(pid: impl std::fmt::Display, name: &str) -> u64 {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    let stats = threads.filter_map(|it| std::fs::read_to_string(it.ok()?.path().join("stat")).ok());
+    let ticks = |stat: String| {
+        let (_, fields) = stat.split_once(&format!(" ({name}) "))?;
+        Some(fields.split(' ').skip(11).take(2).map(|it| it.parse::<u64>().unwrap()).sum::<u64>())
+    };
+    stats.filter_map(ticks).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_scrapes_takes_no_time_from_the_threads_that_carry_the_log() {
+    let cluster = Cluster::up("--replicas 0").await;
+    let pid = cluster.status().await.writer().pid.unwrap();
+    let ticks = || ["net", "http"].map(|threads| ticks_of_threads(pid, threads));
+    let requests = b"GET /metrics HTTP/1.1\r\nHost: x\r\n\r\n".repeat(200);
+    let last = b"GET /metrics HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n";
+    let before = ticks();
+    let mut spent = [0, 0];
+    while spent.iter().sum::<u64>() < 200 {
+        let address = ("127.0.0.1", cluster.site.first_port + 2);
+        let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+        socket.write_all(&[&requests[..], last].concat()).await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+        let now = ticks();
+        spent = [now[0] - before[0], now[1] - before[1]];
+    }
+    let [net, http] = spent;
+    assert!(net < http, "the network's threads took {net} ticks, and HTTP's {http}");
+}
+
+/// Declines TLS and asks for the password in clear. Passes on all that each visitor has sent.
+async fn impersonate(door: tokio::net::TcpListener, visits: UnboundedSender<Vec<u8>>) {
+    const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+    const ASK_FOR_PASSWORD: [u8; 9] = [b'R', 0, 0, 0, 8, 0, 0, 0, 3];
+    loop {
+        let (mut peer, visits) = (door.accept().await.unwrap().0, visits.clone());
+        tokio::spawn(async move {
+            let mut heard = Vec::new();
+            peer.read_buf(&mut heard).await?;
+            if heard == SSL_REQUEST {
+                peer.write_all(b"N").await?;
+                peer.read_buf(&mut heard).await?;
+            }
+            heard.reserve(1 << 10);
+            let answer = async {
+                peer.write_all(&ASK_FOR_PASSWORD).await?;
+                peer.read_buf(&mut heard).await
+            };
+            answer.await.ok();
+            visits.send(heard).map_err(std::io::Error::other)
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tools_do_not_give_the_password_to_an_impostor() {
+    for flags in ["--replicas 0", "--replicas 0 --no-tls"] {
+        let cluster = Cluster::up(flags).await;
+        let password = cluster.secret("password");
+        cluster.kill(&["db-1"]).await;
+        let address = format!("127.0.0.1:{}", cluster.site.first_port);
+        let record = format!("audit record --out {}", cluster.site.path("record").display());
+        let (visits, mut heard) = tokio::sync::mpsc::unbounded_channel();
+        let impostor = tokio::spawn(impersonate(real::bind(&address).unwrap(), visits));
+        for tool in ["bench --riders 100", &record, "verify"] {
+            let mut tool = cluster.command(tool).kill_on_drop(true).spawn().unwrap();
+            // A visit of the tool before may still come, and each tool keeps trying.
+            for _ in 0..3 {
+                let said = tokio::select! {
+                    said = heard.recv() => said.unwrap(),
+                    _ = tool.wait() => break,
+                };
+                assert!(!String::from_utf8_lossy(&said).contains(&password), "with {flags}");
+            }
+        }
+        impostor.abort();
     }
 }
