@@ -28,3 +28,6 @@ A printer for the commonest kinds of bound expression (`bind/spelling.rs`) now w
 that moment, and serves `pg_get_constraintdef` too. The disk format is still SQL. Text had one more
 hole: a new overload took over the calls of old views and checks. They now see only the functions
 that they named when they were stored.
+
+**Later still: choices are recorded by location.** Rewriting by spelling gave [wrong answers](bugs/Q4-stored-sql-calls-another-function.md).
+The binder now says what each call, qualifier and literal meant where it stood, and the text is bound again before it is stored.

@@ -3,7 +3,7 @@
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
-use crate::bind::{Binder, Found, LocalLiteral};
+use crate::bind::{Binder, Choices, Found};
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::{Run, RunState};
 use crate::expr::{Expr, Kind, Scope};
@@ -20,7 +20,8 @@ pub struct Scalar {
     /// The table's columns that it reads.
     pub columns: Vec<ColumnId>,
     pub volatility: Volatility,
-    pub(crate) literals: Vec<LocalLiteral>,
+    /// Only if it was compiled to be stored.
+    pub(crate) choices: Option<Box<Choices>>,
     /// Whether it calls a routine that reads with its caller's snapshot.
     needs_snapshot: bool,
     expr: Expr,
@@ -56,13 +57,22 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        let mut binder = Binder::new(cx, &[], None).storing();
+        Scalar::compile_over(cx, Binder::new(cx, &[], None).storing(), node, table, place)
+    }
+
+    pub(crate) fn compile_over(
+        cx: &Context,
+        mut binder: Binder<'_>,
+        node: &Node,
+        table: Option<&Relation>,
+        place: &'static str,
+    ) -> Result<Scalar> {
         let expr = pure(|| binder.lone_expr(node, table, place))?;
         Ok(Scalar::bound(cx, &expr, binder.found))
     }
 
     fn bound(cx: &Context, expr: &Expr, found: Found) -> Scalar {
-        Scalar { literals: found.literals.unwrap_or_default(), ..Scalar::new(cx, expr, found.uses) }
+        Scalar { choices: found.choices, ..Scalar::new(cx, expr, found.uses) }
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
@@ -72,7 +82,7 @@ impl Scalar {
             uses,
             columns: expr.columns().iter().map(|id| id.0).collect(),
             volatility: expr.volatility(),
-            literals: Vec::new(),
+            choices: None,
             needs_snapshot: expr.find(&is_stable_call).is_some(),
             expr: lower_over_table(cx, expr),
         }
@@ -101,7 +111,7 @@ impl Scalar {
         let converted = Binder::new(cx, &[], None).try_coerce_to_fit(self.expr, ty, typmod, how)?;
         Ok(converted.map(|expr| Scalar {
             columns: self.columns,
-            literals: self.literals,
+            choices: self.choices,
             ..Scalar::new(cx, &expr, self.uses)
         }))
     }

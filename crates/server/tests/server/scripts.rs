@@ -37,7 +37,7 @@ macro_rules! scripts {
 
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
-scripts!(stored_text);
+scripts!(stored_text stored_meaning);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(changing_row_types stable_snapshots generated_columns interval_fields);
 scripts!(routine_commits routine_returns retyped_indexes);

@@ -87,8 +87,11 @@ impl Binder<'_> {
             [] => return Err(malformed()),
         };
         let (mut args, names) = self.arguments(&call.args)?;
+        let given = self.choices().map(|_| args.iter().map(|arg| arg.ty.clone()));
+        let given: Vec<_> = given.into_iter().flatten().collect();
         if call.func_variadic {
             if let Some(bound) = self.with_array(schema, name, &args, &names)? {
+                self.note_call(call, &given, &names, &bound);
                 return self.as_function(call, name, bound);
             }
             let spread = args.pop().filter(|last| matches!(last.kind, Kind::Array));
@@ -133,6 +136,7 @@ impl Binder<'_> {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
         let bound = self.plain_call(schema, name, args, &names)?;
+        self.note_call(call, &given, &names, &bound);
         if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
             return self.aggregate(call, function, bound.args, bound.ty);
         }

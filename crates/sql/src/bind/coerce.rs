@@ -5,11 +5,11 @@ use ledgerline_value::{
     common_type, error, wire,
 };
 
-use super::{Binder, LocalLiteral};
+use super::Binder;
 use crate::catalog::Column;
 use crate::expr::{Expr, Kind};
 
-fn involves_time(ty: &Type) -> bool {
+pub(super) fn involves_time(ty: &Type) -> bool {
     match ty {
         Type::Array(element) => involves_time(element),
         Type::Composite(ty) => ty.fields.iter().any(|field| involves_time(&field.ty)),
@@ -56,6 +56,7 @@ impl Binder<'_> {
             Kind::Const(text) if expr.ty == Type::Unknown => {
                 let value =
                     cast.apply(&self.cx.env, text.clone()).map_err(|error| error.at(location))?;
+                self.note_literal(location, ty, &value);
                 match &value {
                     Value::Reg(oid, _) => self.note_use(*oid),
                     Value::Enum(label)
@@ -74,11 +75,10 @@ impl Binder<'_> {
                 if !involves_time(ty) || self.reads_alike_everywhere(&cast, text, &value) {
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
                 }
-                if let Some(literals) = self.found.literals.as_mut().filter(|_| !self.in_stored_sql)
-                {
-                    let written = text.as_str().unwrap_or_default().to_owned();
-                    let fixed = wire::to_text(&self.cx.env, &value).to_string();
-                    literals.push(LocalLiteral { location, written, fixed });
+                let env = &self.cx.env;
+                if let Some(choices) = self.choices() {
+                    let fixed = wire::to_text(env, &value).to_string();
+                    choices.spellings.entry(location).or_default().insert(fixed);
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
                 }
             }

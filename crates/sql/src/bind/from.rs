@@ -7,6 +7,7 @@ use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
 
+use super::choices::Meaning;
 use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, Item, Place, Query, each, inner, malformed, naming, required, strings};
@@ -33,7 +34,7 @@ pub(super) fn aliased(mut item: Item, alias: Option<&Alias>) -> Result<Item> {
         );
     }
     item.columns.iter_mut().zip(names).for_each(|((name, _), new)| *name = new.to_owned());
-    Ok(Item { name: alias.aliasname.clone(), schema: None, ..item })
+    Ok(Item { name: alias.aliasname.clone(), schema: None, mention: None, ..item })
 }
 
 pub(super) fn check_names(earlier: &[Item], later: &[Item]) -> Result<()> {
@@ -70,6 +71,7 @@ impl Binder<'_> {
             self.level().items.extend(source.items);
             query = query.join(JoinKind::Inner, source.query, Vec::new());
         }
+        self.note_namesakes();
         Ok(query)
     }
 
@@ -126,6 +128,9 @@ impl Binder<'_> {
             self.cx.refuse_foreign_temporary(relation.schema)?;
         }
         self.note_use(relation.oid);
+        if let Some(choices) = self.choices() {
+            choices.meanings.push(Meaning::Relation(relation.oid));
+        }
         Ok(relation.clone())
     }
 
@@ -187,7 +192,7 @@ impl Binder<'_> {
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }
-        Ok((query, self.relation_item(&relation, &ids)))
+        Ok((query, Item { mention: Some(name.location), ..self.relation_item(&relation, &ids) }))
     }
 
     pub(super) fn relation_item(&self, relation: &Relation, ids: &[ColId]) -> Item {

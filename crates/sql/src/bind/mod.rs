@@ -2,6 +2,7 @@
 //! chosen, and privileges are checked. Every clause is either bound or refused.
 
 mod call;
+mod choices;
 mod coerce;
 mod doomed;
 mod expr;
@@ -25,6 +26,7 @@ mod write;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use choices::{Choices, Location, RoutineCall};
 pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, error};
@@ -34,7 +36,7 @@ use pg_query::protobuf::Node;
 pub use scope::Place;
 use scope::{Item, Level};
 pub use select::Query;
-pub use spelling::spell;
+pub use spelling::{spell, spell_stored};
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 
 use crate::catalog::{ColumnId, FIRST_USER_OID, Oid, Privileges, Relation, SearchPath};
@@ -97,7 +99,7 @@ pub struct Found {
     /// Only for a view's query.
     pub references: Option<Box<References>>,
     /// Only for SQL that will be stored.
-    pub literals: Option<Vec<LocalLiteral>>,
+    pub choices: Option<Box<Choices>>,
     /// The writes in `WITH`, in order, each with its CTE's id.
     pub writes: Vec<(usize, Write)>,
     /// How the statement is named when a read-only transaction refuses it.
@@ -112,14 +114,6 @@ pub struct Found {
     pub failure: Option<SqlError>,
     /// The first privilege that was missing. Only set by [`Binder::deferring_denials`].
     pub denial: Option<SqlError>,
-}
-
-/// A literal whose meaning depends on the time zone or the clock.
-pub struct LocalLiteral {
-    pub location: i32,
-    pub written: String,
-    /// What it means here and now, spelled so that it means that anywhere.
-    pub fixed: String,
 }
 
 /// Which columns of which relations a query's own text refers to.
@@ -187,9 +181,9 @@ impl<'a> Binder<'a> {
         self.storing()
     }
 
-    /// Reads every literal now, and notes those that would later be read otherwise.
+    /// Reads every literal now, and notes what it and each name meant.
     pub fn storing(mut self) -> Binder<'a> {
-        self.found.literals = Some(Vec::new());
+        self.found.choices = Some(Box::default());
         self
     }
 

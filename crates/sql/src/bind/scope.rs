@@ -6,7 +6,7 @@ use pg_query::protobuf::{ColumnRef, WindowDef};
 
 use super::select::Locking;
 use super::with::NamedQuery;
-use super::{Binder, Outputs, strings};
+use super::{Binder, Location, Outputs, strings};
 use crate::catalog::Oid;
 use crate::expr::{ColId, Expr, Kind};
 
@@ -52,6 +52,8 @@ pub(super) struct Item {
     pub name: String,
     /// Set if it may also be named with its schema.
     pub schema: Option<String>,
+    /// Where it was written, if it is a relation in `FROM` that goes by its own name.
+    pub mention: Option<Location>,
     pub columns: Vec<(String, Expr)>,
     /// Inside a join, whose own item answers for unqualified names.
     pub qualified_only: bool,
@@ -208,12 +210,20 @@ impl Binder<'_> {
     }
 
     /// `qualifier` ends with the item's name, and may have its schema before that.
-    fn find_item(&self, qualifier: &[&str]) -> Option<&Item> {
-        let (name, schema) = qualifier.split_last()?;
-        let mut items = self.levels.iter().rev().flat_map(|level| &level.items);
-        items.find(|item| {
-            item.name == *name && schema.last().is_none_or(|s| item.schema.as_deref() == Some(s))
-        })
+    pub(super) fn find_item(&self, qualifier: &[&str]) -> Result<Option<&Item>> {
+        let Some((name, schema)) = qualifier.split_last() else { return Ok(None) };
+        for level in self.levels.iter().rev() {
+            let mut named = level.items.iter().filter(|item| {
+                item.name == *name
+                    && schema.last().is_none_or(|s| item.schema.as_deref() == Some(s))
+            });
+            let Some(first) = named.next() else { continue };
+            if named.any(|other| other.schema.is_some() && other.schema != first.schema) {
+                bail!(AMBIGUOUS_ALIAS, "table reference \"{name}\" is ambiguous");
+            }
+            return Ok(Some(first));
+        }
+        Ok(None)
     }
 
     /// Looks only in the current level.
@@ -224,7 +234,7 @@ impl Binder<'_> {
 
     fn find_column(&self, qualifier: &[&str], name: &str) -> Result<Option<Expr>> {
         if !qualifier.is_empty() {
-            return self.find_item(qualifier).map_or(Ok(None), |item| item.column(name));
+            return self.find_item(qualifier)?.map_or(Ok(None), |item| item.column(name));
         }
         for level in self.levels.iter().rev() {
             let mut found = None;
@@ -239,7 +249,7 @@ impl Binder<'_> {
                 return Ok(found);
             }
         }
-        Ok(self.find_item(&[name]).map(Item::whole_row))
+        Ok(self.find_item(&[name])?.map(Item::whole_row))
     }
 
     fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
@@ -270,14 +280,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
-        self.resolve_column(reference).inspect(|found| self.note_references([found]))
+        let found = self.resolve_column(reference)?;
+        self.note_references([&found]);
+        self.note_column(reference, [&found]);
+        Ok(found)
     }
 
     fn resolve_column(&self, reference: &ColumnRef) -> Result<Expr> {
         let parts = strings(&reference.fields);
         if is_star(reference) {
             let row =
-                self.find_item(&parts).map(Item::whole_row).or_else(|| self.find_variable(&parts));
+                self.find_item(&parts)?.map(Item::whole_row).or_else(|| self.find_variable(&parts));
             return row.ok_or_else(|| missing_table(parts.last().unwrap_or(&"*")));
         }
         let (name, qualifier) = parts.split_last().ok_or_else(super::malformed)?;
@@ -300,7 +313,7 @@ impl Binder<'_> {
         let Some(table) = qualifier.last() else {
             return error!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         };
-        if let Some(item) = self.find_item(qualifier) {
+        if let Ok(Some(item)) = self.find_item(qualifier) {
             let row = [item.whole_row().ty];
             let mut routines =
                 self.cx.catalog.find_functions(&self.path, "", name).into_iter().flatten();
@@ -327,6 +340,7 @@ impl Binder<'_> {
         let columns = self.resolve_star(reference)?;
         self.count_nodes(columns.len())?;
         self.note_references(columns.iter().map(|(_, column)| column));
+        self.note_column(reference, columns.iter().map(|(_, column)| column));
         Ok(columns)
     }
 
@@ -340,7 +354,7 @@ impl Binder<'_> {
             let visible = items.iter().filter(|item| !item.qualified_only);
             return Ok(visible.flat_map(|item| item.columns.iter().cloned()).collect());
         };
-        if let Some(item) = self.find_item(&parts) {
+        if let Some(item) = self.find_item(&parts)? {
             return Ok(item.columns.clone());
         }
         let record = self.find_variable(&parts).filter(|it| matches!(it.ty, Type::Composite(_)));

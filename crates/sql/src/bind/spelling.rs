@@ -9,7 +9,7 @@ use pg_query::protobuf::Token;
 
 use super::Binder;
 use crate::Context;
-use crate::catalog::{Namer, Relation};
+use crate::catalog::{Namer, Relation, StoredSql};
 use crate::expr::{Expr, Kind};
 use crate::parse::parse_expression;
 use crate::stack::with_stack;
@@ -26,12 +26,13 @@ const LOST: [Token; 22] = [
 
 /// `sql` is over `table`'s row. If `pretty`, it has only the parentheses that a reader needs.
 pub fn spell(cx: &Context, table: &Relation, sql: &str, pretty: bool) -> Option<String> {
-    if pg_query::scan_tokens(sql).ok()?.iter().any(|token| LOST.contains(&token.token())) {
-        return None;
-    }
-    let mut binder = Binder { keeps_casts: true, ..Binder::new(cx, &[], None).storing() };
-    let expr = binder.lone_expr(&parse_expression(sql).ok()?, Some(table), "a definition").ok()?;
-    Speller { cx, namer: cx.namer(), table, pretty }.whole(&expr)
+    Speller { cx, namer: cx.namer(), table, pretty }.bind_and_write(Binder::new(cx, &[], None), sql)
+}
+
+/// The same for text that is stored and will be again, in which the search path must play no part.
+pub fn spell_stored(cx: &Context, table: &Relation, stored: &StoredSql) -> Option<String> {
+    let speller = Speller { cx, namer: Namer::qualifying(&cx.catalog), table, pretty: false };
+    speller.bind_and_write(Binder::new(cx, &[], None).for_stored_sql(&stored.uses), &stored.sql)
 }
 
 struct Speller<'a> {
@@ -87,6 +88,15 @@ fn is_clear(parent: &Expr, at: usize) -> bool {
 }
 
 impl Speller<'_> {
+    fn bind_and_write(&self, binder: Binder<'_>, sql: &str) -> Option<String> {
+        if pg_query::scan_tokens(sql).ok()?.iter().any(|token| LOST.contains(&token.token())) {
+            return None;
+        }
+        let mut binder = Binder { keeps_casts: true, ..binder.storing() };
+        let node = parse_expression(sql).ok()?;
+        self.whole(&binder.lone_expr(&node, Some(self.table), "a definition").ok()?)
+    }
+
     fn whole(&self, expr: &Expr) -> Option<String> {
         let text = with_stack(|| self.bare(expr))?;
         Some(if is_open(expr) && !self.pretty { format!("({text})") } else { text })
@@ -151,6 +161,8 @@ impl Speller<'_> {
             Kind::Coalesce => call("COALESCE"),
             Kind::Greatest => call("GREATEST"),
             Kind::Least => call("LEAST"),
+            // The binder has given it an argument that cannot be written.
+            Kind::Call(function) if function.name.contains("_populate_record") => None,
             Kind::Int(_, function) | Kind::Call(function) => call(&quote_ident(function.name)),
             Kind::System(function) => call(&quote_ident(function.name)),
             Kind::Routine(function)

@@ -122,9 +122,18 @@ pub(crate) fn translate(
         }
         Kind::Function => {
             let candidates = from.catalog.find_functions(&from.path, schema, name)?;
-            let used = candidates.iter().find(|function| uses.contains(&function.oid));
-            let function = used.and_then(|function| to.catalog.function(function.oid));
-            function.map(|function| (function.oid, to.function(function)))
+            let used = candidates.iter().filter(|function| uses.contains(&function.oid));
+            let mut names = used
+                .filter_map(|function| to.catalog.function(function.oid))
+                .map(|function| (function.oid, to.function(function)));
+            let first = names.next();
+            // Nothing here tells which of its overloads this call is of.
+            if names.any(|(_, name)| first.as_ref().is_some_and(|(_, first)| *first != name)) {
+                return Err(SqlError::unsupported(
+                    "renaming or moving one of two overloads that a view or an expression calls",
+                ));
+            }
+            first
         }
         Kind::Type => from
             .catalog

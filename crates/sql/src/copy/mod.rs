@@ -228,7 +228,11 @@ fn parse_row(
     values: &mut Vec<Value>,
 ) -> Result<()> {
     let mut fields = decoder.fields();
-    if fields.len() > ids.len() {
+    // A row without columns is an empty line, which would otherwise be one empty field.
+    let is_empty_row = ids.is_empty()
+        && format != Format::Binary
+        && decoder.fields().all(|it| it.is_none_or(<[u8]>::is_empty));
+    if fields.len() > ids.len() + usize::from(is_empty_row) {
         bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
     }
     values.clear();

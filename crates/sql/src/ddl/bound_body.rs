@@ -9,11 +9,13 @@ use ledgerline_value::{NO_TYPMOD, Result, SqlError};
 use pg_query::{Node, NodeEnum};
 
 use super::deparse::{deparse, deparse_expression};
-use super::stored::{fix_literals, freeze};
+use super::pin::{confirm_same, pin};
+use super::stored::{all_uses, freeze};
 use super::syntax::{refuse, required};
+use crate::bind::Binder;
 use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid};
 use crate::parse::{Mode, parse};
-use crate::statement::compile_stored;
+use crate::statement::{compile_bound, compile_stored};
 use crate::{Context, Plan, Variable, Variables};
 
 struct Parameters<'a>(&'a Function);
@@ -53,14 +55,17 @@ pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result
     statements(body, &mut texts)?;
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     for text in &mut texts {
-        let plan = compile_stored(
-            cx,
-            &required(&parse(text)?.pop())?.node,
-            &types,
-            &Parameters(function),
-        )?;
-        let fixed = fix_literals(std::mem::take(text), &plan.literals)?;
-        let stored = freeze(cx, &fixed, Mode::Statements, &plan.uses, usize::MAX)?;
+        let parameters = Parameters(function);
+        let node = required(&parse(text)?.pop())?.node.clone();
+        let plan = compile_stored(cx, &node, &types, &parameters)?;
+        let choices = required(&plan.choices)?;
+        let pinned = deparse(&pin(cx, &node, choices)?)?;
+        let stored =
+            freeze(cx, &pinned, Mode::Statements, &all_uses(&plan.uses, choices), usize::MAX)?;
+        let binder = Binder::new(cx, &types, Some(&parameters)).describing();
+        let node = required(&parse(&stored.sql)?.pop())?.node.clone();
+        let again = compile_bound(cx, binder.for_stored_sql(&stored.uses), &node);
+        confirm_same(choices, again.map(|again| again.choices))?;
         uses.extend(stored.uses);
         *text = stored.sql;
     }

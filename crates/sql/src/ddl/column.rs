@@ -13,7 +13,7 @@ use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, refuse, required, text_option};
 use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
-use crate::bind::{bind_default, spell};
+use crate::bind::{bind_default, spell_stored};
 use crate::catalog::{
     Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql, View,
 };
@@ -259,7 +259,7 @@ fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> 
         (from, to) => from == to,
     };
     for expression in table.expressions_mut().into_iter().filter(|it| it.columns.contains(&id)) {
-        match spell(cx, &old, &expression.sql, false) {
+        match spell_stored(cx, &old, expression) {
             Some(sql) => {
                 let StoredSql { sql, uses, .. } =
                     stored::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;

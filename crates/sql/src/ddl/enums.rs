@@ -1,9 +1,8 @@
 //! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
 
 use ledgerline_engine::LockMode;
-use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::{Result, bail, error};
-use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType};
+use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType, Token};
 
 use super::access::MAX_NAME_BYTES;
 use super::dependency::{Item, dependents};
@@ -127,19 +126,38 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     cx.save(ty).await
 }
 
-/// Stored SQL holds labels as strings, and only the binder could tell which strings are labels.
-/// So this looks for the string wherever the type could be in play.
+/// Stored SQL holds labels in strings, and does not say which strings those are. So this looks for the
+/// label in any string where the type could be in play.
 fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
-    let literal = quote_literal(label);
     let users = dependents(&cx.catalog, ty);
     let in_relation = |relation: &Relation| {
         let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
-        relation.definition().is_some_and(|view| view.query.sql.contains(&literal))
+        relation.definition().is_some_and(|view| may_spell(&view.query.sql, label))
             || uses_type
-                && relation.clone().expressions_mut().iter().any(|e| e.sql.contains(&literal))
+                && relation.clone().expressions_mut().iter().any(|e| may_spell(&e.sql, label))
     };
     let mut defaults = cx.catalog.functions().flat_map(|f| &f.parameters).flat_map(|p| &p.default);
     cx.catalog.user_relations().any(|relation| in_relation(relation))
-        || defaults.any(|default| default.sql.contains(&literal))
-        || cx.catalog.functions().any(|it| it.bound.is_some() && it.body.contains(&literal))
+        || defaults.any(|default| may_spell(&default.sql, label))
+        || cx.catalog.functions().any(|it| it.bound.is_some() && may_spell(&it.body, label))
+}
+
+/// Whether some string in `sql` is the label, or an array or a row that may have it as an element.
+fn may_spell(sql: &str, label: &str) -> bool {
+    // Each level of quoting adds only these.
+    let unquoted = |text: &str| text.replace(['\'', '"', '\\'], "");
+    let (label, Ok(tokens)) = (unquoted(label), pg_query::scan_tokens(sql)) else { return true };
+    tokens.iter().filter(|token| token.token() == Token::Sconst).any(|token| {
+        let written = &sql[token.start as usize..token.end as usize];
+        let string = unquoted(written.strip_prefix('E').unwrap_or(written));
+        let is_edge =
+            |next: Option<char>| next.is_none_or(|next| !next.is_alphanumeric() && next != '_');
+        let is_element = |at: usize| {
+            string[at..].strip_prefix(&label).is_some_and(|after| is_edge(after.chars().next()))
+                && is_edge(string[..at].chars().next_back())
+        };
+        string == label
+            || string.trim_start().starts_with(['{', '(', '['])
+                && string.char_indices().any(|(at, _)| is_element(at))
+    })
 }

@@ -206,7 +206,7 @@ pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Res
     {
         return Ok(column_key(table, *id));
     }
-    let expression = stored::expression(cx, node, &scalar)?;
+    let expression = stored::expression(cx, node, &scalar, Some(table))?;
     Ok(plain_key(KeySource::Expression(expression), scalar.ty))
 }
 

@@ -24,6 +24,7 @@ mod maintenance;
 mod materialized;
 pub(crate) mod nested;
 mod owner;
+mod pin;
 mod rename;
 mod rewrite;
 mod role;

@@ -1,23 +1,26 @@
 //! Turning expressions into the text that the catalog stores, and keeping that text valid.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
-use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error, wire};
+use ledgerline_value::{Coercion, Result, Type, Volatility, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, a_const};
 
 use super::deparse::deparse_expression;
+use super::pin::{confirm_same, pin, type_for_cast};
+use super::syntax::required;
 use super::{bound_body, view, view_rows};
-use crate::bind::LocalLiteral;
+use crate::bind::{Binder, Choices};
 use crate::catalog::mentions::{self, Kind};
-use crate::catalog::{Catalog, Column, FIRST_USER_OID, Function, Namer, Oid, Relation, StoredSql};
-use crate::parse::Mode;
-use crate::{Context, Scalar};
+use crate::catalog::{
+    Catalog, Column, FIRST_USER_OID, Function, Namer, Object, Oid, Relation, StoredSql,
+};
+use crate::parse::{Mode, parse_expression};
+use crate::{Context, Scalar, Variables};
 
-/// Qualifies the names in `sql` as the session's search path resolves them. `bound` is what the
-/// binder saw it use, which settles overloaded calls. Column references keep their last
+/// Qualifies the relations and types in `sql` as the session's search path resolves them. Its calls must
+/// be pinned already. `bound` is what the binder saw it use. Column references keep their last
 /// `column_parts` parts, so that they do not repeat a name that may change.
 pub(super) fn freeze(
     cx: &Context,
@@ -33,47 +36,28 @@ pub(super) fn freeze(
         let column_parts = if mention.name() == "*" { column_parts.max(2) } else { column_parts };
         if mention.kind == Kind::Column && mention.parts.len() > column_parts {
             return Ok(Some(dotted(&mention.parts[mention.parts.len() - column_parts..])));
+        } else if mention.kind == Kind::Function {
+            return Ok(None);
         }
         let found = mentions::translate(mention, bound, &from, &to)?;
-        Ok(found.map(|(oid, name)| {
-            uses.push(oid);
-            // Tools look for the cast to tell that a default draws from a sequence.
-            let bare = mention.kind == Kind::ClassLiteral
-                && sql[mention.span.end..].starts_with([')', ',']);
-            if bare { name + "::regclass" } else { name }
-        }))
+        uses.extend(found.as_ref().map(|(oid, _)| *oid));
+        Ok(found.map(|(_, name)| name))
     })?;
-    // No name tells which overload was meant, or which primary key a `GROUP BY` relies on.
-    let unnamed = |oid: Oid| cx.catalog.function(oid).is_some() || cx.catalog.index(oid).is_some();
+    // No name tells which overload was meant, which primary key a `GROUP BY` relies on, or which enum
+    // a label is of.
+    let unnamed = |oid: Oid| {
+        matches!(cx.catalog.object(oid), Some(Object::Function(_) | Object::Enum(_)))
+            || cx.catalog.index(oid).is_some()
+    };
     uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
     uses.sort_unstable();
     uses.dedup();
     Ok(StoredSql { sql, uses, columns: Vec::new() })
 }
 
-/// Respells the literals that depend on the time zone or the clock, which PostgreSQL reads once.
-/// `sql` is not the text that was bound, so they are found by their spelling.
-pub(super) fn fix_literals(sql: String, literals: &[LocalLiteral]) -> Result<String> {
-    if literals.is_empty() {
-        return Ok(sql);
-    }
-    let tokens = pg_query::scan_tokens(&sql).map_err(|it| SqlError::internal(it.to_string()))?;
-    let spans = tokens.iter().map(|token| token.start as usize..token.end as usize);
-    let (mut out, mut copied, mut replaced) = (String::new(), 0, 0);
-    for span in spans.filter(|span| sql[span.clone()].starts_with('\'')) {
-        let alike = literals.iter().filter(|it| quote_literal(&it.written) == sql[span.clone()]);
-        if let [fixed] = Vec::from_iter(alike.map(|it| &it.fixed).collect::<BTreeSet<_>>())[..] {
-            out.extend([&sql[copied..span.start], &quote_literal(fixed)]);
-            (copied, replaced) = (span.end, replaced + 1);
-        }
-    }
-    if replaced != literals.iter().map(|it| it.location).collect::<BTreeSet<_>>().len() {
-        return Err(SqlError::unsupported(
-            "storing one string as a local time and as another type",
-        )
-        .with_hint("Give the time its offset, as in '2020-01-01 00:00+00'."));
-    }
-    Ok(out + &sql[copied..])
+/// What the binder saw stored SQL use, for [`freeze`].
+pub(super) fn all_uses(uses: &[Oid], choices: &Choices) -> Vec<Oid> {
+    uses.iter().chain(&choices.enums).copied().collect()
 }
 
 fn dotted(parts: &[String]) -> String {
@@ -81,27 +65,43 @@ fn dotted(parts: &[String]) -> String {
     parts.iter().map(quote).collect::<Vec<_>>().join(".")
 }
 
-/// Stores an expression that `scalar` was compiled from.
-pub(super) fn expression(cx: &Context, node: &Node, scalar: &Scalar) -> Result<StoredSql> {
-    let stored = freeze(
-        cx,
-        &fix_literals(deparse_expression(node)?, &scalar.literals)?,
-        Mode::Expression,
-        &scalar.uses,
-        1,
-    )?;
+/// Stores an expression over `table`'s row that `scalar` was compiled from.
+pub(super) fn expression(
+    cx: &Context,
+    node: &Node,
+    scalar: &Scalar,
+    table: Option<&Relation>,
+) -> Result<StoredSql> {
+    let stored = store(cx, node, scalar, (table, None), 1)?;
     Ok(StoredSql { columns: scalar.columns.clone(), ..stored })
 }
 
-/// A trigger's `WHEN`, whose columns are qualified by `old` and `new`.
-pub(super) fn trigger_condition(cx: &Context, node: &Node, scalar: &Scalar) -> Result<StoredSql> {
-    freeze(
-        cx,
-        &fix_literals(deparse_expression(node)?, &scalar.literals)?,
-        Mode::Expression,
-        &scalar.uses,
-        2,
-    )
+/// A trigger's `WHEN`, whose columns are qualified by the `versions`, `old` and `new`.
+pub(super) fn trigger_condition(
+    cx: &Context,
+    node: &Node,
+    scalar: &Scalar,
+    versions: &dyn Variables,
+) -> Result<StoredSql> {
+    store(cx, node, scalar, (None, Some(versions)), 2)
+}
+
+fn store(
+    cx: &Context,
+    node: &Node,
+    scalar: &Scalar,
+    (table, variables): (Option<&Relation>, Option<&dyn Variables>),
+    column_parts: usize,
+) -> Result<StoredSql> {
+    let choices = required(&scalar.choices)?;
+    let pinned = Node { node: Some(pin(cx, required(&node.node)?, choices)?) };
+    let uses = all_uses(&scalar.uses, choices);
+    let stored = freeze(cx, &deparse_expression(&pinned)?, Mode::Expression, &uses, column_parts)?;
+    let binder = Binder::new(cx, &[], variables).storing().for_stored_sql(&stored.uses);
+    let again = parse_expression(&stored.sql)
+        .and_then(|node| Scalar::compile_over(cx, binder, &node, table, "a stored expression"));
+    confirm_same(choices, again.map(|again| again.choices))?;
+    Ok(stored)
 }
 
 /// A CHECK or an index's predicate.
@@ -113,7 +113,7 @@ pub(super) fn condition(
     keyword: &str,
 ) -> Result<(Scalar, StoredSql)> {
     let scalar = Scalar::compile_for_table(cx, node, Some(table), place)?;
-    let stored = expression(cx, node, &scalar)?;
+    let stored = expression(cx, node, &scalar, Some(table))?;
     Ok((boolean(cx, scalar, keyword)?, stored))
 }
 
@@ -127,7 +127,7 @@ pub(super) fn boolean(cx: &Context, scalar: Scalar, keyword: &str) -> Result<Sca
 /// A column's default, or `None` for a plain NULL.
 pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Option<StoredSql>> {
     let scalar = Scalar::compile_for_table(cx, node, None, "DEFAULT expression")?;
-    let stored = expression(cx, node, &scalar)?;
+    let stored = expression(cx, node, &scalar, None)?;
     assignable(cx, scalar, column)?;
     let Some(NodeEnum::AConst(constant)) = &node.node else { return Ok(Some(stored)) };
     match &constant.val {
@@ -136,11 +136,7 @@ pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Opti
         // and the clock.
         Some(a_const::Val::Sval(string)) => {
             let value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
-            let ty = match &column.ty {
-                Type::BpChar => "bpchar".to_owned(),
-                Type::Array(element) if **element == Type::BpChar => "bpchar[]".to_owned(),
-                ty => cx.namer().ty(ty, -1),
-            };
+            let ty = type_for_cast(&cx.namer(), &column.ty);
             let sql = format!("{}::{ty}", quote_literal(&wire::to_text(&cx.env, &value)));
             freeze(cx, &sql, Mode::Expression, &[], 1).map(Some)
         }
@@ -166,7 +162,7 @@ pub(super) fn generation(
     if scalar.volatility != Volatility::Immutable {
         bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
     }
-    let stored = expression(cx, node, &scalar)?;
+    let stored = expression(cx, node, &scalar, Some(table))?;
     assignable(cx, scalar, column)?;
     Ok(stored)
 }

@@ -111,7 +111,7 @@ fn condition(cx: &Context, node: &Node, table: &Relation, trigger: &Trigger) -> 
     let Some(scalar) = Scalar::compile_with(cx, binder, node)? else {
         bail!(FEATURE_NOT_SUPPORTED, "cannot use subquery in trigger WHEN condition");
     };
-    let mut when = stored::trigger_condition(cx, node, &scalar)?;
+    let mut when = stored::trigger_condition(cx, node, &scalar, &versions)?;
     stored::boolean(cx, scalar, "WHEN")?;
     for mention in mentions::find(&when.sql, Mode::Expression)? {
         if mention.kind != Kind::Column {

@@ -7,18 +7,19 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
 use super::deparse::deparse;
+use super::pin::{alias_namesakes, confirm_same, pin};
 use super::stored;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
 use super::view_rows;
 use crate::Context;
-use crate::bind::References;
+use crate::bind::{Binder, References};
 use crate::catalog::mentions::{self, Kind, Mention};
 use crate::catalog::{
     Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
 };
 use crate::parse::{Mode, parse};
-use crate::statement::compile_view;
+use crate::statement::{compile_bound, compile_view};
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
     let target = required(&statement.view)?;
@@ -84,9 +85,17 @@ pub(super) fn define(
         bail!(UNDEFINED_PARAMETER, "there is no parameter $1");
     }
     let columns = columns_of_query(&plan, aliases)?;
-    let sql = if aliases.is_empty() { deparse(query)? } else { with_names(query, &columns)? };
-    let sql = stored::fix_literals(sql, &plan.literals)?;
-    let query = stored::freeze(cx, &sql, Mode::Statements, &plan.uses, 2)?;
+    let choices = required(&plan.choices)?;
+    let mut pinned = pin(cx, query, choices)?;
+    alias_namesakes(&mut pinned, choices)?;
+    let uses = stored::all_uses(&plan.uses, choices);
+    let mut query = stored::freeze(cx, &deparse(&pinned)?, Mode::Statements, &uses, 2)?;
+    let node = required(&parse(&query.sql)?.pop())?.node.clone();
+    let binder = Binder::new(cx, &[], None).describing().for_stored_sql(&query.uses);
+    confirm_same(choices, compile_bound(cx, binder, &node).map(|again| again.choices))?;
+    if !aliases.is_empty() {
+        query.sql = with_names(&node, &columns)?;
+    }
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
     let row_sources = view_rows::sources(&cx.catalog, required(&plan.references)?);
     let original = query.sql.clone();

@@ -81,7 +81,7 @@ pub struct Plan {
     pub uses: Vec<Oid>,
     /// Only from [`compile_view`].
     pub(crate) references: Option<Box<crate::bind::References>>,
-    pub(crate) literals: Vec<crate::bind::LocalLiteral>,
+    pub(crate) choices: Option<Box<crate::bind::Choices>>,
     /// Roughly the memory that it takes.
     pub(crate) bytes: usize,
     generation: u64,
@@ -278,7 +278,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
         param_types,
         columns,
         uses: std::mem::take(&mut found.uses),
-        literals: found.literals.take().unwrap_or_default(),
+        choices: found.choices.take(),
         references: found.references.take(),
         generation: cx.catalog.plan_generation(&cx.path),
         path: cx.path.clone(),

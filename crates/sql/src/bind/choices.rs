@@ -1,0 +1,153 @@
+//! What the names and literals of SQL that will be stored meant, by where they were written.
+//!
+//! `ddl/pin.rs` writes these choices into the text, so that it means the same under another search
+//! path, in another time zone, and beside later overloads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_value::{ObjectNames, Type, Value};
+use pg_query::protobuf::{ColumnRef, FuncCall};
+
+use super::coerce::involves_time;
+use super::scope::is_star;
+use super::{Binder, strings};
+use crate::catalog::{Namer, Oid};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+
+/// An offset in the text that was parsed.
+pub type Location = i32;
+
+#[derive(Default)]
+pub struct Choices {
+    /// The calls of users' functions.
+    pub calls: BTreeMap<Location, RoutineCall>,
+    /// The literals that would be read otherwise elsewhere, each with spellings that would not. One that
+    /// was read as two types may have two.
+    pub spellings: BTreeMap<Location, BTreeSet<String>>,
+    /// The literals that were read as something other than a time or a name, and must stay as they are.
+    pub verbatim: BTreeSet<Location>,
+    /// The literals that name a relation.
+    pub class_literals: BTreeSet<Location>,
+    /// The enums whose labels some literal holds.
+    pub enums: BTreeSet<Oid>,
+    /// For each column reference that is qualified by a relation's own name, that relation's mention.
+    pub qualifiers: BTreeMap<Location, Location>,
+    /// The mentions of relations that their names alone do not tell from something else.
+    pub namesakes: BTreeSet<Location>,
+    /// What each name meant, in the order of binding. Two texts that mean the same have the same list.
+    pub meanings: Vec<Meaning>,
+}
+
+pub struct RoutineCall {
+    pub function: Oid,
+    /// For each argument as written, its parameter's type if it had to be converted to that.
+    pub conversions: Vec<Option<Type>>,
+}
+
+#[derive(PartialEq)]
+pub enum Meaning {
+    Relation(Oid),
+    Columns(Vec<ColId>),
+    /// With the function, if it is a user's.
+    Call(Option<Oid>),
+}
+
+fn add_enums(ty: &Type, enums: &mut BTreeSet<Oid>) {
+    match ty {
+        Type::Enum(_) => enums.extend([ty.oid()]),
+        Type::Array(element) => add_enums(element, enums),
+        Type::Composite(row) => row.fields.iter().for_each(|field| add_enums(&field.ty, enums)),
+        _ => {}
+    }
+}
+
+impl Binder<'_> {
+    /// `None` unless the SQL at hand will be stored.
+    pub(super) fn choices(&mut self) -> Option<&mut Choices> {
+        self.found.choices.as_deref_mut().filter(|_| !self.in_stored_sql)
+    }
+
+    /// `given` are the types of the arguments as written, of which the last have `names`.
+    pub(super) fn note_call(
+        &mut self,
+        call: &FuncCall,
+        given: &[Type],
+        names: &[&str],
+        bound: &Expr,
+    ) {
+        let Some(choices) = self.choices() else { return };
+        let function = match &bound.kind {
+            // Otherwise it is a field of a row, or a cast, that is written as a call.
+            Kind::Routine(it) if strings(&call.funcname).pop() == Some(&it.name) => it,
+            _ => return choices.meanings.push(Meaning::Call(None)),
+        };
+        let inputs: Vec<_> = function.inputs().collect();
+        let parameter = |at: usize| match at.checked_sub(given.len() - names.len()) {
+            Some(named) => inputs.iter().find(|it| it.name == names[named]).map(|it| &it.ty),
+            None if function.variadic && !call.func_variadic && at + 1 >= inputs.len() => {
+                inputs.last()?.ty.element()
+            }
+            None => inputs.get(at).map(|it| &it.ty),
+        };
+        // An explicit cast of a row would cut its long strings short.
+        let converts =
+            |from: &Type, to: &Type| from != to && !matches!(to, Type::Record | Type::Composite(_));
+        let conversion = |(at, ty)| parameter(at).filter(|to| converts(ty, to)).cloned();
+        let conversions = given.iter().enumerate().map(conversion).collect();
+        choices.calls.insert(call.location, RoutineCall { function: function.oid, conversions });
+        choices.meanings.push(Meaning::Call(Some(function.oid)));
+    }
+
+    /// Call when a literal has been read as a value of `ty`.
+    pub(super) fn note_literal(&mut self, location: Location, ty: &Type, value: &Value) {
+        let catalog = &self.cx.catalog;
+        let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
+        add_enums(ty, &mut choices.enums);
+        match value {
+            Value::Reg(..) if *ty == Type::RegClass => {
+                choices.class_literals.insert(location);
+            }
+            Value::Reg(oid, _) => {
+                if let Some(name) = Namer::qualifying(catalog).name_of(ty, *oid) {
+                    choices.spellings.entry(location).or_default().insert(name);
+                }
+            }
+            _ => choices.verbatim.extend((!involves_time(ty)).then_some(location)),
+        }
+    }
+
+    /// `found` is what the reference stands for: one value, or a star's columns.
+    pub(super) fn note_column<'e>(
+        &mut self,
+        reference: &ColumnRef,
+        found: impl IntoIterator<Item = &'e Expr>,
+    ) {
+        if self.choices().is_none() {
+            return;
+        }
+        let parts = strings(&reference.fields);
+        let qualifier = &parts[..parts.len().saturating_sub(usize::from(!is_star(reference)))];
+        let mention = |qualifier: &[&str]| self.find_item(qualifier).ok()??.mention;
+        let meant = mention(qualifier);
+        let by_name_alone = qualifier.last().and_then(|name| mention(&[name]));
+        let Some(choices) = self.choices() else { return };
+        choices
+            .meanings
+            .push(Meaning::Columns(ColumnSet::default().and_read_by(found).iter().collect()));
+        choices.qualifiers.extend(meant.map(|meant| (reference.location, meant)));
+        choices.namesakes.extend(meant.filter(|_| meant != by_name_alone));
+    }
+
+    /// Call once a level has all its items. Relations of one name may stand in it, if their schemas differ.
+    pub(super) fn note_namesakes(&mut self) {
+        if self.choices().is_none() {
+            return;
+        }
+        let mut names = BTreeSet::new();
+        let repeated = self.level().items.iter().filter(|item| !names.insert(item.name.clone()));
+        let repeated: Vec<_> = repeated.filter_map(|item| item.mention).collect();
+        if let Some(choices) = self.choices() {
+            choices.namesakes.extend(repeated);
+        }
+    }
+}
