@@ -86,6 +86,8 @@ impl Graft {
                 (bytes <= FILL_BYTES).then_some(cell)
             }));
             let Some(first) = cells.first() else { break };
+            let in_order = |at| (row(at - 1).tree, row(at - 1).key) < (row(at).tree, row(at).key);
+            assert!((rest.start..=rest.start + cells.len()).all(in_order), "a run's keys rise");
             let detail = Detail::without_window(row(rest.start).hint.is_checked());
             self.leaves.push((Key::from_slice(first.key), summarize(&cells, detail, columns)));
             records.format(PageId(0), row(rest.start).tree.0, 0, &cells);

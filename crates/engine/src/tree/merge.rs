@@ -10,7 +10,9 @@ use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
 use super::parents::{Fate, Fences, Lift, Lifts, replace_with};
-use super::plan::{Edit, Spot, changes_keys, push_edits, used_after, write_in_place};
+use super::plan::{
+    BAD_EDIT, Edit, Spot, changes_keys, check_edits, push_edits, used_after, write_in_place,
+};
 use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
@@ -348,7 +350,7 @@ impl<'a> Merger<'a> {
         let search = |page: &Page| {
             place.check(page, 0)?;
             match hint.searched_leaf() == Some(place.id) && hint.lsn == page.lsn() {
-                true => Spot::at(page, hint.place()),
+                true => Spot::at(page, key, hint.place()),
                 false => Spot::search(page, key),
             }
         };
@@ -395,10 +397,13 @@ impl<'a> Merger<'a> {
         let is_root = place.id == place.tree.root();
         let in_place = self.grafts.is_empty() && (is_root || self.has_room_in_batch());
         let cache = self.cache;
-        let plan = |page: &Page| {
+        let plan = |page: &Page| -> Result<Next> {
             if edits.is_empty() {
-                return Next::Nothing;
+                return Ok(Next::Nothing);
             }
+            // Any page that is in the tree passes for its root here.
+            place.tree.check(page, None).map_err(|_| BAD_EDIT)?;
+            check_edits(page, edits)?;
             let has_parent_cell = page.level() == 0 && !is_root;
             let is_cold = has_parent_cell && self.is_cold(place.id, page);
             let effect = Effect {
@@ -409,7 +414,7 @@ impl<'a> Merger<'a> {
                 is_checked,
             };
             if !in_place || !(1..=effect.most_bytes()).contains(&effect.used_after) {
-                return Next::Restructure(page.clone(), effect);
+                return Ok(Next::Restructure(page.clone(), effect));
             }
             self.plan.changes.change(place.id, |mut change| {
                 if page.tree() == NO_TREE {
@@ -418,11 +423,11 @@ impl<'a> Merger<'a> {
                 write_in_place(page, edits, &mut change);
             });
             match has_parent_cell && self.must_visit_parent(place.id, page, effect) {
-                true => Next::MaintainSummary(effect),
-                false => Next::Nothing,
+                true => Ok(Next::MaintainSummary(effect)),
+                false => Ok(Next::Nothing),
             }
         };
-        match read_pinned(cache, place.id, plan).await? {
+        match read_pinned(cache, place.id, plan).await?? {
             Next::Nothing => Ok(()),
             Next::MaintainSummary(effect) => {
                 Box::pin(self.maintain_summary(place, key, edits, effect)).await
@@ -438,7 +443,7 @@ impl<'a> Merger<'a> {
 #[inline]
 fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
     match frame.page.lsn() == hint.lsn {
-        true => Some(Spot::at(&frame.page, hint.place())),
+        true => Some(Spot::at(&frame.page, key, hint.place())),
         false => (frame.reshaped <= hint.lsn).then(|| Spot::search(&frame.page, key)),
     }
 }

@@ -3,12 +3,15 @@
 
 use std::ops::Range;
 
-use ledgerline_log::page::{Cell, Change};
-use ledgerline_log::{Lsn, Page, PageId, Record};
+use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
+use ledgerline_log::{Lsn, Malformed, Page, PageId, Record};
 
 use super::External;
 use crate::Result;
 use crate::cache::Cache;
+
+/// A record that no page could rightly take would ruin that page on all six copies.
+pub(super) const BAD_EDIT: Malformed = Malformed("change to a page, which was not logged");
 
 /// Some of a batch's records, by what the writer's cache does with them.
 #[derive(Default)]
@@ -91,6 +94,7 @@ impl Records {
     }
 
     pub fn format(&mut self, page: PageId, tree: u64, level: u8, cells: &[Cell<'_>]) {
+        assert!(cells.iter().map(Cell::size).sum::<usize>() <= CAPACITY, "the cells fit a page");
         self.change(page, |mut change| {
             change.format(tree, level);
             change.insert(0, cells.iter().copied());
@@ -133,12 +137,16 @@ pub(super) struct Spot {
 impl Spot {
     #[inline]
     pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
-        Self::at(page, page.search(0, key))
+        Self::at(page, key, page.search(0, key))
     }
 
+    /// `place` is what a search for `key` would give.
     #[inline]
-    pub fn at(page: &Page, place: Result<usize, usize>) -> Result<Self> {
+    pub fn at(page: &Page, key: &[u8], place: Result<usize, usize>) -> Result<Self> {
         let (Ok(slot) | Err(slot), present) = (place, place.is_ok());
+        if present && (slot >= page.len() || page.cell(slot).key != key) {
+            return Err(BAD_EDIT.into());
+        }
         let cell = present.then(|| page.cell(slot)).filter(|cell| cell.external);
         let external = cell.map(|cell| External::decode(cell.value)).transpose()?;
         Ok(Self { slot: slot as u16, present, external })
@@ -161,6 +169,45 @@ pub(super) fn push_edits<'a>(edits: &mut Vec<Edit<'a>>, spot: Spot, cell: Option
             push(Action::Remove);
         }
     }
+}
+
+/// Checks that the edits are in order, change no cell twice, and put each new key strictly between its
+/// neighbours. All that is planned from a list of edits relies on this.
+#[inline]
+pub(super) fn check_edits(page: &Page, edits: &[Edit<'_>]) -> Result<()> {
+    // The key in an inner page's first cell means nothing.
+    let keyed = usize::from(page.level() > 0)..page.len();
+    let old_key = |slot: usize| keyed.contains(&slot).then(|| page.cell(slot).key);
+    let (mut first_untouched, mut last_new_key) = (0, None);
+    for (at, edit) in edits.iter().enumerate() {
+        let slot = edit.slot();
+        let is_in_order = slot >= first_untouched;
+        let is_sound = match edit.action {
+            Action::Insert(Cell { key, .. }) => {
+                let is_above = |lower: &[u8]| compare_keys(lower, key).is_lt();
+                let replaces = |next: &Edit<'_>| {
+                    next.slot == edit.slot && matches!(next.action, Action::Remove)
+                };
+                let is_below = |higher: &[u8]| {
+                    compare_keys(key, higher).is_lt()
+                        || key == higher && edits.get(at + 1).is_some_and(replaces)
+                };
+                first_untouched = slot;
+                slot <= page.len()
+                    && last_new_key.replace(key).is_none_or(is_above)
+                    && slot.checked_sub(1).and_then(old_key).is_none_or(is_above)
+                    && old_key(slot).is_none_or(is_below)
+            }
+            Action::Update(_) | Action::Remove => {
+                first_untouched = slot + 1;
+                slot < page.len()
+            }
+        };
+        if !is_in_order || !is_sound {
+            return Err(BAD_EDIT.into());
+        }
+    }
+    Ok(())
 }
 
 /// Whether any cell comes or goes.
@@ -297,5 +344,63 @@ impl<'a> Iterator for Edited<'a> {
                 _ => return Some(self.page.cell(slot)),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn page_with(level: u8, keys: &[&str]) -> Page {
+        let cells: Vec<_> = keys.iter().map(|key| Cell::new(key.as_bytes(), b"")).collect();
+        let (mut records, mut page) = (Records::default(), Page::zeroed());
+        records.format(PageId(0), 1, level, &cells);
+        page.apply(Lsn(1), &records.bytes).unwrap();
+        page
+    }
+
+    #[test]
+    fn edits_that_would_leave_a_page_out_of_order_are_refused() {
+        let insert = |slot, key: &'static str| Edit {
+            slot,
+            action: Action::Insert(Cell::new(key.as_bytes(), b"")),
+        };
+        let update = |slot| Edit { slot, action: Action::Update(b"") };
+        let remove = |slot| Edit { slot, action: Action::Remove };
+        let leaf = page_with(0, &["b", "d"]);
+        let sound: [&[Edit<'_>]; 3] = [
+            &[
+                insert(0, "a"),
+                update(0),
+                insert(1, "c"),
+                insert(1, "cc"),
+                remove(1),
+                insert(2, "e"),
+            ],
+            &[insert(1, "d"), remove(1)],
+            &[remove(0), remove(1)],
+        ];
+        let unsound: [&[Edit<'_>]; 10] = [
+            &[update(0), update(0)],
+            &[update(0), remove(0)],
+            &[update(1), update(0)],
+            &[remove(0), insert(0, "b")],
+            &[insert(1, "c"), insert(1, "c")],
+            &[insert(1, "b")],
+            &[insert(1, "d")],
+            &[insert(0, "c"), remove(0)],
+            &[insert(3, "e")],
+            &[remove(2)],
+        ];
+        assert!(sound.iter().all(|edits| check_edits(&leaf, edits).is_ok()));
+        assert!(unsound.iter().all(|edits| check_edits(&leaf, edits).is_err()));
+        assert!(check_edits(&page_with(1, &["z", "d"]), &[update(0), insert(1, "c")]).is_ok());
+    }
+
+    #[test]
+    fn a_slot_that_holds_another_key_is_refused() {
+        let leaf = page_with(0, &["b", "d"]);
+        assert!(Spot::at(&leaf, b"d", Ok(1)).is_ok());
+        assert!(Spot::at(&leaf, b"d", Ok(0)).is_err() && Spot::at(&leaf, b"d", Ok(2)).is_err());
     }
 }

@@ -20,7 +20,8 @@ use ledgerline_log::{Lsn, Page, PageId};
 use rustc_hash::FxHashMap;
 
 use super::plan::{
-    Edit, Edited, Spot, changes_keys, edited_cells, push_edits, used_after, write_in_place,
+    BAD_EDIT, Edit, Edited, Spot, changes_keys, check_edits, edited_cells, push_edits, used_after,
+    write_in_place,
 };
 use super::split::{Child, FILL_BYTES, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
@@ -234,18 +235,23 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
         let detail = Detail::without_window((self.row)(rows.start).hint.is_checked());
         let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
-        let mut next = 0;
+        let (mut next, mut last_key) = (0, None);
         for Row { key, value, .. } in rows.map(&self.row) {
+            // A key that is inserted and then deleted would give one edit, and pass the check below.
+            if last_key.replace(key).is_some_and(|last| compare_keys(last, key).is_ge()) {
+                return Err(BAD_EDIT.into());
+            }
             // An update of a range finds each row in the slot after the last one's.
             let is_next = next < page.len() && page.cell(next).key == key;
             let place = if is_next { Ok(next) } else { page.search(0, key) };
             next = place.map_or_else(|gap| gap, |slot| slot + 1);
-            let spot = Spot::at(page, place)?;
+            let spot = Spot::at(page, key, place)?;
             if spot.external.is_some() || value.is_some_and(|it| External::is_needed(key, it)) {
                 return Ok(None);
             }
             push_edits(&mut edits, spot, value.map(|value| Cell::new(key, value)));
         }
+        check_edits(page, &edits)?;
         let used = used_after(page, &edits);
         if (1..=CAPACITY).contains(&used) {
             let Staged { records, leaves, watch, .. } = &mut self.staged;
@@ -253,6 +259,8 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             write_in_place(page, &edits, &mut Change(records));
             let allowed = MAX_RECORD_BYTES * (leaves.len() + 1) / watch.0.len();
             if records.len() <= allowed {
+                // The leaf may not be cached at the commit, and then no page would test the record.
+                page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;
                 let summary = (changes_keys(&edits) || used > page.used())
                     .then(|| summary_of(&edited_cells(page, &edits))[..].into());
                 return Ok(Some(Outcome::Record(start..records.len(), summary)));
