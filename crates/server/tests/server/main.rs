@@ -1,6 +1,7 @@
 //! The server as its clients meet it: real sockets, over a volume in memory.
 
 mod bad_input;
+mod catalog_size;
 mod commutative;
 mod concurrent_ddl;
 mod extended;

@@ -97,7 +97,7 @@ impl CatalogCache {
             base = Arc::new(amended);
         }
         *catalog = match &catalog.changes {
-            Some(changes) => Arc::new(catalog.rebased(&changes.objects, base)),
+            Some(changes) => Arc::new(catalog.rebased(changes, base)),
             None => base,
         };
         Ok(())

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use ledgerline_engine::{RowLock, Transaction, TreeId, Wait};
 use ledgerline_value::Result;
 
-use super::encoding::encode;
+use super::encoding::plain_bytes;
 use super::load::{differences, needs_linking};
+use super::size::Growth;
 use super::store::{HEADER_KEY, Header, Origin};
 use super::{Catalog, CatalogCache, Claim, Index, Object, Oid};
 use crate::EngineResult;
@@ -19,6 +20,7 @@ pub(super) struct Changes {
     /// The objects that it has saved or erased. It holds their claims, so no other transaction has
     /// changed them since.
     pub objects: BTreeSet<Oid>,
+    pub growth: Growth,
 }
 
 impl Catalog {
@@ -50,7 +52,7 @@ impl Catalog {
     /// catalog `kept` or altogether.
     #[inline]
     pub(crate) fn objects_undone(&self, kept: Option<&Catalog>) -> Vec<Oid> {
-        let Some(Changes { base, objects }) = &self.changes else { return Vec::new() };
+        let Some(Changes { base, objects, .. }) = &self.changes else { return Vec::new() };
         let stays = |oid| base.object(oid).or_else(|| kept?.object(oid)).is_some();
         objects.iter().copied().filter(|&oid| !stays(oid)).collect()
     }
@@ -75,10 +77,12 @@ impl Catalog {
         self: &mut Arc<Self>,
         txn: &mut Transaction,
         object: Object,
+        role: Oid,
     ) -> Result<()> {
-        let (oid, value) = (object.oid(), encode(&object));
+        let (oid, value) = (object.oid(), self.encode_object(&object)?);
+        let growth = self.growth_with(oid, plain_bytes(&value), self.is_superuser(role))?;
         let must_link = needs_linking(self.object(oid), Some(&object));
-        let catalog = self.change(Some(oid));
+        let catalog = self.change(Some((oid, growth)));
         catalog.insert(object);
         if must_link {
             catalog.link_types();
@@ -91,18 +95,21 @@ impl Catalog {
         txn: &mut Transaction,
         oid: Oid,
     ) -> Result<()> {
-        self.change(Some(oid)).remove(oid);
+        let growth = self.growth_with(oid, 0, false)?;
+        self.change(Some((oid, growth))).remove(oid);
         txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
     }
 
-    fn change(self: &mut Arc<Self>, object: Option<Oid>) -> &mut Catalog {
+    fn change(self: &mut Arc<Self>, object: Option<(Oid, Growth)>) -> &mut Catalog {
         let base = (!self.is_changed()).then(|| self.clone());
         let catalog = Arc::make_mut(self);
         if let Some(base) = base {
-            catalog.changes = Some(Changes { base, objects: BTreeSet::new() });
+            let (objects, growth) = Default::default();
+            catalog.changes = Some(Changes { base, objects, growth });
         }
-        if let Some(changes) = &mut catalog.changes {
-            changes.objects.extend(object);
+        if let (Some(changes), Some((oid, growth))) = (&mut catalog.changes, object) {
+            changes.objects.insert(oid);
+            changes.growth = growth;
         }
         catalog.origin = Origin::Changed;
         (catalog.header.generation, catalog.plans.own) = rand::random();
@@ -110,7 +117,8 @@ impl Catalog {
     }
 
     /// The same changes, over a newer `base`.
-    pub(super) fn rebased(&self, objects: &BTreeSet<Oid>, base: Arc<Catalog>) -> Catalog {
+    pub(super) fn rebased(&self, changes: &Changes, base: Arc<Catalog>) -> Catalog {
+        let objects = &changes.objects;
         let mut catalog = Catalog::clone(&base);
         objects.iter().for_each(|&oid| catalog.remove(oid));
         for object in objects.iter().filter_map(|&oid| self.object(oid)) {
@@ -121,7 +129,7 @@ impl Catalog {
         }
         (catalog.origin, catalog.withheld) = (Origin::Changed, self.withheld.clone());
         (catalog.header.generation, catalog.plans.own) = (rand::random(), self.plans.own);
-        catalog.changes = Some(Changes { base, objects: objects.clone() });
+        catalog.changes = Some(Changes { base, ..changes.clone() });
         catalog
     }
 }
@@ -129,10 +137,13 @@ impl Catalog {
 impl CatalogCache {
     /// Writes the header, as the last thing that a transaction with changes does before it commits.
     /// Commits of DDL take turns here, and only here.
-    pub(crate) async fn seal(&self, txn: &mut Transaction) -> Result<()> {
+    pub(crate) async fn seal(&self, txn: &mut Transaction, catalog: &Catalog) -> Result<()> {
         txn.lock_row(TreeId::CATALOG, HEADER_KEY, RowLock::NoKeyUpdate, Wait::Block).await.sql()?;
         // New versions then come no faster than they can be read, so no queue of readers builds up.
-        self.newest(txn).await?;
+        let newest = self.newest(txn).await?;
+        if let Some(changes) = &catalog.changes {
+            changes.growth.check(&newest)?;
+        }
         let header = Header { generation: rand::random(), next_oid: self.next_oid() };
         txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()
     }

@@ -5,6 +5,7 @@
 //! erase it with the object's next change. `docs/formats.md` has the rules.
 
 use std::fmt::Display;
+use std::io;
 
 use ledgerline_value::{Result, SqlError, error};
 use serde::Serialize;
@@ -16,10 +17,41 @@ pub const CATALOG_VERSION: u8 = 9;
 /// LZ4 cannot expand its input further, so this bounds what a false length can make us allocate.
 const MAX_EXPANSION: usize = 255;
 
-/// A table repeats the same field names for each column and index, so LZ4 halves its size.
+/// For a value that no client can make large.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let tagged = rmp_serde::to_vec_named(value).expect("catalog structs always encode");
-    lz4_flex::compress_prepend_size(&tagged)
+    encode_within(value, u32::MAX as usize).expect("the value is small")
+}
+
+/// `None` if it has over `limit` bytes before it is compressed, or more than its length can say. A table
+/// repeats the same field names for each column and index, so LZ4 halves its size.
+pub(super) fn encode_within(value: &impl Serialize, limit: usize) -> Option<Vec<u8>> {
+    let mut tagged = Bounded { bytes: Vec::new(), limit: limit.min(u32::MAX as usize) };
+    // Catalog structs always encode, so only the bound can fail this.
+    rmp_serde::encode::write_named(&mut tagged, value).ok()?;
+    Some(lz4_flex::compress_prepend_size(&tagged.bytes))
+}
+
+/// The size of what was encoded, before it was compressed.
+pub(super) fn plain_bytes(encoded: &[u8]) -> usize {
+    lz4_flex::block::uncompressed_size(encoded).map_or(0, |(length, _)| length)
+}
+
+struct Bounded {
+    bytes: Vec<u8>,
+    limit: usize,
+}
+
+impl io::Write for Bounded {
+    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
+        if self.bytes.len() + more.len() > self.limit {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        self.bytes.write(more)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {

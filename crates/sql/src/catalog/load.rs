@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ledgerline_engine::{Direction, Snapshot, Transaction, TreeId};
 use ledgerline_value::{Result, error};
 
-use super::encoding::decode;
+use super::encoding::{decode, plain_bytes};
 use super::store::{HEADER_KEY, Header};
 use super::{Catalog, FIRST_USER_OID, Object, Oid};
 use crate::EngineResult;
@@ -39,6 +39,7 @@ pub(super) async fn load(
     if changed.iter().any(|&oid| needs_linking(known.object(oid), catalog.object(oid))) {
         catalog.link_types();
     }
+    catalog.stored_bytes = stored.iter().map(|(_, bytes)| plain_bytes(bytes)).sum();
     (catalog.header, catalog.stored) = (header, Arc::new(stored));
     catalog.outdate_plans(known, &changed);
     Ok(catalog)

@@ -18,6 +18,7 @@ pub(crate) mod predefined;
 mod privilege;
 mod relation;
 pub(crate) mod sequence;
+mod size;
 mod snapshot;
 mod store;
 mod types;
@@ -39,6 +40,7 @@ pub use relation::{
     Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
     StoredSql, Table, View, ViewSource,
 };
+pub(crate) use size::check_object_bytes;
 pub use snapshot::{Catalog, SearchPath};
 pub(crate) use store::altered_concurrently;
 pub use store::bootstrap;

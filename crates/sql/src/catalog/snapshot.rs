@@ -73,6 +73,8 @@ pub struct Catalog {
     pub(super) plans: PlanGenerations,
     /// Of the committed catalog that its objects were read from.
     pub(super) stored: Arc<Stored>,
+    /// The size of those, before compression.
+    pub(super) stored_bytes: usize,
     /// Set exactly if it is amended, or its base is.
     pub(super) sources: Option<Sources>,
     /// The trees of indexes that the transaction built from rows newer than its snapshot.

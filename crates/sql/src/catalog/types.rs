@@ -141,12 +141,15 @@ impl Catalog {
         let mentions = |object: &&Object| object.types().iter().any(|t| t.oid() >= FIRST_USER_OID);
         let mut users: Vec<Object> = self.objects.values().filter(mentions).cloned().collect();
         users.sort_by_key(|object| matches!(object, Object::Function(_)));
+        // All mentions share one copy, since a type may be far larger than its name.
+        let mut types = rustc_hash::FxHashMap::default();
         for mut object in users {
             object.for_each_type(|ty| {
                 if ty.oid() >= FIRST_USER_OID
-                    && let Some(linked) = self.type_by_oid(ty.oid())
+                    && let Some(linked) =
+                        types.entry(ty.oid()).or_insert_with(|| self.type_by_oid(ty.oid()))
                 {
-                    *ty = linked;
+                    *ty = linked.clone();
                 }
             });
             self.objects.insert(object.oid(), object);

@@ -28,7 +28,7 @@ impl Context {
         }
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
-        let saved = self.catalog.put(&mut self.txn, object).await;
+        let saved = self.catalog.put(&mut self.txn, object, self.path.role).await;
         self.resolve_path();
         saved
     }

@@ -31,7 +31,12 @@ pub(super) async fn create(
     let schema = cx.relation_schema(schema, false).await?;
     let options = options(&statement.options)?;
     let (language, body) = language_and_body(statement, &options)?;
-    let parameters = each!(statement.parameters, FunctionParameter).map(|p| parameter(cx, p));
+    let mut default_bytes = 0;
+    let parameters = each!(statement.parameters, FunctionParameter).map(|given| {
+        let parameter = parameter(cx, given)?;
+        default_bytes += parameter.default.as_ref().map_or(0, |default| default.sql.len());
+        crate::catalog::check_object_bytes(default_bytes).map(|()| parameter)
+    });
     let mut function = Function {
         oid: 0,
         schema,

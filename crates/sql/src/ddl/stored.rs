@@ -137,7 +137,9 @@ pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Opti
         Some(a_const::Val::Sval(string)) => {
             let value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
             let ty = type_for_cast(&cx.namer(), &column.ty);
-            let sql = format!("{}::{ty}", quote_literal(&wire::to_text(&cx.env, &value)));
+            let text = wire::to_text(&cx.env, &value);
+            crate::catalog::check_object_bytes(text.len())?;
+            let sql = format!("{}::{ty}", quote_literal(&text));
             freeze(cx, &sql, Mode::Expression, &[], 1).map(Some)
         }
         Some(_) => Ok(Some(stored)),

@@ -262,6 +262,8 @@ pub(super) async fn complete_column(
             ConstrDefault => {
                 let node = required(&constraint.raw_expr)?;
                 table.columns[id].default = stored::default(cx, node, &table.columns[id])?;
+                let defaults = table.columns.iter().flat_map(|column| &column.default);
+                crate::catalog::check_object_bytes(defaults.map(|it| it.sql.len()).sum())?;
             }
             ConstrGenerated => {
                 refuse(constraint.generated_kind != "s", "a virtual generated column")?;

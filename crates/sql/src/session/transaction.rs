@@ -100,7 +100,7 @@ impl Context {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
         if checked.is_ok() && self.catalog.is_changed() {
-            checked = Box::pin(self.catalogs.seal(&mut self.txn)).await;
+            checked = Box::pin(self.catalogs.seal(&mut self.txn, &self.catalog)).await;
         }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();

@@ -1,0 +1,73 @@
+//! No role can store a catalog that a node could not read back.
+
+use tokio_postgres::Client;
+
+use crate::node::{Node, code};
+
+async fn as_ordinary_role(node: &Node) -> Client {
+    let client = node.client().await;
+    client.batch_execute("SET ROLE eve").await.unwrap();
+    client
+}
+
+async fn node_with_role() -> (Node, Client) {
+    let node = Node::writer();
+    let admin = node.client().await;
+    admin.batch_execute("CREATE ROLE eve; GRANT CREATE ON SCHEMA public TO eve").await.unwrap();
+    (node, admin)
+}
+
+fn comment(on: &str, bytes: usize) -> String {
+    format!("DO $$ BEGIN EXECUTE format('COMMENT ON {on} IS %L', repeat('x', {bytes})); END $$")
+}
+
+#[tokio::test]
+async fn an_object_that_is_too_large_is_refused() {
+    let (node, admin) = node_with_role().await;
+    // Each default is stored as 2 MB of zeros.
+    let default = format!("numeric[] DEFAULT '{{{}}}'", ["0e-16383"; 128].join(","));
+    let list: Vec<_> = (0..20).map(|number| format!("c{number} {default}")).collect();
+    let list = list.join(", ");
+    let eve = as_ordinary_role(&node).await;
+    for statement in [
+        format!("CREATE TEMP TABLE t ({list})"),
+        format!("CREATE FUNCTION f({list}) RETURNS int LANGUAGE sql AS 'SELECT 1'"),
+    ] {
+        assert_eq!(code(eve.batch_execute(&statement).await), "54000");
+    }
+
+    // It may also grow a little at a time, and the bound holds for a superuser too.
+    admin.batch_execute("CREATE TABLE t (a int, b int)").await.unwrap();
+    admin.batch_execute(&comment("COLUMN t.a", 20 << 20)).await.unwrap();
+    assert_eq!(code(admin.batch_execute(&comment("COLUMN t.b", 20 << 20)).await), "54000");
+    node.replica().client().await.batch_execute("SELECT FROM t").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
+    let (node, admin) = node_with_role().await;
+    let (eve, rival) = (as_ordinary_role(&node).await, as_ordinary_role(&node).await);
+    eve.batch_execute("CREATE TABLE small (a int, b int); CREATE TABLE t0 (a int)").await.unwrap();
+    eve.batch_execute(&comment("COLUMN t0.a", 30 << 20)).await.unwrap();
+    let copy = |table: usize| format!("CREATE TABLE t{table} (LIKE t0 INCLUDING COMMENTS)");
+    for table in 1..7 {
+        eve.batch_execute(&copy(table)).await.unwrap();
+    }
+
+    // There is room for one more. A transaction's own changes count, as do others' when it commits.
+    rival.batch_execute(&format!("BEGIN; {}", copy(8))).await.unwrap();
+    eve.batch_execute(&format!("BEGIN; {}; SAVEPOINT s", copy(7))).await.unwrap();
+    assert_eq!(code(eve.batch_execute(&copy(9)).await), "54000");
+    eve.batch_execute("ROLLBACK TO s; COMMIT").await.unwrap();
+    assert_eq!(code(rival.batch_execute("COMMIT").await), "54000");
+
+    // Only a superuser can take it past the bound. Even then, whatever makes it smaller works.
+    admin.batch_execute(&copy(8)).await.unwrap();
+    assert_eq!(code(eve.batch_execute(&comment("TABLE small", 1000)).await), "54000");
+    for statement in
+        ["ALTER TABLE small DROP COLUMN b", "TRUNCATE small", "DROP TABLE small", "DROP TABLE t1"]
+    {
+        eve.batch_execute(statement).await.unwrap();
+    }
+    eve.batch_execute("CREATE TABLE small (a int, b int)").await.unwrap();
+}

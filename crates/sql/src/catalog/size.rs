@@ -1,0 +1,79 @@
+//! The bounds on one object and on the whole catalog. Every node holds all of it in memory, and must
+//! read it before anyone can log in. Sizes are those before compression.
+
+use ledgerline_value::{Result, SqlError, error};
+
+use super::encoding::{encode_within, plain_bytes};
+use super::{Catalog, Object, Oid};
+
+const MAX_OBJECT_BYTES: usize = 32 << 20;
+/// Beyond this only a superuser adds to the catalog, so nobody else can keep one from acting.
+const MAX_CATALOG_BYTES: usize = 256 << 20;
+/// Dropping a column or revoking a right may add a few bytes, and should work in a full catalog. So a
+/// transaction that adds no more than this may use the reserve.
+const SMALL_GROWTH_BYTES: usize = 256;
+const RESERVE_BYTES: usize = 16 << 20;
+
+/// What a transaction's changes do to the catalog's size.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Growth {
+    /// The present size of each object that it has changed.
+    sizes: imbl::OrdMap<Oid, usize>,
+    /// It has the claims on those, so this is the same over any later catalog.
+    bytes: isize,
+    /// Whether a role other than a superuser has made an object larger.
+    is_bounded: bool,
+}
+
+impl Growth {
+    /// Fails if the changes would leave `committed` too large. Those that do not add to it never fail.
+    pub fn check(&self, committed: &Catalog) -> Result<()> {
+        let added = usize::try_from(self.bytes).unwrap_or(0);
+        let reserve = if added <= SMALL_GROWTH_BYTES { RESERVE_BYTES } else { 0 };
+        if !self.is_bounded
+            || added == 0
+            || committed.stored_bytes + added <= MAX_CATALOG_BYTES + reserve
+        {
+            return Ok(());
+        }
+        let limit = MAX_CATALOG_BYTES >> 20;
+        Err(error!(PROGRAM_LIMIT_EXCEEDED, "the definitions of all objects exceed {limit} MB")
+            .with_hint("Drop objects that are not needed. A superuser can still add more."))
+    }
+}
+
+impl Catalog {
+    /// An object that an earlier build stored may be over the bound, and may stay as large as it is.
+    pub(super) fn encode_object(&self, object: &Object) -> Result<Vec<u8>> {
+        let limit = MAX_OBJECT_BYTES.max(self.object_bytes(object.oid()));
+        encode_within(object, limit).ok_or_else(object_too_large)
+    }
+
+    /// The transaction's growth once the object has `bytes`, which is zero if it is erased.
+    pub(super) fn growth_with(&self, oid: Oid, bytes: usize, by_superuser: bool) -> Result<Growth> {
+        let mut growth = self.changes.as_ref().map(|it| it.growth.clone()).unwrap_or_default();
+        let added = bytes.cast_signed() - self.object_bytes(oid).cast_signed();
+        growth.sizes.insert(oid, bytes);
+        growth.bytes += added;
+        if added > 0 && !by_superuser {
+            growth.is_bounded = true;
+            growth.check(self.unchanged())?;
+        }
+        Ok(growth)
+    }
+
+    fn object_bytes(&self, oid: Oid) -> usize {
+        let changed = self.changes.as_ref().and_then(|it| it.growth.sizes.get(&oid).copied());
+        let stored = self.stored.binary_search_by_key(&oid, |(oid, _)| *oid);
+        changed.unwrap_or_else(|| stored.map_or(0, |at| plain_bytes(&self.stored[at].1)))
+    }
+}
+
+/// For DDL whose parts can be far larger than its text, to stop before it has built them all.
+pub(crate) fn check_object_bytes(bytes: usize) -> Result<()> {
+    if bytes <= MAX_OBJECT_BYTES { Ok(()) } else { Err(object_too_large()) }
+}
+
+fn object_too_large() -> SqlError {
+    error!(PROGRAM_LIMIT_EXCEEDED, "an object's definition exceeds {} MB", MAX_OBJECT_BYTES >> 20)
+}
