@@ -14,7 +14,7 @@ impl Replies {
         let start = self.0.len();
         self.0.extend_from_slice(&[0; 4]);
         body(&mut self.0);
-        let length = (self.0.len() - start) as u32;
+        let length = i32::try_from(self.0.len() - start).expect("a message is under 2 GiB");
         self.0[start..start + 4].copy_from_slice(&length.to_be_bytes());
     }
 

@@ -159,7 +159,8 @@ impl LoadError {
 pub fn seal(value: &impl Serialize) -> Vec<u8> {
     let mut body = vec![DISK_VERSION];
     codec::write_tagged(&mut body, value);
-    [&(body.len() as u32).to_le_bytes()[..], &body, &crc32c::crc32c(&body).to_le_bytes()].concat()
+    let length = u32::try_from(body.len()).expect("a small file is under 4 GiB");
+    [&length.to_le_bytes()[..], &body, &crc32c::crc32c(&body).to_le_bytes()].concat()
 }
 
 fn unseal(bytes: &[u8]) -> Option<(&u8, &[u8])> {

@@ -38,8 +38,8 @@ struct PageIndex {
 #[derive(Clone, Copy)]
 struct Place {
     lsn: Lsn,
-    /// Of the encoded record.
-    offset: u32,
+    /// Of the encoded record. Only the journal bounds a tail, and that may have over 4 GiB.
+    offset: usize,
     /// The place of the page's record before this one; out of range if there is none.
     previous: u32,
 }
@@ -159,11 +159,11 @@ impl Tail {
         let chain = successors(newest.get(&page).copied().and_then(at), |place| at(place.previous));
         found.clear();
         for place in chain.take_while(|place| place.lsn > after).filter(|place| place.lsn <= upto) {
-            prefetch::for_reading(&self.bytes[place.offset as usize]);
+            prefetch::for_reading(&self.bytes[place.offset]);
             found.push(place);
         }
         for place in found.iter().rev() {
-            if let Some(record) = records(&self.bytes[place.offset as usize..]).next() {
+            if let Some(record) = records(&self.bytes[place.offset..]).next() {
                 out.push(place.lsn, record.change);
             }
         }
@@ -177,7 +177,7 @@ impl Tail {
             while let Some(Ok(record)) = rest.next() {
                 let previous = newest.insert(record.page, places.len() as u32).unwrap_or(u32::MAX);
                 make_room(places, 1);
-                places.push(Place { lsn, offset: offset as u32, previous });
+                places.push(Place { lsn, offset, previous });
                 offset = end - rest.0.len();
             }
             self.index.slices += 1;

@@ -96,9 +96,9 @@ impl Writes {
         self.next_stamp
     }
 
-    /// A stamp for a change that is kept elsewhere.
+    /// A stamp for a change that is kept elsewhere. Stamps stop at the last, and no write is accepted then.
     pub fn take_stamp(&mut self) -> u32 {
-        self.next_stamp += 1;
+        self.next_stamp = self.next_stamp.saturating_add(1);
         self.next_stamp - 1
     }
 
@@ -302,6 +302,13 @@ pub(crate) fn keys_in<'k>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stamps_do_not_wrap() {
+        let mut writes = Writes { next_stamp: u32::MAX - 1, ..Writes::default() };
+        let stamps = [(); 3].map(|()| writes.take_stamp());
+        assert_eq!((stamps, writes.stamp()), ([u32::MAX - 1; 3], u32::MAX));
+    }
 
     #[test]
     fn a_write_is_found_whether_or_not_the_keys_went_on_rising() {

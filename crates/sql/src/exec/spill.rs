@@ -49,7 +49,7 @@ pub fn append_record(out: &mut Vec<u8>, key: &[u8], payload: &[u8]) {
             out.push(length as u8);
         } else {
             out.push(LONG);
-            out.extend((length as u32).to_le_bytes());
+            out.extend(u32::try_from(length).expect("a row is under 4 GiB").to_le_bytes());
         }
     }
     out.extend_from_slice(key);

@@ -166,7 +166,7 @@ impl Journal {
         let header = Header {
             position: place.position,
             stamp,
-            body_bytes: (length - HEADER_BYTES) as u32,
+            body_bytes: u32::try_from(length - HEADER_BYTES).expect("a frame is under 4 GiB"),
             body_checksum: crc32c::crc32c(&bytes[HEADER_BYTES..]),
         };
         bytes[..HEADER_BYTES].copy_from_slice(&header.encode(store.identity.id));
