@@ -43,7 +43,8 @@ pub struct ExecState {
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// In rows scanned, since the task last yielded or the transaction began.
     work: usize,
-    /// Each statement that may have a scan open holds a clone.
+    /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
+    /// spills would show in that snapshot, so a load spills only while it has the only one.
     open: Arc<()>,
 }
 
@@ -114,17 +115,19 @@ impl Context {
 
     /// Sets the snapshot that a function's statements will read, and gives the one to put back.
     /// `statement` is that of the statement that calls it, if that has one.
+    /// The second result counts a function that has a snapshot as an open statement.
     pub(crate) fn pin_for(
         &mut self,
         function: &Function,
         statement: Option<&Snapshot>,
-    ) -> Result<Option<Snapshot>> {
+    ) -> Result<(Option<Snapshot>, Option<Arc<()>>)> {
         let pinned = match statement.or(self.exec.pinned.as_ref()) {
             _ if function.volatility == Volatility::Volatile => None,
             Some(snapshot) => Some(snapshot.clone()),
             None => Some(self.txn.statement().sql()?),
         };
-        Ok(std::mem::replace(&mut self.exec.pinned, pinned))
+        let open = pinned.as_ref().map(|_| self.exec.open_statement());
+        Ok((std::mem::replace(&mut self.exec.pinned, pinned), open))
     }
 
     /// No other transaction has this number, and one that asks later gets a higher one.

@@ -23,5 +23,6 @@ mod scripts;
 mod seating;
 mod security;
 mod short_of_room;
+mod spills;
 mod stale_catalogs;
 mod verify;

@@ -147,7 +147,7 @@ impl Run<'_> {
         }
         let value = match &expr.kind {
             Kind::Routine(function) => {
-                let caller = self.pin_for(function)?;
+                let (caller, _open) = self.pin_for(function)?;
                 let result = routine::call(self.cx, function, &mut args).await;
                 self.cx.exec.pinned = caller;
                 result
@@ -166,7 +166,7 @@ impl Run<'_> {
     pub(super) fn pin_for(
         &mut self,
         function: &Function,
-    ) -> Result<Option<ledgerline_engine::Snapshot>> {
+    ) -> Result<(Option<ledgerline_engine::Snapshot>, Option<std::sync::Arc<()>>)> {
         self.cx.pin_for(function, self.state.snapshot.as_ref())
     }
 

@@ -153,7 +153,7 @@ async fn call_routine(
     args: &mut [Value],
     mut returned: ReturnedSet,
 ) -> Result<Set> {
-    let caller = run.pin_for(function)?;
+    let (caller, _open) = run.pin_for(function)?;
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
     run.cx.exec.pinned = caller;
     result?;

@@ -1,10 +1,10 @@
 //! Planning `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
 use ledgerline_engine::TreeId;
-use ledgerline_value::Result;
+use ledgerline_value::{Result, Volatility};
 
 use super::{Increments, KeyRange, KeyTerm, Need, Node, Planner, passed_on};
-use crate::catalog::ColumnId;
+use crate::catalog::{ColumnId, FIRST_USER_OID, Relation};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
     Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, Write,
@@ -99,6 +99,20 @@ pub struct Company {
 }
 
 impl Planner<'_> {
+    /// Whether a check, an index, a generated column or a trigger's condition calls a function that would
+    /// read with the statement's snapshot. A volatile one takes its own.
+    fn rules_may_read(&self, relation: &Relation) -> bool {
+        let Some(table) = relation.table() else { return false };
+        let generated = relation.columns.iter().filter(|column| column.generated);
+        let rules = (table.checks.iter().map(|check| &check.expression))
+            .chain(relation.indexes().flat_map(|index| index.expressions()))
+            .chain(generated.flat_map(|column| &column.default))
+            .chain(table.triggers.iter().flat_map(|trigger| &trigger.when));
+        let mut functions =
+            rules.flat_map(|rule| &rule.uses).filter_map(|&oid| self.cx.catalog.function(oid));
+        functions.any(|it| it.oid >= FIRST_USER_OID && it.volatility != Volatility::Volatile)
+    }
+
     pub fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
         let Write { table, target, action, returning, xmax } = write;
         let mut layout = table.columns.clone();
@@ -121,7 +135,8 @@ impl Planner<'_> {
                 let is_plain_load =
                     !(company.other_mentions || company.other_writes || company.routines)
                         && arbiters.is_empty()
-                        && target.before_row.is_empty();
+                        && target.before_row.is_empty()
+                        && !self.rules_may_read(&table.relation);
                 WriteAction::Insert(Box::new(Insert {
                     source,
                     rows,

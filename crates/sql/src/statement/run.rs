@@ -105,6 +105,7 @@ impl Plan {
         }
         self.lock_tables(cx).await?;
         if self.needs_snapshot {
+            state.open = Some(cx.exec.open_statement());
             state.snapshot = cx.exec.pinned.clone();
             if let Some(pinned) = &state.snapshot
                 && (cx.catalog.is_changed() || !cx.catalog.is_current(pinned))
@@ -208,9 +209,6 @@ impl Plan {
 }
 
 async fn write_in_place(run: &mut Run<'_>, write: &WritePlan, out: &mut Rows) -> Result<u64> {
-    if write.reads_in_bulk() {
-        run.state.open = Some(run.cx.exec.open_statement());
-    }
     let mut scratch = Scratch::take();
     let count = write.run(run, &mut scratch, None).await?;
     write.finish(run, &mut scratch).await?;
