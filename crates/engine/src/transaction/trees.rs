@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use crate::commit::{Commit, RowKey, Task, Writes};
 use crate::tree::{Hint, check_stretch, estimate_size};
-use crate::{Result, Snapshot, Stretch, TreeId, TreeSize};
+use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
@@ -97,10 +97,14 @@ impl Transaction {
         Ok(())
     }
 
-    /// A guess from one path through the tree.
+    /// A guess from one path through the tree's newest pages. The caller's snapshot may have a tree that
+    /// those lack. That counts as empty, since a guess must not fail a query.
     pub async fn tree_size(&mut self, tree: TreeId) -> Result<TreeSize> {
         self.refresh()?;
-        estimate_size(&self.view.base, tree).await
+        match estimate_size(&self.view.base, tree).await {
+            Err(Error::ConcurrentUpdate) => Ok(TreeSize::default()),
+            size => size,
+        }
     }
 
     /// Checks the order of the pages that hold about `entries` keys, from `from` on.

@@ -358,3 +358,17 @@ async fn long_keys_in_any_order_take_pages_in_proportion_to_their_number() {
         assert_eq!(all_rows(&mut reader, tree).await.unwrap().len(), 2 * STEPS);
     }
 }
+
+#[tokio::test]
+async fn asking_for_the_size_of_a_tree_that_was_freed_since_the_snapshot_is_no_error() {
+    let writer = MemoryVolume::new().writer();
+    let tree = tree_with(&writer, &["a", "b"]).await;
+    let mut reader = writer.connect(0).begin(Isolation::RepeatableRead);
+    reader.statement().unwrap();
+    let mut dropper = begin(&writer);
+    dropper.drop_tree(tree).await.unwrap();
+    commit(dropper).await;
+    freed(&writer, tree).await;
+    assert_eq!(reader.tree_size(tree).await.map(|size| size.rows), Ok(0));
+    assert_eq!(all_rows(&mut reader, tree).await.unwrap().len(), 2);
+}
