@@ -11,6 +11,8 @@ use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// Small, so that one spill keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
+/// A spill copies the other trees' writes, so it waits until it has this fraction of all that is buffered.
+const SPILL_SHARE: usize = 8;
 /// What a buffered write costs beyond its key and value, roughly.
 const WRITE_OVERHEAD: usize = 64;
 
@@ -19,6 +21,8 @@ pub(super) struct Trees {
     /// Those that this transaction created, which nobody else can see; with the bytes buffered for
     /// each, while it may spill.
     own: FxHashMap<TreeId, Option<usize>>,
+    /// How many of those have [`SPILL_BYTES`] or more.
+    waiting_to_spill: usize,
     /// Those that may be doomed when it ends.
     suspects: Vec<Arc<OnceLock<TreeId>>>,
     /// The commits of the last two spills.
@@ -29,6 +33,7 @@ impl Trees {
     /// Spilled rows could not be rolled back to a savepoint, short of dropping the tree.
     pub fn stop_spilling(&mut self) {
         self.own.values_mut().for_each(|buffered| *buffered = None);
+        self.waiting_to_spill = 0;
     }
 
     pub fn last_spill(&self) -> u64 {
@@ -41,8 +46,18 @@ impl Trees {
 
     pub fn count_write(&mut self, tree: TreeId, bytes: usize) {
         if let Some(Some(buffered)) = self.own.get_mut(&tree) {
+            let was_small = *buffered < SPILL_BYTES;
             *buffered += bytes + WRITE_OVERHEAD;
+            self.waiting_to_spill += usize::from(was_small && *buffered >= SPILL_BYTES);
         }
+    }
+
+    /// Among many trees of one size none would ever have [`SPILL_SHARE`], so less is asked of them. The
+    /// largest qualifies whenever those that are waiting hold half of `all_bytes` between them.
+    #[inline]
+    fn should_spill(&self, tree: TreeId, all_bytes: usize) -> bool {
+        let least = SPILL_BYTES.max(all_bytes / SPILL_SHARE.max(2 * self.waiting_to_spill));
+        matches!(self.own.get(&tree), Some(&Some(bytes)) if bytes >= least)
     }
 
     pub fn into_suspects(self) -> impl Iterator<Item = Arc<OnceLock<TreeId>>> {
@@ -89,9 +104,7 @@ impl Transaction {
     /// free. Snapshots that are already open must not read `tree` afterwards.
     #[inline]
     pub async fn spill(&mut self, tree: TreeId) -> Result<()> {
-        let buffered = self.trees.as_ref().and_then(|trees| *trees.own.get(&tree)?);
-        // A spill copies the other trees' writes, so it must be worth that.
-        if buffered.is_some_and(|bytes| bytes >= SPILL_BYTES.max(self.writes.memory() / 8)) {
+        if self.trees.as_ref().is_some_and(|trees| trees.should_spill(tree, self.writes.memory())) {
             Box::pin(self.spill_now(tree)).await?;
         }
         Ok(())
@@ -139,6 +152,7 @@ impl Transaction {
         let number = handle.writer.order(Commit::new(self.writes.extract(tree)), || Ok(()))?;
         trees.spills = [trees.spills[1], number];
         trees.own.insert(tree, Some(0));
+        trees.waiting_to_spill -= 1;
         Ok(())
     }
 }

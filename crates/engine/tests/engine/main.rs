@@ -11,6 +11,7 @@ mod locks;
 mod model;
 mod runs;
 mod seniority;
+mod spills;
 mod trees;
 
 use std::ops::Bound::Unbounded;
