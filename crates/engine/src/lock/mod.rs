@@ -22,7 +22,7 @@ pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
 use reservation::ReservedRanges;
 use runs::Runs;
-pub(crate) use runs::{RUN_ENTRY_BYTES, RUN_LOCK, Run};
+pub(crate) use runs::{RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
 use wait::Waiting;

@@ -15,8 +15,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
-use std::sync::atomic::{AtomicU32, fence};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicUsize, fence};
 
 use ledgerline_log::page::compare_keys;
 use parking_lot::{Mutex, RwLock};
@@ -27,7 +27,7 @@ use crate::{Key, TreeId};
 /// The mode in which a run holds its keys: that of an insert, or of an update that keeps its key.
 pub(crate) const RUN_LOCK: RowLock = RowLock::NoKeyUpdate;
 /// What a run keeps for each key, besides the key.
-pub(crate) const RUN_ENTRY_BYTES: usize = size_of::<Entry>();
+const RUN_ENTRY_BYTES: usize = size_of::<Entry>();
 const TREE_SLOTS: usize = 256;
 /// Keys are kept in blocks, so that a growing run never copies them all while others wait for it.
 const KEYS_PER_BLOCK: usize = 4096;
@@ -49,12 +49,23 @@ pub(crate) struct Run {
     /// No key of the run is lower.
     start: Key,
     keys: Mutex<Keys>,
+    /// A copy of [`Keys::bytes`], which the owner reads at each write without the mutex.
+    bytes: AtomicUsize,
+}
+
+impl Run {
+    #[inline]
+    pub fn memory(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
 }
 
 #[derive(Default)]
 struct Keys {
     /// In rising order of both keys and stamps. None is empty.
     blocks: Vec<Block>,
+    /// What the blocks hold.
+    bytes: usize,
     /// Above every key of the run, and not above the start of the tree's next run.
     limit: Option<Key>,
     /// The locks that others have entered in the table for this run, by stamp and hash.
@@ -107,7 +118,8 @@ impl Locks {
         }
         let limit = of_tree.range(start.clone()..).next().map(|(above, _)| above.clone());
         let keys = Mutex::new(Keys { limit, ..Keys::default() });
-        let run = Arc::new(Run { owner: owner.id, space, start: start.clone(), keys });
+        let bytes = AtomicUsize::new(0);
+        let run = Arc::new(Run { owner: owner.id, space, start: start.clone(), keys, bytes });
         of_tree.insert(start, run.clone());
         self.runs.count(space).fetch_add(1, Release);
         fence(SeqCst);
@@ -128,6 +140,7 @@ impl Locks {
             && !self.table.has_entry(hash);
         if is_free {
             keys.push(key, stamp);
+            run.bytes.store(keys.bytes, Relaxed);
         }
         is_free
     }
@@ -136,6 +149,7 @@ impl Locks {
     pub fn truncate_run(&self, run: &Run, stamp: u32) {
         let mut keys = run.keys.lock();
         let _freed_after_unlocking = keys.truncate(stamp);
+        run.bytes.store(keys.bytes, Relaxed);
         for row in keys.explicit.split_off(&(stamp, 0)).into_values() {
             self.table.release(run.owner, row.request());
         }
@@ -206,6 +220,7 @@ impl Keys {
         let start = block.bytes.len() as u32;
         block.bytes.extend_from_slice(key);
         block.entries.push(Entry { start, end: block.bytes.len() as u32, stamp });
+        self.bytes += key.len() + RUN_ENTRY_BYTES;
     }
 
     /// The key's stamp, if it is here.
@@ -221,15 +236,23 @@ impl Keys {
     fn truncate(&mut self, stamp: u32) -> Vec<Block> {
         let kept = self.blocks.partition_point(|block| block.entries[0].stamp < stamp);
         let emptied = self.blocks.split_off(kept);
-        if let Some(Block { bytes, entries }) = self.blocks.last_mut() {
+        self.bytes -= emptied.iter().map(Block::memory).sum::<usize>();
+        if let Some(last) = self.blocks.last_mut() {
+            self.bytes -= last.memory();
+            let Block { bytes, entries } = last;
             entries.truncate(entries.partition_point(|entry| entry.stamp < stamp));
             bytes.truncate(entries.last().map_or(0, |entry| entry.end as usize));
+            self.bytes += last.memory();
         }
         emptied
     }
 }
 
 impl Block {
+    fn memory(&self) -> usize {
+        self.bytes.len() + self.entries.len() * RUN_ENTRY_BYTES
+    }
+
     #[inline]
     fn key(&self, entry: &Entry) -> &[u8] {
         &self.bytes[entry.start as usize..entry.end as usize]

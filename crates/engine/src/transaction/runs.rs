@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Transaction;
 use crate::commit::RowKey;
-use crate::lock::{RUN_ENTRY_BYTES, Run};
+use crate::lock::Run;
 use crate::{Key, Result, TreeId};
 
 /// A transaction with fewer row locks than this is not watched at all.
@@ -80,13 +80,9 @@ impl Transaction {
         is_locked
     }
 
-    /// Roughly what its runs take. They have at most one key for each stamp, and one key's length
-    /// stands for all.
     #[inline]
     pub(super) fn run_memory(&self) -> usize {
-        let with_runs = self.inserts.iter().filter(|inserts| !inserts.runs.is_empty());
-        let key_bytes = with_runs.map(|inserts| inserts.last_key.len()).max();
-        key_bytes.map_or(0, |bytes| self.writes.stamp() as usize * (bytes + RUN_ENTRY_BYTES))
+        self.inserts.iter().flat_map(|inserts| &inserts.runs).map(|run| run.memory()).sum()
     }
 
     /// Releases the keys that runs took for the writes from `stamp` on.

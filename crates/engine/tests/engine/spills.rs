@@ -1,5 +1,7 @@
 //! A load into trees of its own is bounded by disk alone.
 
+use ledgerline_engine::{Error, RowLock, Wait};
+
 use crate::*;
 
 #[tokio::test]
@@ -21,4 +23,41 @@ async fn a_load_into_many_trees_of_one_size_keeps_spilling() {
     for tree in trees {
         assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len(), ROWS as usize);
     }
+}
+
+#[tokio::test]
+async fn a_run_of_locks_is_not_charged_for_the_rows_that_spill_after_it() {
+    let writer = MemoryVolume::new().writer();
+    let shared = tree_with(&writer, &[]).await;
+    writer.memory().set_limit(8 << 20);
+    let key = |row: u32| [&[b'k'; 500][..], &row.to_be_bytes()].concat();
+    let mut loader = begin(&writer);
+    for row in 0..300 {
+        loader.insert(shared, &key(row), b"").await.unwrap();
+    }
+    let own = loader.create_tree().await.unwrap();
+    for row in 0..50_000u32 {
+        loader.insert(own, &row.to_be_bytes(), b"").await.unwrap();
+        loader.spill(own).await.unwrap();
+    }
+    commit(loader).await;
+
+    // The keys that a run does hold are charged. These rows are only locked, so nothing else grows.
+    for rows in (300..30_000).collect::<Vec<_>>().chunks(1_000) {
+        let mut filler = begin(&writer);
+        for &row in rows {
+            filler.put(shared, &key(row), b"").await.unwrap();
+        }
+        commit(filler).await;
+    }
+    let (mut locker, mut outcome) = (begin(&writer), Ok(None));
+    let snapshot = locker.statement().unwrap();
+    for key in (0..30_000).map(key) {
+        let mode = RowLock::NoKeyUpdate;
+        outcome = locker.lock_row_of(Some(&snapshot), shared, &key, mode, Wait::No).await;
+        if outcome.is_err() {
+            break;
+        }
+    }
+    assert!(matches!(outcome, Err(Error::OutOfMemory(_))), "{outcome:?}");
 }
