@@ -324,11 +324,12 @@ impl Applier {
     fn remember(&mut self, chunks: Vec<Arc<Chunk>>, mut commit_bytes: usize) {
         // The round's commits are charged to its last chunk, which is the last to go.
         let start = self.history.len();
-        for chunk in chunks.into_iter().rev() {
+        for chunk in chunks.iter().rev().map(|chunk| chunk.in_history().clone()) {
             let bytes = chunk.memory() + std::mem::take(&mut commit_bytes);
             self.history_bytes += bytes;
             self.history.insert(start, (chunk, bytes));
         }
+        drop(chunks);
         let keep = start.saturating_sub(BACKLOG_FREED_PER_ROUND);
         while let Some((oldest, bytes)) = self.history.front()
             && (Arc::strong_count(oldest) == 1 && self.history.len() > keep

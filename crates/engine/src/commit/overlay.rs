@@ -28,6 +28,8 @@ pub(crate) struct Commit {
     pub changes_catalog: bool,
     /// Whether some value must be external.
     pub large_values: bool,
+    /// Set for a spill: the tree that its rows are in, which no other transaction can read yet.
+    pub spilled_tree: Option<TreeId>,
 }
 
 pub(crate) struct Large {
@@ -54,7 +56,14 @@ impl Commit {
             writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
         let large = large
             .then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new(), staged: None }));
-        Box::new(Self { writes, large, changes_catalog, large_values: !with_externals.is_empty() })
+        let large_values = !with_externals.is_empty();
+        Box::new(Self { writes, large, changes_catalog, large_values, spilled_tree: None })
+    }
+
+    pub fn spill(tree: TreeId, writes: Writes) -> Box<Self> {
+        let mut commit = Self::new(writes);
+        commit.spilled_tree = Some(tree);
+        commit
     }
 
     #[inline]
@@ -75,6 +84,11 @@ pub(crate) struct Chunk {
     len: Padded<AtomicUsize>,
     /// Weak, so that an old snapshot does not keep all later commits alive.
     pub next: OnceLock<Weak<Chunk>>,
+    /// For a spill, what takes its place in the chain of `next` and in the applier's history. Its rows
+    /// would otherwise push out the commits that open transactions are still to be checked against.
+    stand_in: Option<Arc<Chunk>>,
+    /// Set in a stand-in, which counts as having written every key of this tree.
+    whole_tree: Option<TreeId>,
 }
 
 impl Chunk {
@@ -88,6 +102,32 @@ impl Chunk {
         Self::with_room(1, 0)
     }
 
+    /// Gives it the number of its first commit.
+    pub fn join_order(mut self, first: u64) -> Arc<Self> {
+        self.first = first;
+        let spilled_tree = self.commits(self.len()).next().and_then(|commit| commit.spilled_tree);
+        if let Some(tree) = spilled_tree.filter(|_| self.is_large()) {
+            // One write is enough for those who ask whether anything in the tree has changed.
+            let mut writes = Writes::default();
+            writes.push(RowKey::new(tree, &[]), None, Hint::default());
+            let stand_in = Self { first, whole_tree: Some(tree), ..Self::for_large() };
+            stand_in.push(Commit::new(writes));
+            self.stand_in = Some(Arc::new(stand_in));
+        }
+        Arc::new(self)
+    }
+
+    /// The chunk as checks for conflicts see it.
+    pub fn in_history(self: &Arc<Self>) -> &Arc<Self> {
+        self.stand_in.as_ref().unwrap_or(self)
+    }
+
+    pub fn set_next(&self, next: &Arc<Self>) {
+        for chunk in std::iter::once(self).chain(self.stand_in.as_deref()) {
+            _ = chunk.next.set(Arc::downgrade(next.in_history()));
+        }
+    }
+
     fn with_room(commits: usize, buckets: usize) -> Self {
         Self {
             first: 0,
@@ -95,6 +135,8 @@ impl Chunk {
             buckets: (0..buckets).map(|_| AtomicU64::new(0)).collect(),
             len: Padded::default(),
             next: OnceLock::new(),
+            stand_in: None,
+            whole_tree: None,
         }
     }
 
@@ -177,6 +219,9 @@ impl Chunk {
             return None;
         }
         if self.buckets.is_empty() {
+            if self.whole_tree == Some(row.tree) {
+                return Some(Written { commit: self.first, value: None });
+            }
             return self.commit(0).writes.find(row, u32::MAX).map(|write| written(0, write));
         }
         let mut chain = self.chain(row.hash);

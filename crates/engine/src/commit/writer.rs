@@ -29,6 +29,8 @@ const MAX_WEIGHT_IN_FLIGHT: u64 = 96 << 10;
 const BYTES_PER_WEIGHT: usize = 512;
 /// One large commit must not shut all others out.
 const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
+/// About what the commit in a spill's stand-in takes.
+const STAND_IN_BYTES: usize = 1024;
 /// By this size a batch's fixed cost is a small part of its rows', and lingering only adds to their wait.
 const FULL_BATCH_ROWS: usize = 700;
 /// How long a commit waits at the bound before it is refused.
@@ -101,6 +103,7 @@ pub(crate) enum Task {
 pub(super) struct Pending {
     pub tasks: Vec<Task>,
     pub rows: usize,
+    /// What the applier's history will keep of them.
     pub bytes: usize,
     pub changes_catalog: bool,
     /// When a sample of them were ordered.
@@ -248,6 +251,7 @@ impl Writer {
         let writes = commit.writes.all().len();
         let weight = (1 + writes + (bytes + task_bytes) / BYTES_PER_WEIGHT) as u64;
         let (large, changes_catalog) = (commit.large.is_some(), commit.changes_catalog);
+        let has_stand_in = large && commit.spilled_tree.is_some();
 
         let mut order = self.order.lock();
         if order.refusing {
@@ -257,7 +261,7 @@ impl Writer {
         let fills =
             (order.pending.rows..order.pending.rows + writes).contains(&(FULL_BATCH_ROWS - 1));
         order.pending.rows += writes;
-        order.pending.bytes += bytes;
+        order.pending.bytes += if has_stand_in { STAND_IN_BYTES } else { bytes };
         order.pending.changes_catalog |= changes_catalog;
         let number = order.last_commit + 1;
         if number.is_multiple_of(STAGE_SAMPLE) {
@@ -366,10 +370,9 @@ impl Writer {
         order.last_commit
     }
 
-    fn start_chunk(self: &Arc<Self>, order: &mut Order, mut chunk: Chunk) {
-        chunk.first = order.last_commit + 1;
-        let chunk = Arc::new(chunk);
-        _ = order.chunks.last().expect("there is always a chunk").next.set(Arc::downgrade(&chunk));
+    fn start_chunk(self: &Arc<Self>, order: &mut Order, chunk: Chunk) {
+        let chunk = chunk.join_order(order.last_commit + 1);
+        order.chunks.last().expect("there is always a chunk").set_next(&chunk);
         order.chunks.push(chunk);
         order.writes = 0;
         self.weight_ordered.store(order.weight, Relaxed);

@@ -149,7 +149,8 @@ impl Transaction {
         let trees = self.trees.as_mut().expect("the tree is its own");
         handle.wait_for_durable(trees.spills[0]).await?;
         handle.room().await?;
-        let number = handle.writer.order(Commit::new(self.writes.extract(tree)), || Ok(()))?;
+        let spill = Commit::spill(tree, self.writes.extract(tree));
+        let number = handle.writer.order(spill, || Ok(()))?;
         trees.spills = [trees.spills[1], number];
         trees.own.insert(tree, Some(0));
         trees.waiting_to_spill -= 1;

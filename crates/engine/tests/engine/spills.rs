@@ -61,3 +61,36 @@ async fn a_run_of_locks_is_not_charged_for_the_rows_that_spill_after_it() {
     }
     assert!(matches!(outcome, Err(Error::OutOfMemory(_))), "{outcome:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spills_do_not_push_out_the_commits_that_serializable_transactions_are_checked_against() {
+    let writer = MemoryVolume::new().writer();
+    let shared = tree_with(&writer, &["quiet", "changed"]).await;
+    let having_read = async |key| {
+        let mut transaction = writer.connect(0).begin(Isolation::Serializable);
+        get(&mut transaction, shared, key).await.unwrap();
+        transaction
+    };
+    let mut loader = having_read("quiet").await;
+    let (mut bystander, mut loser) = (having_read("quiet").await, having_read("changed").await);
+    let mut latecomer = having_read("quiet").await;
+
+    let own = loader.create_tree().await.unwrap();
+    for row in 0..70_000u32 {
+        loader.insert(own, &row.to_be_bytes(), &[0; 2_000]).await.unwrap();
+        loader.spill(own).await.unwrap();
+        if row == 1_000 {
+            put(&writer, shared, "changed", "1").await;
+        }
+    }
+    commit(loader).await;
+
+    bystander.put(shared, b"bystander", b"").await.unwrap();
+    commit(bystander).await;
+    loser.put(shared, b"loser", b"").await.unwrap();
+    assert_eq!(loser.commit().await.err(), Some(Error::Serialization));
+    // A row that has spilled still counts as written since.
+    assert!(latecomer.may_have_changed_since_snapshot(own));
+    let locked = latecomer.lock_row(own, &5u32.to_be_bytes(), RowLock::Update, Wait::No).await;
+    assert_eq!(locked, Err(Error::ConcurrentUpdate));
+}
