@@ -42,6 +42,7 @@ struct Nodes {
     durable: Lsn,
     stalled: bool,
     short_of_room: bool,
+    largest_batch_bytes: usize,
     /// Appended, and not yet durable.
     in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
 }
@@ -120,6 +121,10 @@ impl MemoryVolume {
         self.nodes.lock().short_of_room = short;
     }
 
+    pub fn largest_batch_bytes(&self) -> usize {
+        self.nodes.lock().largest_batch_bytes
+    }
+
     /// How many pages have cells or are in a tree, and so take room in storage.
     pub fn pages_with_contents(&self) -> usize {
         let store = self.store.0.lock();
@@ -169,8 +174,10 @@ impl Log for EpochLog {
         let by_page: BTreeMap<_, _> =
             records.iter().map(|record| (record.page, record.change.to_vec())).collect();
         assert!(!records.is_empty() && by_page.len() == records.len(), "one record for a page");
-        assert!(by_page.values().map(Vec::len).sum::<usize>() <= MAX_BATCH_BYTES);
+        let bytes = by_page.values().map(Vec::len).sum::<usize>();
+        assert!(bytes <= MAX_BATCH_BYTES);
         let mut nodes = self.0.nodes.lock();
+        nodes.largest_batch_bytes = nodes.largest_batch_bytes.max(bytes);
         if lsn.epoch() == nodes.epoch {
             nodes.in_flight.push_back((lsn, by_page.into_iter().collect()));
             let volume = self.0.clone();

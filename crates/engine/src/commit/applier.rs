@@ -240,7 +240,7 @@ impl Applier {
             Task::Prebuild { leaves, pages } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let records =
-                    if self.cache.has_room() { &mut plan.fresh } else { &mut plan.unheld };
+                    if self.cache.has_room() { &mut plan.fresh } else { &mut plan.prebuilt };
                 for leaf in leaves.iter() {
                     records.push(space.reserve(&pages).await?, leaf.change);
                 }
@@ -257,14 +257,16 @@ impl Applier {
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
         let all = || plans.iter().map(|planned| &planned.plan);
-        let preluded = all().map(|plan| plan.fresh.bytes()).sum::<usize>() > PRELUDE_BYTES;
+        let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
+        let preluded = new_bytes > PRELUDE_BYTES;
         let (mut records, mut stamps) = (Vec::new(), Records::default());
         for plan in all() {
             if preluded {
-                self.ship_preludes(plan).await?;
+                self.ship_preludes(&plan.fresh, Cache::apply).await?;
+                self.ship_preludes(&plan.prebuilt, Cache::apply_unheld).await?;
                 plan.fresh.iter().for_each(|record| stamps.stamp(record.page));
             } else {
-                records.extend(plan.fresh.iter());
+                records.extend(plan.records_of_new_pages());
             }
             records.extend(plan.records_of_old_pages());
         }
@@ -290,8 +292,12 @@ impl Applier {
 
     /// Ships a plan's new pages ahead. Until the round's last batch nothing refers to them and they
     /// count as free, so a cut in between loses nothing.
-    async fn ship_preludes(&mut self, plan: &Plan) -> Result<()> {
-        let (mut fresh, mut in_flight) = (plan.fresh.iter().peekable(), VecDeque::new());
+    async fn ship_preludes(
+        &mut self,
+        new_pages: &Records,
+        apply: fn(&Cache, Lsn, &[Record<'_>]),
+    ) -> Result<()> {
+        let (mut fresh, mut in_flight) = (new_pages.iter().peekable(), VecDeque::new());
         while fresh.peek().is_some() {
             let mut bytes = 0;
             let mut fits = |record: &Record<'_>| {
@@ -300,7 +306,7 @@ impl Applier {
             };
             let records: Vec<_> = std::iter::from_fn(|| fresh.next_if(&mut fits)).collect();
             in_flight.push_back(self.append(&records));
-            self.cache.apply(self.point.lsn(), &records);
+            apply(&self.cache, self.point.lsn(), &records);
             if in_flight.len() == PRELUDES_IN_FLIGHT {
                 let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
                 progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;

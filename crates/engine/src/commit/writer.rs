@@ -52,7 +52,7 @@ pub(crate) struct Writer {
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
-    /// The weight ordered as of the last chunk's start. Changes seldom, so it is cheap to read.
+    /// The weight ordered as of the last chunk's start or step of new pages. Changes seldom, so it is cheap to read.
     weight_ordered: AtomicU64,
     /// Wakes the applier.
     pub(super) work: Notify,
@@ -268,6 +268,9 @@ impl Writer {
             order.pending.sampled.push(self.host.now());
         }
         order.weight += weight.min(MAX_COMMIT_WEIGHT);
+        if task_bytes > 0 {
+            self.weight_ordered.store(order.weight, Relaxed);
+        }
         let open = order.chunks.last().expect("there is always a chunk");
         if !large && !changes_catalog && open.has_room(order.writes) {
             open.push(commit);

@@ -18,6 +18,8 @@ pub(super) const BAD_EDIT: Malformed = Malformed("change to a page, which was no
 pub(crate) struct Plan {
     /// For pages that nothing refers to until `changes` are applied.
     pub fresh: Records,
+    /// For pages that only a later commit will refer to, and that stay out of the cache.
+    pub prebuilt: Records,
     /// For leaves that need not be cached. Those that are not stay out of the cache.
     pub unheld: Records,
     /// For pages that are pinned in the cache.
@@ -26,7 +28,12 @@ pub(crate) struct Plan {
 
 impl Plan {
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.fresh.iter().chain(self.records_of_old_pages())
+        self.records_of_new_pages().chain(self.records_of_old_pages())
+    }
+
+    /// These need not be in the round's last batch.
+    pub fn records_of_new_pages(&self) -> impl Iterator<Item = Record<'_>> {
+        self.fresh.iter().chain(self.prebuilt.iter())
     }
 
     pub fn records_of_old_pages(&self) -> impl Iterator<Item = Record<'_>> {
@@ -36,6 +43,7 @@ impl Plan {
     /// New pages come first, so that a reader that is led to one finds it.
     pub fn apply(&self, cache: &Cache, lsn: Lsn) {
         cache.apply(lsn, &self.fresh.iter().collect::<Vec<_>>());
+        cache.apply_unheld(lsn, &self.prebuilt.iter().collect::<Vec<_>>());
         self.apply_to_old_pages(cache, lsn);
     }
 

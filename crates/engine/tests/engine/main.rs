@@ -1,5 +1,6 @@
 //! The engine through its public interface, on a volume in memory.
 
+mod batches;
 mod blind;
 mod cache;
 mod concurrency;

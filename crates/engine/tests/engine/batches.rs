@@ -1,0 +1,48 @@
+//! However much is committed at once, each batch fits a message. The volume in memory asserts that.
+
+use ledgerline_simhost::Sim;
+use rand::prelude::*;
+
+use crate::*;
+
+/// Does not shrink in a record, or in the cache.
+fn noise(seed: usize, bytes: usize) -> Vec<u8> {
+    let mut value = vec![0; bytes];
+    StdRng::seed_from_u64(seed as u64).fill_bytes(&mut value);
+    value
+}
+
+/// In simulated time every load takes its steps while the applier lingers, so they meet in one round.
+#[test]
+fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {
+    const LOADS: usize = 170;
+    let sim = Sim::new(1);
+    let machine = sim.machine("writer");
+    let empty = tokio::runtime::Runtime::new().unwrap().block_on(async { MemoryVolume::new() });
+    let volume = empty.copy_on(machine.start().host());
+    // Any two pages fill it.
+    let writer = volume.replica_with(with_cache(16 << 10));
+    volume.promote(&writer);
+    let rows: Rows =
+        (0..2_100).map(|row| (usize::to_be_bytes(row).into(), noise(row, 300))).collect();
+    sim.run(async {
+        let (mut trees, mut loaders) = (Vec::new(), Vec::new());
+        for _ in 0..LOADS {
+            let (tree, mut loader) = (tree_with(&writer, &[]).await, begin(&writer));
+            for (key, value) in &rows {
+                loader.write_unlocked(tree, key, Some(value)).await.unwrap();
+            }
+            trees.push(tree);
+            loaders.push(loader);
+        }
+        futures::future::join_all(loaders.into_iter().map(commit)).await;
+        for engine in [&writer, &volume.replica()] {
+            for &tree in &trees {
+                assert!(all_rows(&mut begin(engine), tree).await.unwrap() == rows);
+            }
+        }
+    });
+    assert_eq!(machine.halted(), None);
+    let largest = volume.largest_batch_bytes();
+    assert!(largest < 8 << 20, "the leaves of many loads made a batch of {largest} bytes");
+}
