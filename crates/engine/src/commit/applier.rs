@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::port::Log;
-use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
+use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
 
 use super::lane::{Helper, Planned, Round};
@@ -29,6 +29,10 @@ const MAX_LINGERING_COMMITS: u64 = 200;
 const PRELUDE_BYTES: usize = 2 << 20;
 /// How many of those may be in flight (R3).
 const PRELUDES_IN_FLIGHT: usize = 8;
+/// A message has this much for records. The rest is for the headers of the batch and of its slices.
+const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
+/// A record's page and length, at most.
+const RECORD_HEADER_BYTES: usize = 8;
 /// Bounds the applied commits that are kept for old snapshots to check for conflicts.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
@@ -270,11 +274,12 @@ impl Applier {
             }
             records.extend(plan.records_of_old_pages());
         }
-        let lsn = self.next_lsn;
+        let (lsn, stamps) = (self.next_lsn, Vec::from_iter(stamps.iter()));
+        records.splice(0..0, stamps.iter().copied());
+        check_batch(&records)?;
         self.writer.progress.ship(shipped(lsn));
         if preluded {
-            let stamps: Vec<_> = stamps.iter().collect();
-            self.append(&[&stamps[..], &records].concat());
+            self.append(&records);
             self.cache.apply_unheld(lsn, &stamps);
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
@@ -344,5 +349,34 @@ impl Applier {
             self.history_bytes -= bytes;
             self.history.pop_front();
         }
+    }
+}
+
+/// Keeps out of the log a batch that would never become durable, or that would ruin a page. Planning
+/// makes neither. If it did, the writer would stop, and a replica would take over at once.
+fn check_batch(records: &[Record<'_>]) -> Result<()> {
+    let bytes: usize = records.iter().map(|it| RECORD_HEADER_BYTES + it.change.len()).sum();
+    if bytes > MAX_CARRIED_BYTES {
+        return Err(Error::TooLarge { what: "a batch", limit: MAX_CARRIED_BYTES });
+    }
+    let mut pages: Vec<_> = records.iter().map(|record| record.page).collect();
+    pages.sort_unstable();
+    if !pages.is_sorted_by(|left, right| left < right) {
+        return Err(Malformed("batch, which has two records for one page").into());
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_no_message_carries_or_that_repeats_a_page_is_refused() {
+        let change = [0; 8000];
+        let record = |page| Record { page: PageId(page), change: &change };
+        assert!(check_batch(&Vec::from_iter((0..6_000).map(record))).is_ok());
+        assert!(check_batch(&Vec::from_iter((0..8_400).map(record))).is_err());
+        assert!(check_batch(&[2, 1, 2].map(record)).is_err());
     }
 }

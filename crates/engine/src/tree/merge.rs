@@ -13,6 +13,7 @@ use super::parents::{Fate, Fences, Lift, Lifts, replace_with};
 use super::plan::{
     BAD_EDIT, Edit, Spot, changes_keys, check_edits, push_edits, used_after, write_in_place,
 };
+use super::split::is_small_change_to_root;
 use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
@@ -395,7 +396,8 @@ impl<'a> Merger<'a> {
         }
         let Open { place, key, is_checked } = open;
         let is_root = place.id == place.tree.root();
-        let in_place = self.grafts.is_empty() && (is_root || self.has_room_in_batch());
+        let (has_grafts, has_room) = (!self.grafts.is_empty(), self.has_room_in_batch());
+        let mut in_place = !has_grafts && has_room;
         let cache = self.cache;
         let plan = |page: &Page| -> Result<Next> {
             if edits.is_empty() {
@@ -404,6 +406,7 @@ impl<'a> Merger<'a> {
             // Any page that is in the tree passes for its root here.
             place.tree.check(page, None).map_err(|_| BAD_EDIT)?;
             check_edits(page, edits)?;
+            in_place |= !has_grafts && is_root && is_small_change_to_root(page, edits);
             let has_parent_cell = page.level() == 0 && !is_root;
             let is_cold = has_parent_cell && self.is_cold(place.id, page);
             let effect = Effect {

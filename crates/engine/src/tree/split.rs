@@ -18,6 +18,8 @@ pub(super) const FILL_BYTES: usize = CAPACITY * 9 / 10;
 const MIN_CHILDREN: usize = 2;
 /// Keeps a level, and the one above it, within a byte. By the rule above no tree comes near it.
 const MAX_LEVEL: u8 = u8::MAX - 1;
+/// What a root's record may add to a batch that is full.
+const SMALL_ROOT_BYTES: usize = 64;
 /// Shorter separators are left whole, as whole words compare fastest.
 const SHORT_KEY_BYTES: usize = 16;
 
@@ -160,7 +162,8 @@ impl Merger<'_> {
         Ok((value, self.pack(place.tree, page.level(), last_key, kept, summaries).await?))
     }
 
-    /// Moves all of a root's cells down, as many levels as it takes.
+    /// Moves all of a root's cells down, as many levels as it takes. A root cannot move, so its record is
+    /// in the round's last batch. If that is full, this goes on until the root has next to nothing.
     async fn grow(
         &mut self,
         tree: TreeId,
@@ -176,12 +179,15 @@ impl Merger<'_> {
                 return Err(Malformed("depth of a tree").into());
             }
             level += 1;
+            // It means nothing in a first cell, and may be long.
+            children[0].0.clear();
             let cells: Vec<_> =
                 children.iter().map(|(key, value)| inner_cell(key, value)).collect();
             if level == 1 {
                 cells.iter().for_each(|cell| self.notes.note_child(cell.value));
             }
-            if cells.iter().map(Cell::size).sum::<usize>() <= CAPACITY {
+            let room = if self.has_room_in_batch() { CAPACITY } else { SMALL_ROOT_BYTES };
+            if cells.len() == 1 || cells.iter().map(Cell::size).sum::<usize>() <= room {
                 self.plan.changes.format(tree.root(), tree.0, level, &cells);
                 return Ok(());
             }
@@ -237,6 +243,18 @@ impl Merger<'_> {
         }
         Ok(children)
     }
+}
+
+/// Whether a root takes these edits in place even when the batch is full. One that is left with a single
+/// child always does, since moving that down would deepen the tree and save nothing.
+pub(super) fn is_small_change_to_root(root: &Page, edits: &[Edit<'_>]) -> bool {
+    let logged_bytes = |edit: &Edit<'_>| match edit.action {
+        Action::Insert(cell) => cell.size(),
+        Action::Update(value) => Cell::new(&[], value).size(),
+        Action::Remove => Cell::default().size(),
+    };
+    edits.iter().map(logged_bytes).sum::<usize>() <= SMALL_ROOT_BYTES
+        || root.level() > 0 && Edited::new(root, edits).count() < MIN_CHILDREN
 }
 
 /// If keys arrive here in rising order, or nearly so, how many edits lead up to the last insert. The

@@ -12,6 +12,47 @@ fn noise(seed: usize, bytes: usize) -> Vec<u8> {
     value
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_fills_the_roots_of_thousands_of_trees_commits() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let create = async |_| {
+        let (mut creator, mut trees) = (begin(&writer), Vec::new());
+        for _ in 0..75 {
+            trees.push(creator.create_tree().await.unwrap());
+        }
+        commit(creator).await;
+        trees
+    };
+    let trees = futures::future::join_all((0..100).map(create)).await.concat();
+
+    // First each root is filled. Then each gets four leaves, with long keys to tell them apart.
+    let key = |row: usize| [&noise(row / 6, 2_400)[..], &[row as u8]].concat();
+    let mut model = std::collections::BTreeMap::new();
+    for rows in [0..3, 3..12] {
+        let mut transaction = begin(&writer);
+        for row in rows {
+            let (key, value) = match row {
+                0..3 => (vec![row as u8], noise(row, 2_400)),
+                _ => (key(row), Vec::new()),
+            };
+            for &tree in &trees {
+                transaction.write_unlocked(tree, &key, Some(&value)).await.unwrap();
+            }
+            model.insert(key, value);
+        }
+        commit(transaction).await;
+
+        let mut reader = begin(&volume.replica());
+        for &tree in &trees {
+            assert!(all_rows(&mut reader, tree).await.unwrap().into_iter().eq(model.clone()));
+            let snapshot = reader.statement().unwrap();
+            let stretch = reader.check_pages(&snapshot, tree, &[], usize::MAX).await.unwrap();
+            assert!(stretch.end.is_none() && stretch.bad_page.is_none(), "{stretch:?}");
+        }
+    }
+}
+
 /// In simulated time every load takes its steps while the applier lingers, so they meet in one round.
 #[test]
 fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {

@@ -132,7 +132,15 @@ impl Handle {
         }
         let (mut outbox, mut all_taken) = (None, true);
         for message in messages {
-            if message.len() > MAX_MESSAGE_BYTES || self.queued_bytes() >= MAX_QUEUED_BYTES {
+            let is_oversize = message.len() > MAX_MESSAGE_BYTES;
+            if is_oversize {
+                // Unlike a full queue, this does not pass, however often the message is sent again.
+                tracing::error!(
+                    bytes = message.len(),
+                    "dropped a message that is too large to send"
+                );
+            }
+            if is_oversize || self.queued_bytes() >= MAX_QUEUED_BYTES {
                 channel.traffic.dropped.inc();
                 all_taken = false;
                 continue;
