@@ -38,3 +38,5 @@ A nonce in each cut is enough for a node that restarts, or is fenced. One that w
 a new assignment, since all its numbers match. So every message's view also carries 32 bits of the last cut's nonce, at a
 cost of up to five bytes. A node answers nothing for another lineage, the holder counts nothing from it and sends it the
 history, and the node then reports the loss as [any other](lost-commits.md).
+
+A version from a lost store [does not match in its replacement](bugs/U50-version-of-a-lost-store.md).

@@ -1,4 +1,5 @@
-//! The store for real clusters. A version is etcd's revision of the key's last change.
+//! The store for real clusters. A version is etcd's revision of the key's last change, followed by a
+//! checksum of the value, since an etcd that is emptied or restored counts the same revisions again.
 //!
 //! A read goes to the member that last answered, and to the others too if that one is slow. A write
 //! is sent once only, since a repeat could report a conflict with its own first copy; so a read goes
@@ -33,6 +34,11 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const COMPACT_EVERY_BYTES: usize = 16 << 20;
 /// About what etcd stores for a write besides its value.
 const WRITE_OVERHEAD_BYTES: usize = 256;
+/// The rest of a version holds revisions for 35 years at a thousand writes a second.
+const CHECKSUM_BITS: u32 = 24;
+/// A write carries the value that it replaces only while both fit well within etcd's limit of 1.5 MB
+/// on a request.
+const MOST_COMPARED_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -41,11 +47,11 @@ pub struct Config {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub tls: Option<Tls>,
-    /// Whether to wait longer for an etcd that is slow. See [`Patience`].
+    /// This says whether to wait longer for an etcd that is slow. See [`Patience`].
     pub patient: bool,
 }
 
-/// In PEM.
+/// Holds the certificates and key for TLS connections to etcd, all in PEM.
 #[derive(Clone)]
 pub struct Tls {
     pub authority: Vec<u8>,
@@ -128,7 +134,7 @@ impl Client {
         Ok((connection, response))
     }
 
-    /// The first answer to a linearizable read, and the member that gave it.
+    /// Returns the first answer to a linearizable read, and the member that gave it.
     async fn read(
         &self,
         key: &str,
@@ -164,7 +170,7 @@ impl Client {
         }
     }
 
-    /// The revision written, or `None` after a conflict.
+    /// Makes a conditional write. Returns the revision written, or `None` after a conflict.
     async fn write_if(
         &self,
         key: &str,
@@ -172,27 +178,32 @@ impl Client {
         value: Option<Bytes>,
     ) -> Result<Option<Version>, Unavailable> {
         let key = self.full_key(key);
-        let (mut member, found) = self.read(&key, GetOptions::new().with_keys_only()).await?;
-        if found.kvs().first().map(version_of) != expected {
+        let (mut member, found) = self.read(&key, GetOptions::new()).await?;
+        let current = found.kvs().first();
+        if current.map(version_of) != expected {
             return Ok(None);
         }
         // etcd gives an absent key the revision 0.
-        let revision = expected.map_or(0, |version| version.0 as i64);
-        let unchanged = Compare::mod_revision(&*key, CompareOp::Equal, revision);
-        let bytes = value.as_ref().map_or(0, Bytes::len) + WRITE_OVERHEAD_BYTES;
-        let change = match value {
-            Some(value) => TxnOp::put(key, value, None),
+        let revision = current.map_or(0, KeyValue::mod_revision);
+        let mut unchanged = vec![Compare::mod_revision(&*key, CompareOp::Equal, revision)];
+        // This process may be paused here for long enough that etcd is replaced.
+        if let Some(entry) = current.filter(|entry| entry.value().len() <= MOST_COMPARED_BYTES) {
+            unchanged.push(Compare::value(&*key, CompareOp::Equal, entry.value()));
+        }
+        let change = match &value {
+            Some(value) => TxnOp::put(key, value.clone(), None),
             None => TxnOp::delete(key, None),
         };
-        let response = member.txn(Txn::new().when([unchanged]).and_then([change])).await;
+        let response = member.txn(Txn::new().when(unchanged).and_then([change])).await;
         let response = response.map_err(|error| Unavailable(gist(&error)))?;
         if !response.succeeded() {
             return Ok(None);
         }
         let header =
             response.header().ok_or_else(|| Unavailable("etcd gave no revision".into()))?;
-        self.collect_garbage(member, bytes, header.revision());
-        Ok(Some(Version(header.revision() as u64)))
+        let value = value.unwrap_or_default();
+        self.collect_garbage(member, value.len() + WRITE_OVERHEAD_BYTES, header.revision());
+        Ok(Some(version(header.revision(), &value)))
     }
 
     fn limited<'a, T>(
@@ -221,8 +232,13 @@ impl Client {
     }
 }
 
+fn version(revision: i64, value: &[u8]) -> Version {
+    let checksum = crc32c::crc32c(value) >> (u32::BITS - CHECKSUM_BITS);
+    Version((revision as u64) << CHECKSUM_BITS | u64::from(checksum))
+}
+
 fn version_of(entry: &KeyValue) -> Version {
-    Version(entry.mod_revision() as u64)
+    version(entry.mod_revision(), entry.value())
 }
 
 fn versioned(entry: &KeyValue) -> Versioned {

@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Names one write. A key's versions rise, and never repeat, even after it is deleted.
+///
+/// A store that is emptied, or restored from an old copy, counts again from where it then stands. A
+/// paused client may still hold a version from before, so versions are not plain counts: one from
+/// the old store matches another value in the new one only by a chance of one in millions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
@@ -46,7 +50,7 @@ pub struct Unavailable(pub String);
 pub trait Store: Send + Sync {
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>>;
 
-    /// Every key that starts with `prefix`, whole and in order, as of one moment.
+    /// Returns every key that starts with `prefix`, whole and in order, as of one moment.
     fn list<'a>(
         &'a self,
         prefix: &'a str,

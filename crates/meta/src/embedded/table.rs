@@ -29,25 +29,30 @@ pub struct Table {
 
 #[derive(Default)]
 struct Row {
-    /// Counts the key's writes.
+    /// The version is zero if the key has never been written.
     version: u64,
     value: Option<Bytes>,
-    /// Who made the latest versions, newest first.
-    writers: VecDeque<CallId>,
+    /// The latest writes, newest first.
+    writes: VecDeque<Write>,
+}
+
+struct Write {
+    id: CallId,
+    replaced: Version,
 }
 
 impl Table {
     /// Later entries replace earlier ones.
     pub fn from_entries(entries: Vec<Entry>) -> Self {
         let row = |Entry { key, version, value }| {
-            (key, Row { version: version.0, value, writers: VecDeque::new() })
+            (key, Row { version: version.0, value, writes: VecDeque::new() })
         };
         let mut table = Self::default();
         table.rows.extend(entries.into_iter().map(row));
         table
     }
 
-    /// The answer may be sent only after all that is unsaved has been saved.
+    /// Answers one call. The answer may be sent only after all that is unsaved has been saved.
     pub fn answer(&mut self, id: CallId, ask: Ask) -> Answer {
         match ask {
             Ask::Get { key } => Answer::Value(self.rows.get(&key).and_then(Row::versioned)),
@@ -86,19 +91,25 @@ impl Table {
     ) -> Answer {
         let row = self.rows.entry(key.clone()).or_default();
         if row.version == replaces.0 {
-            row.version += 1;
+            row.version = next_version(replaces, id).0;
             row.value = value;
-            row.writers.truncate(REMEMBERED_WRITES - 1);
-            row.writers.push_front(id);
+            row.writes.truncate(REMEMBERED_WRITES - 1);
+            row.writes.push_front(Write { id, replaced: replaces });
             self.unsaved.insert(key);
         }
-        let writes_since = row.version.checked_sub(replaces.0.saturating_add(1));
-        match writes_since.and_then(|since| row.writers.get(since as usize)) {
-            Some(&writer) if writer == id => Answer::Written(Version(replaces.0 + 1)),
+        match row.writes.iter().find(|write| write.replaced == replaces) {
+            Some(write) if write.id == id => Answer::Written(next_version(replaces, id)),
             Some(_) => Answer::Beaten,
             None => Answer::Forgotten,
         }
     }
+}
+
+/// Chooses the version that follows `replaced`. A call's id is random, so a store that has lost
+/// writes does not come to their versions again. Steps of 32 bits last for 270 years at one write a
+/// second.
+fn next_version(replaced: Version, id: CallId) -> Version {
+    Version(replaced.0 + 1 + (id.0 >> 32))
 }
 
 impl Row {

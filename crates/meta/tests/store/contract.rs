@@ -61,6 +61,17 @@ pub async fn a_version_does_not_return_after_a_deletion(store: &dyn Store) {
     assert_eq!(store.put_if("key", Some(first), "x".into()).await, Ok(Put::Conflict));
 }
 
+/// `emptied` is a new store that has taken the place of `lost`.
+pub async fn a_version_of_a_lost_store_never_matches(lost: &dyn Store, emptied: &dyn Store) {
+    let first = put(lost, "key", None, "old").await;
+    let stale = put(lost, "key", Some(first), "old, changed").await;
+    let mut version = None;
+    for _ in 0..4 {
+        version = Some(put(emptied, "key", version, "new").await);
+        assert_eq!(emptied.put_if("key", Some(stale), "stale".into()).await, Ok(Put::Conflict));
+    }
+}
+
 pub async fn a_list_has_just_the_live_keys_under_its_prefix_in_order(store: &dyn Store) {
     for key in ["node/b", "node", "node/a", "node0", "other/a"] {
         put(store, key, None, key).await;

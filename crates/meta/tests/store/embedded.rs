@@ -9,7 +9,7 @@ use ledgerline_meta::embedded::{Client, serve};
 use ledgerline_meta::{Put, Store};
 use ledgerline_simhost::{DiskConditions, FailedSync, Machine, NetConditions, Scheduling, Sim};
 
-use crate::contract::{AppendCheck, contract_tests, put};
+use crate::contract::{self, AppendCheck, contract_tests, put};
 
 const ADDRESS: &str = "meta:1";
 
@@ -37,6 +37,16 @@ fn with_store(test: impl AsyncFnOnce(&dyn Store)) {
 }
 
 contract_tests!(with_store);
+
+#[test]
+fn a_version_from_before_the_store_was_emptied_never_matches() {
+    const EMPTIED: &str = "emptied:1";
+    let (sim, _, lost) = served(1);
+    let process = sim.machine("emptied").start();
+    serve(&process.host(), process.disk(), EMPTIED).unwrap();
+    let emptied = Client::new(&process.host(), EMPTIED);
+    sim.run(contract::a_version_of_a_lost_store_never_matches(&lost, &emptied));
+}
 
 #[test]
 fn calls_stay_linearizable_through_crashes_bad_disks_and_a_bad_network() {

@@ -14,7 +14,7 @@ use ledgerline_meta::{Store, update};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::contract::{AppendCheck, contract_tests, put};
+use crate::contract::{self, AppendCheck, contract_tests, put};
 
 const MEMBERS: usize = 3;
 /// Below the ephemeral ports, any of which a connection could take while its member is down.
@@ -126,6 +126,12 @@ async fn with_store(test: impl AsyncFnOnce(&dyn Store)) {
 contract_tests!(with_store);
 
 #[tokio::test]
+async fn a_version_from_before_the_store_was_emptied_never_matches() {
+    let (lost, emptied) = join(Etcd::start(false), Etcd::start(false)).await;
+    contract::a_version_of_a_lost_store_never_matches(&lost.client(), &emptied.client()).await;
+}
+
+#[tokio::test]
 async fn calls_stay_linearizable_and_go_on_while_any_one_member_is_dead_or_paused() {
     let mut etcd = Etcd::start(false).await;
     let clients = [etcd.client(), etcd.client(), etcd.client()];
@@ -186,7 +192,8 @@ async fn old_revisions_are_compacted_away() {
     let client = etcd.client();
     let first = put(&client, "marker", None, "").await;
     let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
-    let at_first = etcd_client::GetOptions::new().with_revision(first.0 as i64);
+    let revision = direct.get("/ledgerline/marker", None).await.unwrap().kvs()[0].mod_revision();
+    let at_first = etcd_client::GetOptions::new().with_revision(revision);
     // Values are compressed, and only what is stored counts towards a compaction.
     let keys = std::hash::RandomState::new();
     let value =
