@@ -95,6 +95,10 @@ pub struct Holder {
 #[derive(Clone, Debug, Default)]
 struct Due {
     last_tick: Instant,
+    /// When the holder last sent what it repeats.
+    last_repeats: Instant,
+    /// A review is waiting for its requests to catch up to go out.
+    catch_up: bool,
     heartbeat: Instant,
     full_heartbeat: Instant,
     fence: Instant,
@@ -236,6 +240,7 @@ impl Holder {
             _ if view != self.view() => {}
             Answer::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
                 self.roster.note(now, from, &ack);
+                self.rounds.handle_echo(now, ack.round);
                 for progress in ack.segments {
                     self.quorum.handle_progress(from, progress);
                 }

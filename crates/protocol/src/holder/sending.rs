@@ -53,13 +53,24 @@ impl Holder {
         }
     }
 
+    /// Sends what is repeated until it is answered, at most once in a round trip. Every one of these
+    /// messages draws a reply. On timers alone, a holder that reads replies more slowly than it draws
+    /// them would fall ever further behind, take ever more for lost, and never commit.
     pub(super) fn send_periodic(&mut self, now: Instant) {
+        let round_trip = self.rounds.round_trip();
+        if now.since(self.due.last_repeats) < round_trip {
+            return;
+        }
+        self.due.last_repeats = now;
+        if std::mem::take(&mut self.due.catch_up) {
+            self.ask_to_catch_up(now);
+        }
         if let Some(relays) = &mut self.relays {
             let patience = match &self.phase {
                 Phase::Open(shipping) => shipping.patience(),
                 Phase::Recovering(_) => RECOVERY_PATIENCE,
             };
-            relays.replace_slow(now, patience, &self.roster);
+            relays.replace_slow(now, patience.max(2 * round_trip), &self.roster);
         }
         self.fence(now);
         self.ship_late(now);

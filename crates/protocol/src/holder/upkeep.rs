@@ -75,7 +75,7 @@ impl Holder {
                 self.recent.pop_front();
             }
             self.recent.push_back(target.clone());
-            self.ask_to_catch_up(now);
+            self.due.catch_up = true;
         }
         if self.proposed.is_none() {
             let layout = self.next_layout(now);
@@ -85,7 +85,7 @@ impl Holder {
         }
     }
 
-    fn ask_to_catch_up(&mut self, now: Instant) {
+    pub(super) fn ask_to_catch_up(&mut self, now: Instant) {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
         let wants = catch_up::wants(now, self.facts(), newer, older);
