@@ -353,10 +353,12 @@ impl Feed {
 
     /// The replicas heard from within `recently`, best successor first.
     pub fn replicas(&self, now: Instant, recently: Duration) -> Vec<(u64, ReplicaStatus)> {
-        let live = self
-            .subscribers
-            .iter()
-            .filter(|(_, subscriber)| now.since(subscriber.heard) < recently);
+        // A replica that restarts subscribes anew, perhaps while its old process still counts as recent.
+        let is_superseded = |it: &Subscriber| {
+            self.subscribers.values().any(|other| other.name == it.name && other.heard > it.heard)
+        };
+        let live = (self.subscribers.iter())
+            .filter(|(_, it)| now.since(it.heard) < recently && !is_superseded(it));
         let status = |it: &Subscriber| ReplicaStatus {
             name: it.name.clone(),
             lag: it.lag,

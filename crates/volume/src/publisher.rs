@@ -129,8 +129,12 @@ impl Task {
                 if let Some(map) = self.node.reader.map().filter(|map| probe.map < map.version()) {
                     link.send(codec::encode(&Notice::Map(Box::new((*map).clone()))));
                 }
-                self.links.insert(probe.reader, link);
+                let is_new = self.links.insert(probe.reader, link).is_none();
                 self.feed.handle_probe(now, probe, latest_round);
+                // A handover must find the new process of a replica as soon as that serves.
+                if is_new {
+                    self.review(now);
+                }
             }
             Input::Confirmed { round, stalled_for } => {
                 let horizon = self.node.points.horizon();

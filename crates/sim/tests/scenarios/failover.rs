@@ -324,3 +324,20 @@ fn a_replica_does_not_follow_another_volumes_writer_at_its_own_writers_address()
         }
     });
 }
+
+#[test]
+fn a_switchover_to_a_replica_that_has_just_restarted_goes_to_its_new_process() {
+    play(six_nodes, async |stage| {
+        // The two processes rank alike, so which is listed first is a matter of chance.
+        for _ in 0..8 {
+            stage.wait(2 * SECOND).await;
+            let (old, chosen) = (stage.writer().unwrap(), stage.replicas().remove(0));
+            stage.restart(std::slice::from_ref(&chosen));
+            stage.until("it follows again", || stage.serves(&chosen)).await;
+            let start = stage.sim.now();
+            old.database().unwrap().volume.hand_over(Some(chosen.name().into())).await.unwrap();
+            assert_eq!(successor_of(stage, &old).await, chosen);
+            assert!(stage.sim.now() - start < 500 * MILLISECOND);
+        }
+    });
+}
