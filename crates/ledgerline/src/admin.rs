@@ -1,48 +1,21 @@
 //! Operators' commands that change a running cluster.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
 use ledgerline_protocol::metadata::DATABASE_PREFIX;
 use ledgerline_volume::admin;
 use tokio::time::sleep;
 
-use crate::control::{Answer, Call};
+use crate::control::Call;
 use crate::local;
 use crate::status::{NodeRole, Observer, Status};
+use crate::switchover::switchover;
 
-const HAND_OVER_LIMIT: Duration = Duration::from_secs(15);
 const STOP_LIMIT: Duration = Duration::from_secs(2);
-const QUICK_POLL: Duration = Duration::from_millis(10);
 const DRAIN_POLL: Duration = Duration::from_millis(250);
-
-pub async fn switchover(observer: &Observer, to: Option<String>) -> anyhow::Result<()> {
-    let before = observer.observe(false).await;
-    let writer = before.writer().context("there is no writer; see `ledgerline status`")?;
-    if to.as_ref() == Some(&writer.name) {
-        println!("{} is the writer already", writer.name);
-        return Ok(());
-    }
-    let (started, call) = (Instant::now(), Call::HandOver { to });
-    let successor = match observer.caller.call(&writer.address, &call, HAND_OVER_LIMIT).await {
-        Some(Answer::HandedTo(name)) => before.node(&name)?,
-        Some(Answer::Refused(why)) => bail!(why),
-        _ => bail!("{} did not answer; see `ledgerline status`", writer.name),
-    };
-    while started.elapsed() < HAND_OVER_LIMIT {
-        let report = observer.report(&successor.address, false).await;
-        if let Some(db) = report.and_then(|report| report.db).filter(|db| db.takes_writes()) {
-            let (name, epoch, took) =
-                (&successor.name, db.volume.epoch.0, started.elapsed().as_millis());
-            println!("{name} is the writer, in epoch {epoch}, after {took} ms");
-            return Ok(());
-        }
-        sleep(QUICK_POLL).await;
-    }
-    bail!("{} has not taken over; see `ledgerline status`", successor.name)
-}
 
 pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
     check_room(&observer.observe(false).await, name)?;

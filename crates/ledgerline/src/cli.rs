@@ -232,7 +232,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
-        Command::Switchover { to, cluster } => admin::switchover(&observe(cluster)?, to).await,
+        Command::Switchover { to, cluster } => {
+            crate::switchover::switchover(&observe(cluster)?, to).await
+        }
         Command::Drain { name, cancel: true, cluster, .. } => {
             admin::undrain(&observe(cluster)?, &name).await
         }

@@ -17,6 +17,7 @@ mod node;
 mod offline;
 mod secrets;
 mod status;
+mod switchover;
 mod verify;
 
 use std::process::ExitCode;

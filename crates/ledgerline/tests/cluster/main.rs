@@ -19,5 +19,6 @@ mod replicas;
 mod rollback;
 mod schema_changes;
 mod small_cache;
+mod switchover;
 mod tools;
 mod verify;

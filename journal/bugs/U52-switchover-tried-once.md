@@ -1,0 +1,22 @@
+# U52: `switchover` tried each step once
+
+## How it showed
+The command said that there was no writer if the writer took 0.8 s to report, and was refused if the replica was away
+for 2.5 s. It waited in vain if the successor stalled or could not claim, so that the old writer took the role back. On
+a very busy machine this made `a_replica_that_cannot_reach_storage_sends_clients_to_the_next_host` fail now and then.
+
+## Cause
+Any step can fail for a passing reason, and the command took each such failure as final.
+
+## Fix
+The command looks again after each step, until the role is where it was asked to be. It gives up after 15 s or three
+handovers, and pauses commits again only for a replica that looks well. If the writer does not answer at first, the
+metadata store names it, so that a failover in that moment is not undone.
+
+## Cost
+A refusal by the writer is reported after 15 s, and not at once. A wrong name, or a cluster with no replica, is still
+refused at once.
+
+## Test
+`a_switchover_outlasts_a_pause_of_either_node` and `a_switchover_outlasts_a_successor_that_cannot_claim_for_a_while`, in
+`crates/ledgerline/tests/cluster/switchover.rs`.
