@@ -1,5 +1,9 @@
 //! The one binary: every role of a node, and every operator's tool.
 
+// Its printing macros ignore a closed pipe, where the standard ones of the same names panic.
+#[macro_use(eprint, eprintln, print, println)]
+extern crate anstream;
+
 mod admin;
 mod allocator;
 mod audit;

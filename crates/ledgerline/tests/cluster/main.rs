@@ -5,6 +5,7 @@ mod audit;
 mod bad_disks;
 mod bad_input;
 mod clients;
+mod commands;
 mod console;
 mod differential;
 mod doors;
