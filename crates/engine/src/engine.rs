@@ -12,7 +12,7 @@ use ledgerline_memory::Budget;
 use tokio::sync::Notify;
 
 use crate::cache::{Base, Cache};
-use crate::commit::StageTimes;
+use crate::commit::{MAX_LEASE_WAIT, StageTimes};
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
 use crate::{Client, Error, FirstColumn, LockInfo, Result, wait_until};
@@ -200,6 +200,21 @@ impl Engine {
             Role::Writer => within(self.lag(), Duration::ZERO).or(Err(Error::Unconfirmed)),
             _ => within(self.lag(), MAX_LAG),
         }
+    }
+
+    /// Like [`Self::check_readable`], but a writer whose lease has only just run out waits for the
+    /// next, as its reads do. One slow fsync in storage is enough to delay a renewal.
+    pub async fn wait_until_readable(&self) -> Result<()> {
+        let writer = match &self.views.current().state {
+            State::Writer(writer) => writer.clone(),
+            State::Starting | State::Replica => return self.check_readable(),
+        };
+        let lapsed_for = || writer.lag().filter(|lag| !lag.is_zero());
+        if let Some(patience) = lapsed_for().and_then(|lag| MAX_LEASE_WAIT.checked_sub(lag)) {
+            let settled = || lapsed_for().is_none().then_some(());
+            self.host.timeout(patience, wait_until(&writer.progress.changed, settled)).await;
+        }
+        self.check_readable()
     }
 
     /// The newest durable batch that reads here include.

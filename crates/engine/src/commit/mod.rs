@@ -19,6 +19,7 @@ pub(crate) use departures::{Departure, Departures, Fate};
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub(crate) use stages::StageTimes;
+pub(crate) use ticket::MAX_LEASE_WAIT;
 pub use ticket::Ticket;
 pub(crate) use unsettled::Unsettled;
 pub(crate) use writer::{Handle, Task, Writer};

@@ -7,7 +7,7 @@ use super::{Handle, Seen};
 use crate::{Error, Result};
 
 /// A writer that cannot renew its lease is probably cut off, and its readers should go elsewhere.
-const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
+pub(crate) const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
 
 /// Leave to send a reply: what it depends on is durable (R2), and a read was made within the
 /// writer's lease (R11). The default is ready, as is every ticket from a replica.

@@ -1,6 +1,11 @@
 //! Writers and replicas, as clients tell them apart, also when they change places.
 
+use std::pin::pin;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
 use ledgerline_log::port::Compute;
+use tokio::time::timeout;
 
 use crate::node::{Node, PASSWORD, USER, code, connect, psql, until};
 use crate::raw::query;
@@ -83,6 +88,21 @@ async fn a_node_that_is_not_fresh_refuses_statements_and_logins_with_a_retryable
     writer.engine.depose();
     assert_eq!(code(client.batch_execute("SELECT * FROM t").await), "57P03");
     assert_eq!(code(connect(&writer.dsn()).await), "57P03");
+}
+
+#[tokio::test]
+async fn a_login_waits_for_a_lease_that_has_only_just_run_out() {
+    let writer = Node::writer();
+    writer.client().await;
+    writer.engine.leased(writer.engine.host().now());
+    let dsn = writer.dsn();
+    let mut login = pin!(connect(&dsn));
+    assert!(timeout(Duration::from_millis(200), &mut login).await.is_err(), "it did not wait");
+    writer.engine.leased(Instant::from_nanos(u64::MAX));
+    login.await.unwrap();
+
+    writer.engine.leased(writer.engine.host().now());
+    assert_eq!(code(connect(&dsn).await), "57P03");
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ impl Session {
     /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
     /// cannot serve, which sends a client on to its next host.
     pub async fn verifier(&mut self, user: &str) -> Result<Option<ScramVerifier>> {
-        self.cx.session.node.engine.check_readable().sql()?;
+        self.cx.session.node.engine.wait_until_readable().await.sql()?;
         self.cx.begin();
         let refreshed = self.cx.refresh_catalog().await;
         self.cx.roll_back();
