@@ -78,7 +78,7 @@ pub(super) fn status(
     let old_metadata = (databases.iter().map(|db| db.volume.old_metadata))
         .chain(registrations.map(|entry| entry.old_metadata))
         .find_map(|old| old);
-    let is_local = seen.iter().all(|it| it.is_local);
+    let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
@@ -86,7 +86,10 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
-    status.headline = headline(&status);
+    status.headline = match status.nodes.is_empty() && records.is_err() {
+        true => "no node could be asked".to_owned(),
+        false => headline(&status),
+    };
     status
 }
 

@@ -37,6 +37,14 @@ pub(super) fn problems(
         return vec![problem("The cluster is stopped.", "`ledgerline up` starts it.")];
     }
     if let Err(error) = records
+        && status.nodes.is_empty()
+    {
+        let what = "No node could be asked, since the metadata store lists them, so commits may be \
+                    going on.";
+        let remedy = "Bring the store back, or ask a node's own `/writer` or console meanwhile.";
+        return vec![problem(format!("{what} {}", sentence(error)), remedy)];
+    }
+    if let Err(error) = records
         && !is_anything_running
     {
         let remedy = "If the cluster is running, check this machine's network and its secrets.";

@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Site, ledgerline, succeed};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -17,4 +17,13 @@ async fn commands_finish_although_nobody_reads_their_output() {
         let status = child.status().await.unwrap();
         assert!(status.success(), "{command}: {status}");
     }
+}
+
+#[tokio::test]
+async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
+    let site = Site::reserve().await;
+    let status = format!("status --etcd http://127.0.0.1:{} --insecure", site.spare_port(0));
+    let said = succeed(&mut ledgerline(&status)).await;
+    assert!(said.contains("commits may be going on"), "{said}");
+    assert!(!said.contains("stopped") && !said.contains("no writer"), "{said}");
 }
