@@ -270,6 +270,7 @@ impl NodeView {
                 None => (Some(Trouble::Stale), "looking for the writer".to_owned()),
             },
         };
+        let is_seeking_writer = !holds_epoch && lag.is_none();
         // Each of these explains more than that the node refuses reads.
         if let Some(failure) = &db.login_failure {
             self.trouble = Some(Trouble::RefusingLogins);
@@ -279,7 +280,7 @@ impl NodeView {
         {
             self.trouble = Some(Trouble::NoStorage);
             self.summary = "refusing logins, reaches no storage".to_owned();
-        } else if db.volume.metadata_unreachable && self.trouble.is_none() {
+        } else if db.volume.metadata_unreachable && (self.trouble.is_none() || is_seeking_writer) {
             self.trouble = Some(Trouble::NoMetadata);
         }
     }

@@ -235,7 +235,8 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         }
         (Trouble::NoMetadata, _) => (
             "Cannot reach the metadata store",
-            "A replica cannot take over. A writer repairs nothing, and hands over if it can.",
+            "A replica can neither take over nor find a new writer. A writer repairs nothing, and \
+             hands over if it can.",
         ),
         (Trouble::Stale, _) => {
             ("Refusing reads", "A replica serves again once it is within 1 s of the writer.")

@@ -86,6 +86,7 @@ async fn a_writer_that_is_cut_off_from_the_metadata_store_is_named_and_replaced(
     cluster
         .until_status("it has handed over", |it| it.writable && it.writer().name != writer)
         .await;
+    until_told(&cluster, &format!("Cannot reach the metadata store: {writer}")).await;
     load.until_more(100).await;
     proxies.heal();
     cluster.until_healthy().await;
