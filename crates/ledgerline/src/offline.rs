@@ -2,18 +2,25 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ledgerline_host::real::Folder;
 use ledgerline_log::{Epoch, Lsn};
+use ledgerline_meta::Error::Unavailable;
 use ledgerline_protocol::{NodeId, SegmentId};
 use ledgerline_storage::Inspection;
 use ledgerline_volume::admin::{self, LostNode, Witness};
 use serde::Deserialize;
+use tokio::time::sleep;
 
 use crate::config::Role;
 use crate::local;
 use crate::status::{NodeRole, Observer};
+
+/// A store that has only just been started, on a busy machine, may miss the first calls.
+const STORE_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 async fn read(folder: &Path, verify: bool) -> anyhow::Result<Inspection> {
     let unreadable = || format!("cannot read a storage node's data in {}", folder.display());
@@ -77,7 +84,15 @@ pub async fn rebuild_metadata(
     admin::check_absent(absent.filter_map(|node| node.zone.as_deref()))?;
     let storage = observer.cluster.with_role(Role::Storage);
     let addresses = storage.map(|it| (it.name.clone(), it.advertised().to_string())).collect();
-    let state = admin::rebuild_metadata(&*observer.meta, &witnesses, &lost, &addresses).await?;
+    let since = Instant::now();
+    let state = loop {
+        match admin::rebuild_metadata(&*observer.meta, &witnesses, &lost, &addresses).await {
+            Err(admin::Error::Meta(Unavailable(_))) if since.elapsed() < STORE_PATIENCE => {
+                sleep(RETRY_PAUSE).await
+            }
+            outcome => break outcome?,
+        }
+    };
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
     if !lost.is_empty() {

@@ -1,8 +1,9 @@
 //! Commands whose surroundings fail them.
 
 use std::process::Stdio;
+use std::time::Duration;
 
-use crate::harness::{Cluster, Site, ledgerline, succeed};
+use crate::harness::{Cluster, Signal, Site, ledgerline, query, succeed};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -26,4 +27,22 @@ async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
     let said = succeed(&mut ledgerline(&status)).await;
     assert!(said.contains("commits may be going on"), "{said}");
     assert!(!said.contains("stopped") && !said.contains("no writer"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_waits_for_a_metadata_store_that_is_slow_to_answer() {
+    let cluster = Cluster::up(SMALL).await;
+    query(&cluster.writer().await, "CREATE TABLE t AS SELECT 7").await.unwrap();
+    cluster.kill(&cluster.names(|node| node.name != "meta").await).await;
+    cluster.wipe("meta").await;
+    cluster.start(&["meta"]).await;
+    cluster.signal("meta", Signal::STOP);
+    let wake = async {
+        // This is longer than the command's look at the cluster and its first call together.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        cluster.signal("meta", Signal::CONT);
+    };
+    tokio::join!(cluster.run("rebuild-metadata"), wake);
+    cluster.run("up --detach").await;
+    assert_eq!(query(&cluster.writer().await, "TABLE t").await.unwrap(), "7");
 }
