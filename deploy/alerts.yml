@@ -50,10 +50,11 @@ groups:
         # A trend counts only after an hour, since a new node's first files look like a steep one.
         expr: >
           ledgerline_storage_disk_full == 1
+          or ledgerline_disk_free_bytes < ledgerline_storage_reserve_bytes
           or (predict_linear(ledgerline_disk_free_bytes[1h], 4 * 3600) < 0 and ledgerline_disk_free_bytes offset 1h)
         for: 30s
         labels: { severity: ticket }
-        annotations: { summary: "The disk of {{ $labels.instance }} is full, or will be within four hours" }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full or nearly so, or will be within four hours" }
 
       - alert: OldSnapshot
         expr: ledgerline_oldest_snapshot_log_bytes > ledgerline_snapshot_log_limit_bytes / 4

@@ -69,6 +69,17 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
       - { <<: *firing, eval_time: 65m, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 2 }] }
 
+  - name: a disk is reported once it is so nearly full that inserts may be refused
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_disk_free_bytes{instance="short"}', values: "50x9" }
+      - { series: 'ledgerline_storage_reserve_bytes{instance="short"}', values: "64x9" }
+      - { series: 'ledgerline_disk_free_bytes{instance="roomy"}', values: "500x9" }
+      - { series: 'ledgerline_storage_reserve_bytes{instance="roomy"}', values: "64x9" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskFull"}', value: 1 }] }
+
   - name: a snapshot is reported well before it is ended
     interval: 1m
     input_series:
