@@ -18,5 +18,5 @@ minutes, in case its successor keeps failing. An operator's `switchover` to a no
 
 **Growth.** Placing groups without the store would need a recovery to find groups that nobody recorded, which
 changes the protocol's core. Recording a whole spare stripe would double a new volume's 400 groups. Half a stripe
-is 2 TB at the default size. Any margin can be used up: then `status` says that commits wait for the store, and
-no longer blames storage. *All* commits still wait in that case, not only those that need new pages.
+is 2 TB at the default size. Any margin can be used up: then [inserts and updates are
+refused](bugs/U59-volume-that-cannot-grow.md), and other commits go on.

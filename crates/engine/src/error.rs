@@ -67,6 +67,9 @@ pub enum Error {
     /// 53100
     #[error("the storage nodes' disks are nearly full")]
     DiskFull,
+    /// 53000
+    #[error("the volume cannot grow while the metadata store is unreachable")]
+    CannotGrow,
     /// 54000
     #[error("{what} exceeds the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },

@@ -95,6 +95,11 @@ pub trait Log: Send + Sync {
     fn is_short_of_room(&self) -> bool {
         false
     }
+    /// Whether the volume has all but filled its groups, and cannot record more for now. A batch
+    /// with a page beyond them would wait, and every later batch with it.
+    fn has_outgrown_groups(&self) -> bool {
+        false
+    }
 }
 
 /// What the volume tells the engine. Calls never overlap, and must not wait for I/O.

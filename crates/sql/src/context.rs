@@ -236,6 +236,10 @@ pub fn engine_error(cause: Error) -> SqlError {
         Error::Deadlock => state::DEADLOCK_DETECTED,
         Error::OutOfMemory(exhausted) => return exhausted.into(),
         Error::Overloaded => state::INSUFFICIENT_RESOURCES,
+        Error::CannotGrow => {
+            return error!(INSUFFICIENT_RESOURCES, "{cause}")
+                .with_hint("Retry once the store is back. Reads and DELETE still work.");
+        }
         Error::DiskFull => {
             return error!(DISK_FULL, "{cause}").with_hint(
                 "DELETE, TRUNCATE and DROP still work. Free some data, or add storage nodes.",

@@ -100,6 +100,7 @@ struct Appender {
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     short_of_room: Arc<AtomicBool>,
+    cannot_grow: Arc<AtomicBool>,
 }
 
 impl Log for Appender {
@@ -119,6 +120,10 @@ impl Log for Appender {
     fn is_short_of_room(&self) -> bool {
         self.short_of_room.load(Relaxed)
     }
+
+    fn has_outgrown_groups(&self) -> bool {
+        self.cannot_grow.load(Relaxed)
+    }
 }
 
 struct Holding<'a> {
@@ -133,6 +138,7 @@ struct Holding<'a> {
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     short_of_room: Arc<AtomicBool>,
+    cannot_grow: Arc<AtomicBool>,
     /// Present while the engine is the writer.
     publisher: Option<Publisher>,
     /// In log order.
@@ -185,6 +191,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         batches,
         pace: Arc::default(),
         short_of_room: Arc::default(),
+        cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
         first_reply: None,
@@ -321,6 +328,9 @@ impl Holding<'_> {
             );
         }
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
+        // While the store answers, a load that outruns the volume's growth only waits a moment.
+        let cannot_grow = waiting > ledgerline_meta::CALL_TIMEOUT && self.holder.headroom() == 0;
+        self.cannot_grow.store(cannot_grow, Relaxed);
         let state = self.holder.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
         if !self.holder.is_open() && waiting > limit {
@@ -445,6 +455,7 @@ impl Holding<'_> {
             batches: self.batches.clone(),
             pace: self.pace.clone(),
             short_of_room: self.short_of_room.clone(),
+            cannot_grow: self.cannot_grow.clone(),
         };
         self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
         self.replica.compute.leased(self.lease_end);

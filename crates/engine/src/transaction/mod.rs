@@ -178,6 +178,7 @@ impl Transaction {
     pub fn check_room(&self) -> Result<()> {
         match &self.writer {
             Some(writer) if writer.log.is_short_of_room() => Err(Error::DiskFull),
+            Some(writer) if writer.log.has_outgrown_groups() => Err(Error::CannotGrow),
             _ => Ok(()),
         }
     }

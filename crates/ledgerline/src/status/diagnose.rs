@@ -73,6 +73,9 @@ pub(super) fn problems(
     }
     if let Err(error) = records {
         let remedy = match status.writable {
+            true if findings.holder.and_then(cannot_grow).is_some() => {
+                "Restore it: the volume's growth, failover, repair and node starts wait for it."
+            }
             true => "Commits and reads go on without it; failover, repair and node starts wait.",
             false => "Restore it: failover, repair and node starts wait for it.",
         };
@@ -82,6 +85,7 @@ pub(super) fn problems(
         let remedy = "DELETE, TRUNCATE and DROP still work. See DiskFull in the runbook.";
         problems.push(problem("Inserts and updates are refused for lack of disk space.", remedy));
     }
+    problems.extend(findings.holder.and_then(cannot_grow));
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
@@ -103,6 +107,16 @@ pub(super) fn problems(
         problems.push(problem(format!("{state}: {}.", name_them(status, &nodes)), remedy));
     }
     problems
+}
+
+fn cannot_grow(holder: &DbReport) -> Option<Problem> {
+    let is_full = holder.volume.fleet.as_ref()?.headroom_bytes == 0;
+    (is_full && holder.volume.metadata_unreachable).then(|| {
+        problem(
+            "Inserts and updates are refused, as the volume cannot grow without the metadata store.",
+            "They resume by themselves once it answers. See MetadataUnreachable in the runbook.",
+        )
+    })
 }
 
 pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {

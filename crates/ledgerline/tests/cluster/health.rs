@@ -2,10 +2,12 @@
 //! that the cluster gets out of by itself.
 
 use ledgerline_host::Stage;
+use tokio::time::timeout;
 use tokio_postgres::error::SqlState;
 
 use crate::harness::{
-    Cluster, Node, Signal, Status, complaint, connect, http, metric, query, succeed, until,
+    Cluster, Node, PATIENCE, Signal, Status, complaint, connect, http, metric, query, succeed,
+    until,
 };
 
 const SMALL: &str = "--storage-nodes 6 --replicas 1 --groups 8";
@@ -73,6 +75,26 @@ async fn the_wait_of_a_stalled_commit_is_shown_and_the_writer_does_not_call_itse
     load.until_more(100).await;
     cluster.until_healthy().await;
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_cannot_grow_refuses_inserts_and_goes_on_with_other_commits() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 4 --group-mb 4").await;
+    let session = cluster.writer().await;
+    query(&session, "CREATE TABLE t (id serial PRIMARY KEY, pad text)").await.unwrap();
+    cluster.kill(&["meta"]).await;
+    until_told(&cluster, "metadata store").await;
+
+    let insert = "INSERT INTO t (pad) SELECT repeat('x', 1500) FROM generate_series(1, 500)";
+    let try_one = async || timeout(PATIENCE, query(&session, insert)).await.expect("it hangs");
+    let refusal = until("a refusal", async || try_one().await.err()).await;
+    assert_eq!(refusal.code(), Some(&SqlState::INSUFFICIENT_RESOURCES));
+    until_told(&cluster, "the volume cannot grow").await;
+    query(&session, "DELETE FROM t WHERE id = 1").await.unwrap();
+
+    cluster.start(&["meta"]).await;
+    until("inserts resume", async || query(&session, insert).await.ok()).await;
+    cluster.until_healthy().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -27,12 +27,21 @@ const SEATING: Duration = Duration::from_secs(1);
 /// A volume of small groups keeps this much room recorded, if so many stripes hold it.
 const LEAST_HEADROOM_BYTES: u64 = 1 << 30;
 const MOST_SPARE_STRIPES: u64 = 4;
+/// Bounds the reserve. It is more than the writes that can be under way, unless one transaction has
+/// buffered that much.
+const MOST_RESERVE_BYTES: u64 = 2 << 30;
 
 /// A commit that needs a group which is not yet recorded holds up all later ones. So groups are
 /// recorded long before their first page, while the metadata store can be reached.
 fn wanted_headroom(geometry: Geometry) -> u64 {
     let (stripe, least) = (geometry.stripe_pages(), LEAST_HEADROOM_BYTES / PAGE_SIZE as u64);
     least.min(stripe.saturating_mul(MOST_SPARE_STRIPES)).max(stripe / 2)
+}
+
+/// The last of the recorded pages do not count as headroom. Once the headroom is gone and the store
+/// does not answer, new writes are refused, and these pages are for those that were already admitted.
+fn reserve(geometry: Geometry) -> u64 {
+    (wanted_headroom(geometry) / 4).min(MOST_RESERVE_BYTES / PAGE_SIZE as u64)
 }
 
 impl Holder {
@@ -128,10 +137,12 @@ impl Holder {
         next
     }
 
-    /// The pages that the recorded groups have room for, beyond the highest written in this epoch.
-    pub(super) fn headroom(&self) -> u64 {
+    /// The pages that the recorded groups have room for, beyond the highest written in this epoch
+    /// and the reserve.
+    pub fn headroom(&self) -> u64 {
         let layout = &self.state.layout;
         let capacity = (layout.groups.len() as u64).saturating_mul(layout.geometry.group_pages);
+        let capacity = capacity.saturating_sub(reserve(layout.geometry));
         match &self.phase {
             Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),
             Phase::Recovering(_) => capacity,
