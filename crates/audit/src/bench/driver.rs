@@ -2,6 +2,7 @@
 //! however often that connection breaks.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,6 +20,9 @@ use crate::client::{Connection, Error, Target};
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 const CONNECT_LIMIT: Duration = Duration::from_secs(10);
+/// A replica that owes an answer is left after between one and two such silences. The writer is left
+/// only for a successor.
+const REPLICA_SILENCE: Duration = Duration::from_secs(3);
 /// How long after the end unknown outcomes are still pursued.
 const DRAIN_LIMIT: Duration = Duration::from_secs(30);
 
@@ -200,8 +204,12 @@ impl<W: Workload> Client<W> {
         schedule: &Schedule,
     ) -> Result<(), Error> {
         let mut now = Instant::now();
+        // One timer for the whole connection, since one for each request would slow the load.
+        let mut check = pin!(sleep(REPLICA_SILENCE));
+        let mut silent_since = now;
         loop {
             if self.in_flight.is_empty() {
+                silent_since = now;
                 for pending in self.retries.drain(..) {
                     self.workload.send(&pending.request, &mut connection);
                     self.in_flight.push_back(pending);
@@ -224,7 +232,16 @@ impl<W: Workload> Client<W> {
             }
             tokio::select! {
                 biased;
-                received = connection.receive() => received?,
+                received = connection.receive() => {
+                    received?;
+                    silent_since = Instant::now();
+                }
+                () = &mut check, if matches!(self.route, Route::Replicas(_)) => {
+                    if !self.in_flight.is_empty() && silent_since.elapsed() >= REPLICA_SILENCE {
+                        return Err(Error::Lost(std::io::ErrorKind::TimedOut.into()));
+                    }
+                    check.set(sleep(REPLICA_SILENCE));
+                }
                 () = schedule.turn(), if self.has_room() && !over => {}
             }
             now = Instant::now();

@@ -1,8 +1,12 @@
 //! From a socket to a session: TLS, the start-up message and authentication.
 
+use std::io;
+use std::time::Duration;
+
 use bytes::Buf;
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::message::frontend;
+use rustix::net::sockopt;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -11,6 +15,8 @@ use super::scram::Scram;
 use super::{Connection, Error, ServerError, Stream, Target};
 
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
 impl Connection {
     pub async fn open(target: &Target, address: &str) -> Result<Self, Error> {
@@ -86,6 +92,7 @@ fn impostor() -> Error {
 async fn dial(target: &Target, address: &str) -> Result<Box<dyn Stream>, Error> {
     let mut socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
+    watch_for_dead_peer(&socket)?;
     let Some(tls) = &target.tls else { return Ok(Box::new(socket)) };
     socket.write_all(&SSL_REQUEST).await?;
     if socket.read_u8().await? != b'S' {
@@ -98,4 +105,13 @@ async fn dial(target: &Target, address: &str) -> Result<Box<dyn Stream>, Error> 
     let name = ServerName::try_from(target.node_name.unwrap_or(host).to_owned())
         .map_err(|_| Error::Setup(format!("{host} is not a host name")))?;
     Ok(Box::new(tokio_rustls::TlsConnector::from(tls.clone()).connect(name, socket).await?))
+}
+
+/// A machine that loses power closes no connection, so a client that awaits a reply would wait for
+/// ever. A limit on replies would also end the wait, but would hide how long a slow server takes.
+fn watch_for_dead_peer(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, SILENCE_LIMIT.as_millis() as u32)?)
 }
