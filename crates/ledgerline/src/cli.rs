@@ -198,6 +198,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Storage(flags) => flags.describe()?,
         Command::Meta(flags) => flags.describe()?,
         Command::Node { name, config } => {
+            local::await_record()?;
             let cluster = Cluster::read(&config)?;
             let node = cluster.node(&name)?.clone();
             (cluster, node)

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 pub use plan::{Shape, ZONES};
-pub use process::Process;
+pub use process::{Process, await_record};
 use process::{State, last_words};
 
 use crate::config::{Cluster, LOCAL_FILE, Node, Role};

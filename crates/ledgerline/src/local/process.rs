@@ -1,6 +1,7 @@
 //! The processes of a local cluster, which outlive the command that started them.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -12,6 +13,8 @@ use crate::config::LOCAL_FILE;
 
 /// The kernel's flag for a task that has begun to exit.
 const PF_EXITING: u64 = 4;
+/// Set for a node that is to wait for a byte on its input, which says that its process is on record.
+const AWAIT_RECORD: &str = "LEDGERLINE_AWAIT_RECORD";
 
 /// A process id with its start time, so that a stranger who inherits the id is left alone.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,14 +72,18 @@ impl Process {
         let log = fs::OpenOptions::new().create(true).append(true).open(log_file(dir, name))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["node", name, "--config"]).arg(std::path::absolute(dir.join(LOCAL_FILE))?);
+        let (input, mut go_ahead) = std::io::pipe()?;
+        command.env(AWAIT_RECORD, "1").stdin(input);
         // In a group of its own, so that Ctrl-C reaches only the command that started it.
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
+        command.stdout(Stdio::null()).stderr(log).process_group(0);
         let mut child =
             tokio::process::Command::from(command).spawn().context("cannot start a node")?;
         let pid = child.id().context("a new process has an id")?;
         let started = stat(pid).map_or(0, |stat| stat.started);
         fs::write(start_time_file(dir, name), format!("{started}\n"))?;
         fs::write(pid_file(dir, name), format!("{pid}\n"))?;
+        // This fails only if the node has ended already, which our caller watches for.
+        go_ahead.write_all(b"\n").ok();
         tokio::spawn(async move { child.wait().await });
         Ok(Self { pid, started })
     }
@@ -105,6 +112,16 @@ impl Process {
             kill_process(pid, signal).ok();
         }
     }
+}
+
+/// Holds a new node back until [`Process::spawn`] has recorded it. If that command were killed first, the
+/// node would keep its ports and its folder, and no later command could find it.
+pub fn await_record() -> anyhow::Result<()> {
+    if std::env::var_os(AWAIT_RECORD).is_none() {
+        return Ok(());
+    }
+    let word = std::io::stdin().read_exact(&mut [0]);
+    word.context("the command that started this node did not record it")
 }
 
 /// Why a node stopped, as far as its log says.

@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use crate::harness::{Cluster, Signal, Site, ledgerline, query, succeed};
+use crate::harness::{Cluster, Signal, Site, complaint, ledgerline, query, succeed, until};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -56,4 +56,21 @@ async fn the_load_generator_leaves_a_replica_that_falls_silent() {
     load.until_more(100).await;
     let lookups = load.finish().await.overall.lookups.unwrap();
     assert_eq!(lookups.unanswered, 0);
+}
+
+/// A command that is killed between starting a node and recording it leaves the same state.
+#[tokio::test]
+async fn a_node_whose_process_could_not_be_recorded_does_not_run() {
+    let cluster = Cluster::up(SMALL).await;
+    cluster.kill(&["db-1"]).await;
+    let (record, old_log) = (cluster.dir.join("run/db-1.pid"), cluster.log("db-1").len());
+    std::fs::remove_file(&record).unwrap();
+    std::fs::create_dir(&record).unwrap();
+    complaint(&mut cluster.command("start db-1")).await;
+    let first_line = async || Some(cluster.log("db-1")[old_log..].split_once('\n')?.0.to_owned());
+    let said = until("the node says something", first_line).await;
+    assert!(said.contains("did not record it"), "{said}");
+
+    std::fs::remove_dir(&record).unwrap();
+    cluster.run("up --detach").await;
 }
