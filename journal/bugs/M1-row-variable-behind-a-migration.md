@@ -26,7 +26,7 @@ so `*` had the new columns, and they were poured by position into the old shape.
   variable whose table has given its name to one with other columns; and a function whose result's columns have
   changed, because the statement that called it cannot be planned again. That last error is raised outside the
   function, so none of its handlers can catch it. The code is 40001, or 0A000 if the transaction has changed the
-  schema itself, as a retry would then not help.
+  table itself, as a retry would then not help.
 
 A variable of `table.column%TYPE` keeps the type that it had when the call began, as in PostgreSQL.
 

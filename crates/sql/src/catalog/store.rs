@@ -135,8 +135,7 @@ impl Catalog {
         let same = |now: &Arc<Relation>| {
             trees(now) == trees(table) && now.columns.len() == table.columns.len()
         };
-        let is_altered = self.changes.as_ref().is_some_and(|it| it.objects.contains(&table.oid));
-        if is_altered && !self.relation(table.oid).is_some_and(same) {
+        if self.has_changed(table.oid) && !self.relation(table.oid).is_some_and(same) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot alter \"{}\" because it is being used by active queries in this session",
@@ -144,6 +143,12 @@ impl Catalog {
             );
         }
         Ok(())
+    }
+
+    /// Whether the transaction has itself made, altered or dropped this object.
+    #[inline]
+    pub(crate) fn has_changed(&self, oid: Oid) -> bool {
+        self.changes.as_ref().is_some_and(|it| it.objects.contains(&oid))
     }
 
     /// A relation as the newest commit has it, for what acts outside any snapshot.

@@ -103,8 +103,9 @@ pub fn confirm_result(catalog: &Catalog, function: &Function) -> Result<()> {
 /// A retry helps only if the change was another transaction's.
 #[cold]
 pub fn changed(catalog: &Catalog, shape: &CompositeType) -> SqlError {
-    let name = &shape.name;
-    if catalog.is_changed() {
+    // A relation's oid is the one before its row type's.
+    let (name, table) = (&shape.name, shape.oid - 1);
+    if catalog.has_changed(table) {
         return SqlError::unsupported(format_args!(
             "using a whole row of \"{name}\" across this change to its table"
         ));
