@@ -15,8 +15,7 @@ were fired without looking at their functions' volatility.
 
 A `Scalar` that calls a stable or immutable routine takes one snapshot before it is evaluated, and the arguments of
 a `CALL` or an `EXECUTE` share one. A trigger's function is pinned as any other is, to the snapshot of the
-statement that fires it. A deferred trigger, and one of `COPY` or `TRUNCATE`, has no such statement, and takes one
-snapshot for each call.
+statement that fires it. A deferred trigger, and one of `TRUNCATE`, takes one snapshot for each call.
 
 ## Cost
 

@@ -30,6 +30,11 @@ CREATE TRIGGER once AFTER INSERT ON entry EXECUTE FUNCTION require_unseen();
 BEGIN;
 INSERT INTO entry VALUES (4), (5) RETURNING *;
 ROLLBACK;
+COPY entry (id) FROM STDIN;
+6
+7
+\.
+SELECT * FROM entry WHERE id > 5 ORDER BY id;
 CREATE FUNCTION write_anyway() RETURNS trigger LANGUAGE plpgsql STABLE AS $$ BEGIN
     DELETE FROM account;
     RETURN NULL;

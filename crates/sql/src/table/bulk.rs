@@ -4,13 +4,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
-use ledgerline_value::{Result, Value, apply_typmod};
+use ledgerline_value::{Result, Value, Volatility, apply_typmod};
 
 use super::long_key::refuse_if_compressible;
 use super::target::IndexRule;
 use super::write::Entry;
 use super::{InUse, Layout, Target, Writing, foreign_key, violation};
-use crate::catalog::{ColumnId, ForeignKey, Index, Relation};
+use crate::catalog::{ColumnId, ForeignKey, Function, Index, Relation};
 use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
 use crate::expr::Expr;
 use crate::plan::lower_over_table;
@@ -45,6 +45,14 @@ impl TableWriter {
             .parents
             .iter()
             .try_for_each(|key| cx.catalog.confirm_unaltered(key.parent))?;
+        // Only a stable trigger function reads with it, and a long load should keep none needlessly.
+        let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
+        let is_stable = |function: &Arc<Function>| function.volatility != Volatility::Volatile;
+        if triggers
+            .any(|it| it.on_insert && cx.catalog.function(it.function).is_some_and(is_stable))
+        {
+            writer.state.snapshot = Some(cx.txn.statement().sql()?);
+        }
         let run = &mut Run::new(cx, &[], &mut writer.state);
         writer.target.begin(run, &mut writer.writing.after).await?;
         Ok(writer)
