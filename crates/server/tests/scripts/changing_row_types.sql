@@ -62,3 +62,7 @@ DO $$ DECLARE j job; BEGIN
     INSERT INTO job VALUES (j.*);
 END $$;
 SELECT count(*) FROM job WHERE stage = 'new';
+-- A procedure's output has the columns that its table ends with.
+CREATE TABLE wide (a int, b int, c int);
+CREATE PROCEDURE narrow(INOUT w wide) LANGUAGE plpgsql AS 'BEGIN ALTER TABLE wide DROP b; END';
+CALL narrow(ROW(1, 2, 3));

@@ -100,7 +100,7 @@ impl Target {
 impl<'a> Frame<'a> {
     /// A variable's type as the session's catalog now has it.
     #[inline]
-    fn type_of(&self, cx: &Context, slot: Slot) -> Cow<'a, Type> {
+    pub fn type_of(&self, cx: &Context, slot: Slot) -> Cow<'a, Type> {
         let declared = &self.routine.program.namespace.variables[slot].ty;
         match self.routine.scope == Some(cx.scope()) {
             true => Cow::Borrowed(declared),

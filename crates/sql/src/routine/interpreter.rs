@@ -378,10 +378,15 @@ impl<'a> Frame<'a> {
 
     fn outputs(&self, cx: &Context) -> Result<Value> {
         let Routine { outputs, result, is_procedure, program, .. } = self.routine;
-        // The statement that called a function reads its result by the declared types.
-        let output = |&slot: &Slot| match (self.values[slot].clone(), is_procedure) {
-            (value, true) => Ok(value),
-            (value, false) => conform(&cx.catalog, value, &program.namespace.variables[slot].ty),
+        // The statement that called a function reads its result by the declared types. A procedure's
+        // caller takes any fields, and must not be told to retry what may have committed.
+        let output = |&slot: &Slot| {
+            let (value, ty) = (&self.values[slot], &program.namespace.variables[slot].ty);
+            match is_procedure {
+                false => conform(&cx.catalog, value.clone(), ty),
+                true => conform(&cx.catalog, value.clone(), &self.type_of(cx, slot))
+                    .or_else(|_| Ok(value.clone())),
+            }
         };
         Ok(match (&outputs[..], result) {
             ([], _) if self.routine.language == Language::Sql => Value::Null,

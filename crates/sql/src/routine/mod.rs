@@ -190,7 +190,7 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
             let routine = Routine::cached(cx, function, table)?;
             let result = run(cx, &routine, args, set, may_commit && plain).await;
             // This comes after the function's own handlers, and in place of any error that the change
-            // caused. A PL/pgSQL procedure may have committed, and its outputs are passed on as they are.
+            // caused. A PL/pgSQL procedure may have committed, and its caller takes any fields.
             if !function.is_procedure || function.language == Language::Sql {
                 row_types::confirm_result(&cx.catalog, function)
                     .map_err(|error| cx.session.check_interrupt().err().unwrap_or(error))?;
