@@ -216,19 +216,28 @@ impl Transaction {
         Error::ConcurrentUpdate
     }
 
+    #[inline]
+    pub(super) fn notes_reads_of(&self, tree: TreeId) -> bool {
+        self.isolation == Isolation::Serializable && !tree.is_built_in() && !self.owns(tree)
+    }
+
     /// Where a read of `tree` is to be noted, if it must be.
     #[inline]
     fn reads(&mut self, tree: TreeId) -> Option<&mut Reads> {
-        let shared = !tree.is_built_in() && !self.owns(tree);
+        let shared = self.notes_reads_of(tree);
         let reads = self.fixed.as_mut()?.reads.as_mut().filter(|_| shared)?;
         reads.visited.insert(tree);
         Some(reads)
     }
 
     pub(super) fn note_read(&mut self, row: RowKey<'_>) {
-        match self.reads(row.tree) {
-            Some(reads) if reads.hashes.len() < MAX_READ_KEYS => _ = reads.hashes.insert(row.hash),
-            Some(reads) => _ = reads.trees.insert(row.tree),
+        self.note_read_of(row.tree, row.hash);
+    }
+
+    pub(super) fn note_read_of(&mut self, tree: TreeId, hash: u64) {
+        match self.reads(tree) {
+            Some(reads) if reads.hashes.len() < MAX_READ_KEYS => _ = reads.hashes.insert(hash),
+            Some(reads) => _ = reads.trees.insert(tree),
             None => {}
         }
     }
@@ -291,7 +300,9 @@ impl Transaction {
         let (written, snapshot) = (fixed.was_written(row, newest.source), fixed.snapshot.clone());
         // A key-share lock only asks that the row is still there.
         let only_the_key = mode == RowLock::KeyShare && newest.value.is_some();
-        if !only_the_key {
+        if only_the_key {
+            self.note_guarded_row(row);
+        } else {
             self.note_read(row);
         }
         if written == Some(false) {

@@ -138,6 +138,8 @@ impl Cursor {
             let mut read = self.whole.clone();
             *read.far_end(self.direction) = window.far_end(self.direction).clone();
             transaction.note_range(self.tree, read, &mut self.noted);
+        } else {
+            transaction.note_guarded_range(self.tree, &window);
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ mod counters;
 mod cursor;
 mod dependence;
 mod follow;
+mod guarded;
 mod increments;
 mod large;
 mod rows;
@@ -51,6 +52,7 @@ pub struct Savepoint {
     stamp: u32,
     row_locks: usize,
     named_locks: usize,
+    guarded_reads: usize,
     /// The last spill before it, if older trees could still spill afterwards.
     last_spill: Option<u64>,
 }
@@ -72,6 +74,8 @@ pub struct Transaction {
     dependence: dependence::Dependence,
     /// Above READ COMMITTED, from the first statement on.
     fixed: Option<Box<Fixed>>,
+    /// `None` until its first savepoint, since no rollback can free an earlier lock.
+    guarded: Option<Vec<guarded::GuardedRead>>,
     /// Set once it has a reservation, or has lost a race.
     standing: Option<Box<seniority::Standing>>,
     writes: Writes,
@@ -110,6 +114,7 @@ impl Transaction {
             seen: Seen::default(),
             dependence: Default::default(),
             fixed: None,
+            guarded: None,
             standing: None,
             writes: Writes::default(),
             increments: Default::default(),
@@ -139,7 +144,7 @@ impl Transaction {
         }
         (self.isolation, self.writable) = (isolation, self.writer.is_some());
         self.forget_reads();
-        (self.fixed, self.rows_since_yield) = (None, 0);
+        (self.fixed, self.guarded, self.rows_since_yield) = (None, None, 0);
         self.foresight = None;
     }
 
@@ -262,6 +267,7 @@ impl Transaction {
             stamp: self.writes.stamp(),
             row_locks: self.row_locks.len(),
             named_locks: self.client.engine().locks.count_names(self.client.owner()),
+            guarded_reads: self.guarded.get_or_insert_default().len(),
             last_spill: self.trees.as_ref().and_then(|trees| trees.last_spill_if_spilling()),
         }
     }
@@ -277,6 +283,7 @@ impl Transaction {
 
     /// Undoes later writes and frees later locks. May be repeated.
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
+        self.count_unguarded_reads(savepoint.stamp, savepoint.guarded_reads);
         self.writes.truncate(savepoint.stamp);
         self.undo_increments(savepoint.stamp);
         self.departed.truncate(self.departed.partition_point(|row| row.0 < savepoint.stamp));
@@ -325,7 +332,7 @@ impl Transaction {
             trees.into_suspects().for_each(|tree| writer.suspect(tree));
         }
         (self.writes, self.departed, self.last_read, self.fixed) = Default::default();
-        (self.foresight, self.view) = (None, self.blank.clone());
+        (self.foresight, self.guarded, self.view) = (None, None, self.blank.clone());
         self.row_memory.shrink_to(0);
         self.named_lock_memory.shrink_to(0);
     }

@@ -155,6 +155,8 @@ impl Transaction {
         if snapshot.fixed {
             Box::pin(self.check_tree_is_in(snapshot, tree)).await?;
             self.note_read(row);
+        } else {
+            self.note_guarded_row(row);
         }
         let committed = self.read_committed(snapshot, row).await?;
         self.with_own_increments(row, committed, snapshot.stamp)

@@ -1,0 +1,64 @@
+//! What a SERIALIZABLE transaction has learnt under a lock, and not from its snapshot.
+//!
+//! A foreign key's check reads the newest rows, and an insert finds its key free. Neither counts as a
+//! read, because a lock keeps the answer true until the commit. A rollback to a savepoint frees that
+//! lock, but the client keeps the answer, so from then on it counts.
+
+use super::Transaction;
+use crate::TreeId;
+use crate::commit::RowKey;
+use crate::tree::KeyRange;
+
+/// Bounds their memory. Further ones count as reads at once.
+const MAX_GUARDED_READS: usize = 1 << 16;
+
+pub(super) enum GuardedRead {
+    Row(TreeId, u64),
+    Range(TreeId, Box<KeyRange>),
+}
+
+impl Transaction {
+    #[inline]
+    pub(super) fn note_guarded_row(&mut self, row: RowKey<'_>) {
+        if self.guarded.is_some() && self.notes_reads_of(row.tree) {
+            self.note_guarded(GuardedRead::Row(row.tree, row.hash));
+        }
+    }
+
+    pub(super) fn note_guarded_range(&mut self, tree: TreeId, range: &KeyRange) {
+        if self.guarded.is_some() && self.notes_reads_of(tree) {
+            self.note_guarded(GuardedRead::Range(tree, Box::new(range.clone())));
+        }
+    }
+
+    fn note_guarded(&mut self, read: GuardedRead) {
+        match self.guarded.as_mut().filter(|reads| reads.len() < MAX_GUARDED_READS) {
+            Some(reads) => reads.push(read),
+            None => self.count_as_read(read),
+        }
+    }
+
+    /// Before a rollback undoes the writes from `stamp` on, and frees the locks behind all but the
+    /// first `kept` guarded reads.
+    pub(super) fn count_unguarded_reads(&mut self, stamp: u32, kept: usize) {
+        if self.isolation != super::Isolation::Serializable {
+            return;
+        }
+        let freed = self.guarded.as_mut().map(|reads| reads.split_off(kept.min(reads.len())));
+        for read in freed.unwrap_or_default() {
+            self.count_as_read(read);
+        }
+        let first = self.writes.all().partition_point(|write| write.stamp < stamp);
+        for at in first..self.writes.all().len() {
+            let write = &self.writes.all()[at];
+            self.note_read_of(write.tree, write.hash);
+        }
+    }
+
+    fn count_as_read(&mut self, read: GuardedRead) {
+        match read {
+            GuardedRead::Row(tree, hash) => self.note_read_of(tree, hash),
+            GuardedRead::Range(tree, range) => self.note_range(tree, *range, &mut None),
+        }
+    }
+}
