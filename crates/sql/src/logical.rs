@@ -106,8 +106,8 @@ pub enum Logical {
     Lock {
         input: Box<Logical>,
         targets: Vec<LockTarget>,
-        /// What a row must still satisfy if it changed before it could be locked.
-        recheck: Vec<Expr>,
+        /// Whether only an enclosing query asks for it, which may then take the locks itself.
+        is_inherited: bool,
     },
 }
 
@@ -345,7 +345,6 @@ impl Logical {
             | Window { calls: exprs, .. } => exprs.iter().for_each(|(_, expr)| visit(expr)),
             Expand { calls, .. } => calls.iter().for_each(|call| visit(&call.call)),
             Limit { count, offset, .. } => count.iter().chain(offset).for_each(visit),
-            // A lock's `recheck` repeats conditions that are beneath it.
             Scan(_)
             | System { .. }
             | Cte { .. }

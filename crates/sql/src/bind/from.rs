@@ -94,7 +94,7 @@ impl Binder<'_> {
                 let query =
                     if sub.lateral { bind(self)? } else { self.seeing(&mut Vec::new(), bind)? };
                 let (branch, columns) = self.branch(query)?;
-                (branch.query, Item::new("", columns), &sub.alias)
+                (self.lift_locks(branch.query), Item::new("", columns), &sub.alias)
             }
             NodeEnum::RangeFunction(function) => {
                 let (query, item) = self.function_source(function)?;
@@ -116,6 +116,24 @@ impl Binder<'_> {
             requests.map(|(_, request)| *request).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
         locking.applied.push(name.to_owned());
         Some(request)
+    }
+
+    /// Takes over the locks that this level has asked of a view or a subquery, if that only filters,
+    /// joins and computes. Taken inside it, they would come before this level's joins, sort and
+    /// limit, and so cover rows that are not returned.
+    fn lift_locks(&mut self, query: Logical) -> Logical {
+        match query {
+            Logical::Compute { input, exprs } if !exprs.iter().any(|(_, it)| it.is_volatile()) => {
+                self.lift_locks(*input).compute(exprs)
+            }
+            Logical::Lock { input, targets, is_inherited: true }
+                if !matches!(*input, Logical::Sort { .. }) =>
+            {
+                self.level().locking.targets.extend(targets);
+                *input
+            }
+            query => query,
+        }
     }
 
     pub(super) fn relation(&mut self, name: &RangeVar) -> Result<Arc<Relation>> {
@@ -181,7 +199,7 @@ impl Binder<'_> {
                     self.found.reads_views = true;
                 }
                 let branch = self.view(&relation, view, lock)?;
-                (branch.query, branch.columns)
+                (self.lift_locks(branch.query), branch.columns)
             }
             RelationKind::System | RelationKind::Sequence(_) => {
                 let columns: Vec<_> =
@@ -395,10 +413,7 @@ impl Binder<'_> {
         );
 
         let query = match [left_nullable, right_nullable] {
-            [false, false] => {
-                self.level().locking.recheck.extend(on.iter().cloned());
-                left.query.join(JoinKind::Inner, right.query, on)
-            }
+            [false, false] => left.query.join(JoinKind::Inner, right.query, on),
             [false, true] => left.query.join(JoinKind::Left, right.query, on),
             [true, false] => right.query.join(JoinKind::Left, left.query, on),
             [true, true] => left.query.join(JoinKind::Full, right.query, on),
@@ -415,8 +430,7 @@ impl Binder<'_> {
     }
 
     fn side(&mut self, node: &Node, nullable: bool) -> Result<Source> {
-        let locking = &self.level().locking;
-        let (targets, rechecks) = (locking.targets.len(), locking.recheck.len());
+        let targets = self.level().locking.targets.len();
         self.nesting.nullable_sides += usize::from(nullable);
         let mut side = self.source(node)?;
         self.nesting.nullable_sides -= usize::from(nullable);
@@ -429,7 +443,6 @@ impl Binder<'_> {
                 "FOR UPDATE cannot be applied to the nullable side of an outer join"
             );
         }
-        self.level().locking.recheck.truncate(rechecks);
         let presence = self.new_column("presence");
         for item in &mut side.items {
             item.presence.get_or_insert(presence);

@@ -46,7 +46,6 @@ pub(super) struct Locking {
     /// Each with the item that it names, if it does not apply to all.
     pub requests: Vec<(Option<String>, LockRequest)>,
     pub targets: Vec<LockTarget>,
-    pub recheck: Vec<Expr>,
     /// The items that a request has applied to.
     pub applied: Vec<String>,
 }
@@ -175,7 +174,7 @@ impl Binder<'_> {
         let mut sorted = exprs.clone();
         let (mut query, keys) = self.sort(query, &mut sorted, order, &distinct_on)?;
         if locks {
-            query = self.lock(query)?;
+            query = self.lock(query, select.locking_clause.is_empty())?;
         } else {
             exprs = sorted;
         }
@@ -204,9 +203,7 @@ impl Binder<'_> {
             Place { hoists: matched.iter().all(|clause| clause.is_empty()), ..Place::OUTPUT };
         let outputs = self.outputs(place, &select.target_list)?;
         let terms = self.condition(Place::hoisting("WHERE"), select.where_clause.as_deref())?;
-        let logical = subquery::filtered(from, &terms);
-        self.level().locking.recheck.extend(terms);
-        Ok(Query { logical, outputs })
+        Ok(Query { logical: subquery::filtered(from, &terms), outputs })
     }
 
     /// A select list, or `RETURNING`.
@@ -415,9 +412,8 @@ impl Binder<'_> {
         Ok((query, ids))
     }
 
-    fn lock(&mut self, query: Logical) -> Result<Logical> {
-        let Locking { requests, targets, recheck, applied } =
-            std::mem::take(&mut self.level().locking);
+    fn lock(&mut self, query: Logical, is_inherited: bool) -> Result<Logical> {
+        let Locking { requests, targets, applied } = std::mem::take(&mut self.level().locking);
         let mut names = requests.iter().filter_map(|(name, _)| name.as_ref());
         if let Some(name) = names.find(|name| !applied.contains(name)) {
             if self.level().items.iter().any(|item| item.name == *name) {
@@ -431,7 +427,7 @@ impl Binder<'_> {
         Ok(if targets.is_empty() {
             query
         } else {
-            Logical::Lock { input: Box::new(query), targets, recheck }
+            Logical::Lock { input: Box::new(query), targets, is_inherited }
         })
     }
 

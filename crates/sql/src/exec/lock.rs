@@ -1,20 +1,20 @@
 //! `FOR UPDATE` and its kin.
 //!
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
-//! in its newest version, if that still satisfies the query's conditions.
+//! in its newest version, if that still satisfies the query's conditions (`plan/recheck.rs`).
 
 use ledgerline_engine::{Error, Followed, Isolation, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
-use crate::expr::{Expr, identical};
+use crate::expr::identical;
 use crate::logical::WhenBusy;
-use crate::plan::{Node, RowLocks};
+use crate::plan::{Node, Recheck, RowLocks};
 use crate::{EngineResult, Rows};
 
 pub struct Locker<'p> {
     pub targets: &'p [RowLocks],
-    pub recheck: Option<&'p Expr>,
+    pub recheck: &'p [Recheck],
 }
 
 pub(super) struct Locking<'p> {
@@ -25,7 +25,7 @@ pub(super) struct Locking<'p> {
 }
 
 impl<'p> Locking<'p> {
-    pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: Option<&'p Expr>) -> Self {
+    pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: &'p [Recheck]) -> Self {
         let (input, locker) = (Source::open(input), Locker { targets, recheck });
         Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
@@ -74,8 +74,28 @@ impl Locker<'_> {
                 }
             }
         }
-        run.passes(self.recheck.filter(|_| changed), row).await
+        Ok(!changed || Box::pin(recheck(run, self.recheck, row)).await?)
     }
+}
+
+/// Brings the rest of the row in line with its locked rows. False if it fails a test.
+async fn recheck(run: &mut Run<'_>, steps: &[Recheck], row: &mut [Value]) -> Result<bool> {
+    for step in steps {
+        match step {
+            Recheck::Test(term) => {
+                if !run.passes(Some(term), row).await? {
+                    return Ok(false);
+                }
+            }
+            Recheck::Compute(at, value) => row[*at] = run.eval(value, row).await?,
+            Recheck::Nullable(side, columns) => {
+                if !Box::pin(recheck(run, side, row)).await? {
+                    columns.iter().for_each(|&at| row[at] = Value::Null);
+                }
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// Above READ COMMITTED, `FOR KEY SHARE` gives the snapshot's row, `seen`. It promises that the row's

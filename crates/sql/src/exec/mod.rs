@@ -190,7 +190,7 @@ impl<'p> Source<'p> {
                 Source::of(recursive::Recursive::new(*id, first, repeated, *distinct))
             }
             Op::Lock { input, targets, recheck } => {
-                Source::of(lock::Locking::new(input, targets, recheck.as_ref()))
+                Source::of(lock::Locking::new(input, targets, recheck))
             }
         });
         source.node = node.address();

@@ -18,6 +18,7 @@ mod increments;
 mod join;
 mod lower;
 mod node;
+mod recheck;
 mod write;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use ledgerline_engine::RowLock;
 use ledgerline_value::{Result, Value, bail};
 pub use lower::{LEAST_SEARCHED_ITEMS, lower_over_table};
 pub use node::*;
+pub use recheck::Recheck;
 use rustc_hash::FxHashMap;
 pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
@@ -310,9 +312,9 @@ impl<'c> Planner<'c> {
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
-            Logical::Lock { input, targets, recheck } => {
+            Logical::Lock { input, targets, .. } => {
                 let above = need.hold_back(|_| true);
-                (self.plan_lock(input, targets, recheck, need)?, above)
+                (self.plan_lock(input, targets, need)?, above)
             }
         };
         self.filter(node, &filters)
@@ -452,11 +454,12 @@ impl<'c> Planner<'c> {
         &mut self,
         input: &Logical,
         targets: &[LockTarget],
-        recheck: &[Expr],
         mut need: Need,
     ) -> Result<Node> {
-        let recheck = [recheck, &need.filters].concat();
-        need.columns = need.columns.and_read_by(&recheck);
+        let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
+        let mut recheck = self.rechecks(input, &mut changing);
+        recheck.extend(recheck::tests(&need.filters, &changing));
+        recheck::keep_needed(&mut recheck, &mut need.columns);
         need.columns.extend(targets.iter().map(|target| target.table.key));
         let node = self.plan(input, need)?;
         let locks = targets.iter().map(|LockTarget { table, mode, when_busy }| {
@@ -480,7 +483,7 @@ impl<'c> Planner<'c> {
             })
         });
         let targets = locks.collect::<Result<_>>()?;
-        let recheck = self.lower_condition(&recheck, &node.layout)?;
+        let recheck = self.lower_rechecks(&recheck, &node)?;
         Ok(node.wrap(|input| Op::Lock { input, targets, recheck }))
     }
 }

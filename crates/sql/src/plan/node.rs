@@ -79,7 +79,7 @@ pub enum Op {
     Append(Vec<Node>),
     Merge { branches: Vec<Node>, keys: Vec<SlotOrder> },
     Recursive { id: usize, first: Box<Node>, repeated: Box<Node>, distinct: bool },
-    Lock { input: Box<Node>, targets: Vec<RowLocks>, recheck: Option<Expr> },
+    Lock { input: Box<Node>, targets: Vec<RowLocks>, recheck: Vec<super::Recheck> },
 }
 
 /// Reads ranges of one tree: the table's own, or an index and through it the table's.

@@ -238,7 +238,7 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
             let Scratch { writing, old, rows: found, .. } = &mut *scratch;
             exec::read_one(run, scan, &mut writing.key, found).await?;
             if let Some((targets, recheck)) = locking.filter(|_| !found.is_empty()) {
-                let locker = Locker { targets, recheck: recheck.as_ref() };
+                let locker = Locker { targets, recheck };
                 if !locker.lock(run, found.row_mut(0), &mut writing.key, old).await? {
                     found.clear();
                 }

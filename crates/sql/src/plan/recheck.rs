@@ -1,0 +1,139 @@
+//! What becomes of a query's row when a row that it locks has changed since the snapshot.
+//!
+//! As in PostgreSQL, the query is run again on the new version, with the same rows of the other
+//! tables: conditions are tested again, expressions are computed again, and an outer join that no
+//! longer matches gives nulls. A subquery that groups, limits or calls a volatile function counts
+//! as a table, and keeps its row.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Type};
+
+use super::{Node, Planner};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
+use crate::logical::{Branch, JoinKind, Logical, Subquery, SubqueryTest};
+use crate::stack::with_stack;
+
+/// One step, over the row as the earlier ones have left it. Once planned, a column is a position.
+pub enum Recheck<Column = usize> {
+    Test(Expr),
+    Compute(Column, Expr),
+    /// The nullable side of an outer join. If a test among the steps fails, the columns become null.
+    Nullable(Vec<Recheck<Column>>, Vec<Column>),
+}
+
+type Steps = Vec<Recheck<ColId>>;
+
+impl Planner<'_> {
+    /// The steps that follow a change to the columns `changing`, to which it adds those that they
+    /// change in turn.
+    pub(super) fn rechecks(&mut self, query: &Logical, changing: &mut ColumnSet) -> Steps {
+        let mut of = |input| with_stack(|| self.rechecks(input, changing));
+        match query {
+            Logical::Sort { input, .. } => of(input),
+            Logical::Filter { input, terms } => {
+                let mut steps = of(input);
+                steps.extend(tests(terms, changing));
+                steps
+            }
+            Logical::Compute { input, exprs } => {
+                let mut steps = of(input);
+                for (id, expr) in exprs {
+                    if expr.columns().intersects(changing) && !expr.is_volatile() {
+                        changing.insert(*id);
+                        steps.push(Recheck::Compute(*id, expr.clone()));
+                    }
+                }
+                steps
+            }
+            Logical::Join { kind: JoinKind::Inner, left, right, on } => {
+                let mut steps = of(left);
+                steps.extend(of(right));
+                steps.extend(tests(on, changing));
+                steps
+            }
+            Logical::Join { kind: JoinKind::Left, left, right, on } => {
+                let (mut steps, mut side) = (of(left), of(right));
+                side.extend(tests(on, changing));
+                if !side.is_empty() {
+                    // A side that had no row has none to compute from.
+                    side.splice(0..0, presence(right).map(Recheck::Test));
+                    let made = right.made();
+                    changing.extend(made.iter());
+                    steps.push(Recheck::Nullable(side, made.iter().collect()));
+                }
+                steps
+            }
+            Logical::Join { kind: kind @ (JoinKind::Semi | JoinKind::Anti), left, right, on } => {
+                let mut steps = of(left);
+                let exists = self.exists(Logical::clone(right).filter(on.clone()));
+                let term = if *kind == JoinKind::Semi { exists } else { exists.negated() };
+                steps.extend(tests(&[term], changing));
+                steps
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// The condition that the binder made a semi-join of.
+    fn exists(&mut self, query: Logical) -> Expr {
+        let (params, depth): (Vec<_>, _) = (query.free().iter().collect(), query.depth());
+        let args = params.iter().map(|&id| Expr::column(id, Type::Unknown)).collect();
+        let (id, body) = (self.fresh_id(), Branch { query, columns: Vec::new() });
+        let test = SubqueryTest::Exists;
+        let subquery = Subquery { id, body, test, params, volatile: false, depth };
+        Expr::test(Kind::Subquery(Arc::new(subquery)), args)
+    }
+
+    /// `node` has the columns that [`keep_needed`] has asked for.
+    pub(super) fn lower_rechecks(
+        &mut self,
+        steps: &[Recheck<ColId>],
+        node: &Node,
+    ) -> Result<Vec<Recheck>> {
+        let lower = |step: &Recheck<ColId>| {
+            Ok(match step {
+                Recheck::Test(term) => Recheck::Test(self.lower(term, &node.layout)?),
+                Recheck::Compute(id, expr) => {
+                    Recheck::Compute(node.slot(*id), self.lower(expr, &node.layout)?)
+                }
+                Recheck::Nullable(side, ids) => {
+                    let slots = (0..node.layout.len()).filter(|&at| ids.contains(&node.layout[at]));
+                    Recheck::Nullable(self.lower_rechecks(side, node)?, slots.collect())
+                }
+            })
+        };
+        steps.iter().map(lower).collect()
+    }
+}
+
+/// The terms that never wait come first.
+pub(super) fn tests(terms: &[Expr], changing: &ColumnSet) -> Steps {
+    let mut terms: Vec<_> = terms.iter().filter(|it| it.columns().intersects(changing)).collect();
+    terms.sort_by_key(|term| term.waits);
+    terms.into_iter().cloned().map(Recheck::Test).collect()
+}
+
+/// The column that the binder adds to a nullable side, which is true unless the side has no row.
+fn presence(side: &Logical) -> Option<Expr> {
+    let Logical::Compute { exprs, .. } = side else { return None };
+    exprs.first().map(|(id, value)| value.stored_in(*id))
+}
+
+/// Drops the steps that only change columns which are not `needed`, and adds those that the rest read.
+pub(super) fn keep_needed(steps: &mut Steps, needed: &mut ColumnSet) {
+    steps.reverse();
+    steps.retain_mut(|step| match step {
+        Recheck::Compute(id, _) if !needed.contains(*id) => false,
+        Recheck::Nullable(_, ids) if !ids.iter().any(|id| needed.contains(*id)) => false,
+        Recheck::Test(expr) | Recheck::Compute(_, expr) => {
+            expr.add_columns_to(needed);
+            true
+        }
+        Recheck::Nullable(side, _) => {
+            keep_needed(side, needed);
+            true
+        }
+    });
+    steps.reverse();
+}
