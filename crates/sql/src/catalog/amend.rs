@@ -9,8 +9,8 @@ use std::sync::Arc;
 use ledgerline_value::Result;
 
 use super::{
-    Catalog, FIRST_USER_OID, Function, Object, Oid, Privileges, Relation, RelationKind, Role,
-    altered_concurrently,
+    BOOTSTRAP_SUPERUSER, Catalog, FIRST_USER_OID, Function, Object, Oid, Privileges, Relation,
+    RelationKind, Role, SearchPath, altered_concurrently,
 };
 
 /// The two committed catalogs of which an amended one is made.
@@ -57,6 +57,31 @@ impl Catalog {
     /// The newest catalog, if this one is amended and not changed.
     pub(crate) fn superseded_by(&self) -> Option<&Arc<Catalog>> {
         self.sources.as_ref().filter(|_| !self.is_changed()).map(|sources| &sources.newest)
+    }
+
+    /// Fails with 40001 if a name, which `find` has just found to mean `found`, has passed to another
+    /// object since the snapshot. The client means that one, which the snapshot cannot read. A name
+    /// that has only been given up still means what it did.
+    pub(super) fn confirm_same_meaning(
+        &self,
+        path: &SearchPath,
+        found: impl IntoIterator<Item = Oid>,
+        find: impl Fn(&Catalog, &SearchPath) -> Vec<Oid>,
+    ) -> Result<()> {
+        // Stored SQL is written in the names of the catalog that holds it.
+        let sources = self.sources.as_ref().filter(|_| !path.is_stored);
+        let Some(Sources { in_snapshot, newest }) = sources else { return Ok(()) };
+        let mut path = SearchPath { role: BOOTSTRAP_SUPERUSER, ..path.clone() };
+        let was = find(in_snapshot, &path);
+        let namesake = |&oid: &Oid| Some(newest.schema_named(in_snapshot.schema_name(oid))?.oid);
+        path.schemas = path.schemas.iter().filter_map(namesake).collect();
+        let is = find(newest, &path);
+        // What the transaction's own DDL gave the name to is not among `was`.
+        let is_lost = found.into_iter().any(|oid| was.contains(&oid) && !is.contains(&oid));
+        if is_lost && is.iter().any(|oid| !was.contains(oid)) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
     }
 
     /// Fails with 40001 if the newest rights could show `role` more of the snapshot's `relation` than

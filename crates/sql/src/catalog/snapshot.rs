@@ -281,10 +281,14 @@ impl Catalog {
 
     /// The relation or index that a name means. `schema` is empty if the name is unqualified.
     pub fn find_class(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Oid>> {
-        Ok(self
-            .candidates(path, schema)?
-            .iter()
-            .find_map(|names| names.relations.get(name).copied()))
+        let candidates = self.candidates(path, schema)?;
+        let found = candidates.iter().find_map(|names| names.relations.get(name).copied());
+        // An index that is rebuilt leaves its name to its twin, and no statement can tell.
+        let relation = found.filter(|oid| !self.index_tables.contains_key(oid));
+        self.confirm_same_meaning(path, relation, |catalog, path| {
+            catalog.find_class(path, schema, name).into_iter().flatten().collect()
+        })?;
+        Ok(found)
     }
 
     /// The table, view or sequence that a name means, or PostgreSQL's error.
@@ -334,6 +338,10 @@ impl Catalog {
                 }
             }
         }
+        self.confirm_same_meaning(path, found.iter().map(|it| it.oid), |catalog, path| {
+            let found = catalog.find_functions(path, schema, name).unwrap_or_default();
+            found.iter().map(|it| it.oid).collect()
+        })?;
         Ok(found)
     }
 
@@ -348,7 +356,11 @@ impl Catalog {
         name: &str,
     ) -> Result<Option<&Arc<EnumType>>> {
         let candidates = self.candidates(path, schema)?;
-        Ok(candidates.iter().find_map(|names| self.enum_type(*names.enums.get(name)?)))
+        let found = candidates.iter().find_map(|names| self.enum_type(*names.enums.get(name)?));
+        self.confirm_same_meaning(path, found.map(|it| it.oid), |catalog, path| {
+            catalog.find_enum(path, schema, name).into_iter().flatten().map(|it| it.oid).collect()
+        })?;
+        Ok(found)
     }
 
     fn names_mut(&mut self, schema: Oid) -> &mut Names {

@@ -78,7 +78,9 @@ impl Catalog {
     pub fn confirm_unaltered(&self, table: Oid) -> Result<()> {
         let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
         let seen = self.unchanged();
+        let schema = seen.relation(table).map(|table| table.schema);
         if newest.relation(table) == seen.relation(table)
+            && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
         {
             return Ok(());
