@@ -6,7 +6,7 @@ use ledgerline_engine::{Counter, LockMode, LockName, Wait};
 use ledgerline_value::{Result, bail, error};
 use rustc_hash::FxHashMap;
 
-use super::{Oid, Privileges, Relation, Sequence, denied};
+use super::{Oid, Privileges, Relation, Sequence, altered_concurrently, denied};
 use crate::{Context, EngineResult};
 
 /// What `currval` and `lastval` remember for one session.
@@ -41,9 +41,24 @@ impl Sequence {
     fn untouched(&self) -> Counter {
         Counter { last: self.first, called: false }
     }
+}
 
-    pub(crate) async fn position(&self, cx: &mut Context) -> Result<Counter> {
-        Ok(cx.txn.read_counter(self.counter).await.sql()?.unwrap_or(self.untouched()))
+/// Where a sequence is now, whatever the snapshot. `None` if it has been dropped.
+pub(crate) async fn position(cx: &mut Context, oid: Oid) -> Result<Option<Counter>> {
+    let mut missing = None;
+    loop {
+        let relation = cx.catalog.newest_relation(&mut cx.txn, oid).await?;
+        let Some(sequence) = relation.as_ref().and_then(|it| it.sequence()) else {
+            return Ok(None);
+        };
+        // `ALTER SEQUENCE` replaces the counter, and may commit at any moment. So one that is missing
+        // was never used only if the sequence still names it afterwards.
+        if missing.replace(sequence.counter) == Some(sequence.counter) {
+            return Ok(Some(sequence.untouched()));
+        }
+        if let Some(position) = cx.txn.read_counter(sequence.counter).await.sql()? {
+            return Ok(Some(position));
+        }
     }
 }
 
@@ -144,8 +159,8 @@ pub(crate) fn lastval(cx: &Context) -> Result<i64> {
 
 /// The last value that any session drew, if one has.
 pub(crate) async fn last_value(cx: &mut Context, oid: Oid) -> Result<Option<i64>> {
-    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    let (relation, _) = definition(cx.catalog.relation(oid).cloned(), oid)?;
     require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
-    let position = sequence.position(cx).await?;
+    let position = position(cx, oid).await?.ok_or_else(altered_concurrently)?;
     Ok(position.called.then_some(position.last))
 }

@@ -1,6 +1,6 @@
 //! `CREATE SEQUENCE` and `ALTER SEQUENCE`, and the sequences behind serial and identity columns.
 
-use ledgerline_engine::{Counter, LockMode};
+use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::{Result, SqlError, Type, bail};
 use pg_query::NodeEnum;
@@ -11,8 +11,10 @@ use super::syntax::{
     Name, argument, flag_option, integer_option, options, parts, refuse, required,
 };
 use super::table::new_relation;
+use crate::catalog::sequence::position;
 use crate::catalog::{
     Column, ColumnId, Identity, Namer, Oid, Relation, RelationKind, Sequence, StoredSql,
+    altered_concurrently,
 };
 use crate::{Context, EngineResult};
 
@@ -176,17 +178,21 @@ pub(super) async fn change(
     let Some(old) = relation.sequence().cloned() else {
         bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name);
     };
-    let (mut new, restarts) = configure(cx, Some(&old), ty.unwrap_or(old.ty.clone()), options)?;
-    if !restarts {
-        let position = old.position(cx).await?;
-        new.first = position.last;
-        check(&new)?;
-        if position.called {
-            cx.txn.set_counter(new.counter, Counter { called: true, ..position }).await.sql()?;
+    // A rollback takes a new counter back, with all that was drawn from it. As in PostgreSQL, a
+    // change of owner alone keeps the old one.
+    if ty.is_some() || options.iter().any(|option| option.defname != "owned_by") {
+        let (mut new, restarts) = configure(cx, Some(&old), ty.unwrap_or(old.ty.clone()), options)?;
+        if !restarts {
+            let position = position(cx, oid).await?.ok_or_else(altered_concurrently)?;
+            new.first = position.last;
+            check(&new)?;
+            if position.called {
+                cx.txn.set_counter(new.counter, position).await.sql()?;
+            }
         }
+        cx.txn.drop_counter(old.counter).await.sql()?;
+        relation.kind = RelationKind::Sequence(new);
     }
-    cx.txn.drop_counter(old.counter).await.sql()?;
-    relation.kind = RelationKind::Sequence(new);
     set_owning_column(cx, &mut relation, options)?;
     cx.save(relation).await
 }

@@ -93,8 +93,9 @@ pub fn functions(name: &str) -> &'static [Function] {
 
 /// The rows of a relation of kind [`crate::catalog::RelationKind::System`], or of a sequence.
 pub async fn rows(cx: &mut Context, relation: &Relation) -> Result<Vec<Vec<Value>>> {
-    if let Some(sequence) = relation.sequence() {
-        let position = sequence.position(cx).await?;
+    if relation.sequence().is_some() {
+        let position = crate::catalog::sequence::position(cx, relation.oid).await?;
+        let position = position.ok_or_else(crate::catalog::altered_concurrently)?;
         return Ok(vec![row![position.last, 0, position.called]]);
     }
     let system = RELATIONS.get(&relation.oid);

@@ -119,7 +119,9 @@ async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for relation in catalog.relations() {
         let Some(it) = relation.sequence() else { continue };
-        let position = it.position(cx).await?;
+        let Some(position) = crate::catalog::sequence::position(cx, relation.oid).await? else {
+            continue;
+        };
         let readable = Privileges::SELECT.with(Privileges::USAGE);
         let shown =
             position.called && catalog.privileges(cx.path.role, &**relation).intersects(readable);
