@@ -134,6 +134,8 @@ impl Context {
     pub(crate) async fn transaction_id(&mut self) -> Result<i64> {
         /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
         const TRANSACTION_IDS: u64 = (1 << 32) + 1;
+        // An earlier statement may have drawn it, and then not have waited for the counter (R2).
+        self.txn.recall_deferred_reads();
         if self.exec.transaction_id.is_none() {
             let step = |last: Option<Counter>| Some(last.map_or(1, |counter| counter.last + 1));
             self.exec.transaction_id = self.txn.next_counter(TRANSACTION_IDS, step).await.sql()?;

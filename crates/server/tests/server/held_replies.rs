@@ -106,6 +106,15 @@ async fn a_write_in_a_block_is_answered_at_once_and_the_blocks_end_waits() {
 }
 
 #[tokio::test]
+async fn a_transaction_number_that_a_write_drew_waits_for_its_counter() {
+    let audit = "CREATE TABLE audit (id int PRIMARY KEY, txid bigint DEFAULT txid_current())";
+    let mut stalled = Stalled::after(audit, 1).await;
+    let replies = stalled.clients[0].query("BEGIN; INSERT INTO audit VALUES (1)").await;
+    assert_eq!(replies, "BEGIN, INSERT 0 1, ready T");
+    stalled.expect_held(0, &query("SELECT txid_current()")).await;
+}
+
+#[tokio::test]
 async fn whatever_rests_on_an_increment_that_is_not_durable_waits_for_it() {
     let node = Node::writer();
     let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
