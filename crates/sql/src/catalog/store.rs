@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
 use serde::{Deserialize, Serialize};
 
 use super::amend::Sources;
@@ -86,6 +86,30 @@ impl Catalog {
             return Ok(());
         }
         Err(altered_concurrently())
+    }
+
+    /// Fails with 40001 if the labels of an enum in these types have changed since the transaction's
+    /// snapshot. This catalog could then not read the newest rows.
+    pub(crate) fn confirm_same_labels<'t>(
+        &self,
+        types: impl Iterator<Item = &'t Type>,
+    ) -> Result<()> {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
+        let mut pending: Vec<_> = types.collect();
+        while let Some(ty) = pending.pop() {
+            match ty {
+                Type::Array(element) => pending.push(element),
+                Type::Composite(row) => pending.extend(row.fields.iter().map(|field| &field.ty)),
+                Type::Enum(ty) => {
+                    let [was, is] = [in_snapshot, newest].map(|it| it.enum_type(ty.oid));
+                    if was.map(|it| &it.labels) != is.map(|it| &it.labels) {
+                        return Err(altered_concurrently());
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Whether the columns of any of these tables have changed since the transaction's snapshot.

@@ -286,6 +286,14 @@ impl<'a> Writer<'a> {
         if !key.encode(run, &mut writing.key).await? {
             return Ok(());
         }
+        // At the other levels the engine refuses to lock a row that is newer than the snapshot.
+        let (txn, snapshot) = (&mut run.cx.txn, run.state.snapshot());
+        if !change.is_alone
+            && txn.isolation() == Isolation::ReadCommitted
+            && txn.get(snapshot, layout.tree, &writing.key).await.sql()?.is_none()
+        {
+            return Ok(());
+        }
         old.resize_with(layout.width, Value::default);
         if let Some(increments) = &change.increments
             && Box::pin(self.increment(run, change, increments)).await?

@@ -74,6 +74,9 @@ pub struct Change {
     pub assignments: Option<Assignments>,
     /// The same assignments, if they only add to commutative columns.
     pub increments: Option<Increments>,
+    /// Whether nothing else in the statement reads the snapshot. A row that is named by its key may
+    /// then be newer than that, as if the statement had begun later.
+    pub is_alone: bool,
 }
 
 pub enum Victims {
@@ -94,6 +97,8 @@ pub struct Found {
 pub struct Company {
     pub other_writes: bool,
     pub routines: bool,
+    /// Of any table.
+    pub other_reads: bool,
     /// Of the same table.
     pub other_mentions: bool,
 }
@@ -167,7 +172,10 @@ impl Planner<'_> {
                     self.lower_assignments(assignments, &layout)?;
                 }
                 let recheck = self.lower_condition(&recheck, &layout)?;
-                let mut change = Change { victims, recheck, assignments, increments: None };
+                let is_alone =
+                    !(company.other_reads || company.routines || target.has_statement_triggers);
+                let mut change =
+                    Change { victims, recheck, assignments, increments: None, is_alone };
                 if returning.is_none() {
                     change.increments = Increments::of(&target, &change);
                 }

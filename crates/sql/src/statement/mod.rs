@@ -250,7 +250,8 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
         let mentions =
             found.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
         let other_mentions = mentions.count() > 1;
-        planner.plan_write(write, Company { other_writes, routines, other_mentions })
+        let other_reads = found.tables.len() > 1;
+        planner.plan_write(write, Company { other_writes, routines, other_reads, other_mentions })
     };
     let mut writes = Vec::new();
     for (id, write) in side_writes {

@@ -131,6 +131,10 @@ impl Plan {
         }
         if self.runs_routines {
             state.in_use = Some(self.hold_tables(cx));
+            // Rows that a routine's load spills would show in this statement's snapshot.
+            if self.needs_snapshot {
+                state.open = Some(cx.exec.open_statement());
+            }
         }
         match (self.is_current(cx), &self.failure) {
             (true, Some(error)) => Err(error.clone()),
