@@ -207,6 +207,9 @@ pub enum SubqueryTest {
     /// All the columns of its one row, as a record.
     Row(Arc<[Field]>),
     Array,
+    /// The values that the [`SubqueryTest::Quantified`] subquery with the same id can match, as an
+    /// array for an index to look up. The two share one run.
+    Members,
     /// `op ANY` or `op ALL`. With several columns the operator is a plain comparison.
     Quantified {
         operator: &'static Builtin,
@@ -356,6 +359,18 @@ impl Logical {
             | Barrier { .. }
             | Lock { .. } => {}
         }
+    }
+
+    /// Whether running it again could give a row other values, or have an effect again.
+    pub fn has_volatile_columns(&self) -> bool {
+        let (mut is_volatile, mut pending) = (false, vec![self]);
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            if !matches!(node, Logical::Filter { .. } | Logical::Join { .. }) {
+                node.for_each_expr(|expr| is_volatile |= expr.is_volatile());
+            }
+        }
+        is_volatile
     }
 
     /// Every column that is made here or beneath, whether or not it is passed on.

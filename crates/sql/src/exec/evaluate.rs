@@ -183,7 +183,7 @@ impl Run<'_> {
             Some(at) => at,
             None => {
                 let answer = match subplan.test {
-                    SubqueryTest::Quantified { .. } => {
+                    SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
                         Answer::Set(self.collect_set(subplan).await?)
                     }
                     _ => Answer::Value(self.run_subplan(subplan, left).await?),
@@ -197,6 +197,9 @@ impl Run<'_> {
                 let (result, rows_tested) = set.test(operator, *all, left, &self.cx.env)?;
                 self.cx.spend(rows_tested).await?;
                 Ok(result.into())
+            }
+            (Answer::Set(set), SubqueryTest::Members) => {
+                Value::array(set.whole.keys.iter().map(|row| row[0].clone())).bounded()
             }
             (Answer::Value(value), _) => Ok(value.clone()),
             (Answer::Set(_), _) => unreachable!("only a quantified subquery collects a set"),
@@ -225,7 +228,7 @@ impl Run<'_> {
                 }
                 Ok(value)
             }
-            SubqueryTest::Array => {
+            SubqueryTest::Array | SubqueryTest::Members => {
                 let (mut items, mut budget) = (Vec::new(), Budget::new(self.cx));
                 while rows.has_row(self, BATCH_ROWS).await? {
                     budget.require(row_bytes(rows.row()))?;

@@ -127,7 +127,12 @@ impl<'a> Matcher<'a> {
                     && outer.iter().all(|value| self.is_known(value));
                 usable.then(|| {
                     let (body, params) = (query.body.clone(), query.params.clone());
-                    let query = Subquery { id, body, test: SubqueryTest::Array, params, ..**query };
+                    // A volatile one must give every copy of the filter the same answer.
+                    let (id, test) = match query.volatile {
+                        true => (query.id, SubqueryTest::Members),
+                        false => (id, SubqueryTest::Array),
+                    };
+                    let query = Subquery { id, body, test, params, ..**query };
                     Expr::new(Kind::Subquery(Arc::new(query)), outer.to_vec(), ty)
                 })
             }

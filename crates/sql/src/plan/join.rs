@@ -257,7 +257,9 @@ impl Planner<'_> {
             && !right_order.is_empty()
             && whole.as_ref().is_some_and(|node| node.ordered);
         let mut part = None;
-        if must_look_up || (*kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT) {
+        let may_look_up = *kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT;
+        // Each look-up runs the right side again, and must find the same row as the last one did.
+        if must_look_up || may_look_up && !right.query.has_volatile_columns() {
             let mut need = right.need(&columns);
             need.filters.extend(on.iter().cloned());
             self.depth += usize::from(must_look_up);

@@ -8,7 +8,7 @@ use ledgerline_value::{Comparison, Result, Value, Volatility};
 use super::{Planner, Subplan};
 use crate::Context;
 use crate::expr::{ColId, Expr, Kind, Scope};
-use crate::logical::Subquery;
+use crate::logical::{Subquery, SubqueryTest};
 use crate::stack::with_stack;
 
 /// A shorter list is as quickly tested item by item.
@@ -86,7 +86,8 @@ impl Planner<'_> {
     }
 
     fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
-        if let Some(subplan) = self.subplans.get(&query.id) {
+        let key = (query.id, matches!(query.test, SubqueryTest::Members));
+        if let Some(subplan) = self.subplans.get(&key) {
             return Ok(subplan.clone());
         }
         self.depth += 1;
@@ -94,6 +95,6 @@ impl Planner<'_> {
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
         let subplan = Subplan { id, node, test, params, volatile: query.volatile };
-        Ok(self.subplans.entry(id).or_insert(Arc::new(subplan)).clone())
+        Ok(self.subplans.entry(key).or_insert(Arc::new(subplan)).clone())
     }
 }

@@ -62,7 +62,8 @@ pub struct Planner<'c> {
     nodes: usize,
     /// How many subqueries, which may be run many times, enclose what is being planned.
     depth: usize,
-    subplans: FxHashMap<usize, Arc<Subplan>>,
+    /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
+    subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
     ctes: FxHashMap<usize, Arc<StoredQuery>>,
     system: FxHashMap<u32, Arc<StoredQuery>>,
 }
@@ -260,6 +261,20 @@ impl<'c> Planner<'c> {
                     .chain(ordinality)
                     .copied()
                     .collect();
+                // A function in `FROM` that takes no outer value is called once, however often it is
+                // scanned.
+                if self.depth > 0
+                    && input.is_unit()
+                    && calls.iter().all(|it| !it.on_demand && it.call.columns().is_empty())
+                    && calls.iter().any(|it| it.call.is_volatile())
+                    && let Some(&ColId(id)) = made.first()
+                {
+                    let node = self.plan_expand(input, calls, made.clone(), Need::default())?;
+                    let (rows, name) = (node.rows, "function".to_owned());
+                    let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };
+                    let query = self.ctes.entry(id).or_insert(Arc::new(query)).clone();
+                    return self.filter(Node::leaf(Op::Cte(query), &made, rows), &need.filters);
+                }
                 let set = made.iter().copied().collect();
                 let above = need.hold_back(|filter| !filter.columns().intersects(&set));
                 (self.plan_expand(input, calls, made, need)?, above)
