@@ -248,7 +248,10 @@ impl<'c> Planner<'c> {
                 let once = cte.mentions.load(Ordering::Relaxed) <= 1;
                 match &cte.body {
                     Some(body) if !cte.materialized.unwrap_or(!once) => {
-                        let above = need.hold_back(|_| true);
+                        // All mentions are planned with the same column ids, so one must not run
+                        // inside another, where it would overwrite the values of its look-ups.
+                        let is_subquery = |expr: &Expr| matches!(expr.kind, Kind::Subquery(_));
+                        let above = need.hold_back(|it| once || it.find(&is_subquery).is_none());
                         (self.plan_renamed(body, columns, &need)?, above)
                     }
                     _ => (self.stored(cte, columns)?, need.filters),
