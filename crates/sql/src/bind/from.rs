@@ -93,7 +93,7 @@ impl Binder<'_> {
                 let bind = |binder: &mut Self| binder.select_node(required(&sub.subquery)?, lock);
                 let query =
                     if sub.lateral { bind(self)? } else { self.seeing(&mut Vec::new(), bind)? };
-                let (branch, columns) = self.branch(query)?;
+                let (branch, columns) = self.table_branch(query)?;
                 (self.lift_locks(branch.query), Item::new("", columns), &sub.alias)
             }
             NodeEnum::RangeFunction(function) => {

@@ -12,7 +12,7 @@ use pg_query::protobuf::{
 use super::group::distinct;
 use super::limits::{check_depth, check_width};
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
-use crate::expr::{ColId, Expr, Kind};
+use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
 
 /// A query whose outputs are still expressions, so that whoever uses it can choose their types.
@@ -466,6 +466,22 @@ impl Binder<'_> {
     pub(super) fn settled(&mut self, Query { logical, outputs }: Query) -> Result<Query> {
         let outputs = outputs.into_iter().map(|(name, expr)| Ok((name, self.settle(expr)?)));
         Ok(Query { logical, outputs: outputs.collect::<Result<_>>()? })
+    }
+
+    /// [`Binder::branch`] for a view or a subquery in `FROM`. Two names for one column become two
+    /// columns, since a grouping set may have one without the other.
+    pub(super) fn table_branch(
+        &mut self,
+        mut query: Query,
+    ) -> Result<(Branch, Vec<(String, Expr)>)> {
+        let (mut seen, mut copies) = (ColumnSet::default(), Vec::new());
+        for (name, expr) in &mut query.outputs {
+            if expr.as_column().is_some_and(|id| !seen.insert(id)) {
+                let id = self.new_column(name);
+                copies.push((id, std::mem::replace(expr, expr.stored_in(id))));
+            }
+        }
+        self.branch(Query { logical: query.logical.compute(copies), ..query })
     }
 
     /// Computes a query's outputs, and gives references to them.

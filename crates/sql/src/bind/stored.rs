@@ -84,7 +84,7 @@ impl Binder<'_> {
             for ((_, output), column) in query.outputs.iter_mut().zip(&relation.columns) {
                 *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
             }
-            Ok(binder.branch(query)?.0)
+            Ok(binder.table_branch(query)?.0)
         });
         self.reader = reader;
         let mut branch = branch?;
