@@ -326,6 +326,7 @@ impl PartialEq for Expr {
             }
             (Cast(_), Cast(_)) | (Array, Array) => same_type,
             (Fit { explicit: a }, Fit { explicit: b }) => a == b && same_type,
+            (Row(a), Row(b)) => a == b && self.ty.oid() == other.ty.oid(),
             (Slice(a), Slice(b)) => a == b,
             (SetSlice(a, x), SetSlice(b, y)) => (a, x) == (b, y),
             (Routine(a), Routine(b)) => a.oid == b.oid,
