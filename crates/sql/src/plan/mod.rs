@@ -366,7 +366,12 @@ impl<'c> Planner<'c> {
     fn plan_renamed(&mut self, branch: &Branch, names: &[ColId], need: &Need) -> Result<Node> {
         let inner =
             |id: ColId| names.iter().position(|name| *name == id).map(|at| branch.columns[at]);
-        let rename = |expr: &Expr| expr.substitute(&|id| inner(id).map(|id| passed_on(id).1));
+        let rename = |expr: &Expr| {
+            let Ok(renamed) = expr.rewrite::<std::convert::Infallible>(&mut |node| {
+                Ok(node.as_column().and_then(inner).map(|id| node.stored_in(id)))
+            });
+            renamed
+        };
         let wanted =
             names.iter().zip(&branch.columns).filter(|(name, _)| need.columns.contains(**name));
         let outputs: Vec<_> = wanted.map(|(name, id)| (*name, passed_on(*id).1)).collect();
