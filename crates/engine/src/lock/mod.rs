@@ -185,6 +185,11 @@ impl Locks {
         {
             return Ok(is_new);
         }
+        if wait == Wait::No
+            && let Some(outcome) = self.table.pass_reservers(owner.id, row.request())
+        {
+            return Ok(outcome == Outcome::Granted);
+        }
         self.queue(owner, row.request(), None, wait).await
     }
 

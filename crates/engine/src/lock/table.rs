@@ -74,6 +74,8 @@ struct Queue {
 struct Waiter {
     owner: Arc<Owner>,
     mode: LockMode,
+    /// For a row's lock: whether it only wants a reservation.
+    session: bool,
     insists: bool,
     woken: bool,
 }
@@ -161,6 +163,23 @@ impl Table {
         }
     }
 
+    /// Grants a request for a row if all that is in its way is others' waits for reservations.
+    pub fn pass_reservers(&self, owner: u32, request: Request) -> Option<Outcome> {
+        let mut shard = self.shard(request.key).lock();
+        let Some(Lock::Shared(queue)) = shard.get(request.key) else { return None };
+        let (mode, place) = (request.mode, queue.place(owner));
+        let ahead = place.unwrap_or(queue.waiters.len());
+        if queue.holders_in_the_way(owner, mode).next().is_some()
+            || queue.waiters_in_the_way(mode, ahead).any(|waiter| !waiter.session)
+        {
+            return None;
+        }
+        if let Some(place) = place {
+            queue.remove_waiter(place);
+        }
+        Some(queue.grant(owner, mode.bit(false)))
+    }
+
     /// Records a lock that its owner already has, by the fast path for weak locks or in a run.
     pub fn adopt(&self, owner: u32, key: u64, mode: LockMode) {
         let mut shard = self.shard(key).lock();
@@ -234,7 +253,7 @@ impl Table {
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return Vec::new() };
         let Some(place) = queue.place(owner) else { return Vec::new() };
         let waiters = queue.waiters_in_the_way(request.mode, if with_waiters { place } else { 0 });
-        queue.holders_in_the_way(owner, request.mode).chain(waiters).collect()
+        queue.holders_in_the_way(owner, request.mode).chain(waiters.map(|it| it.owner.id)).collect()
     }
 
     #[inline]
@@ -346,7 +365,13 @@ impl Queue {
                     .holders
                     .iter()
                     .any(|(_, held)| held & LockMode::RowExclusive.bit(false) != 0);
-            let waiter = Waiter { owner: owner.clone(), mode, insists, woken: false };
+            let waiter = Waiter {
+                owner: owner.clone(),
+                mode,
+                session: request.session,
+                insists,
+                woken: false,
+            };
             if let Some(place) = place {
                 if self.waiters[place].woken {
                     self.streak = 0;
@@ -421,12 +446,12 @@ impl Queue {
         others.filter(move |(_, modes)| mode.conflicts_with(*modes)).map(|(holder, _)| *holder)
     }
 
-    fn waiters_in_the_way(&self, mode: LockMode, ahead: usize) -> impl Iterator<Item = u32> {
+    fn waiters_in_the_way(&self, mode: LockMode, ahead: usize) -> impl Iterator<Item = &Waiter> {
         // Increments overtake nobody. Their holders overlap, so the row would never come free.
         let yields = mode == LockMode::RowExclusive;
         let count = if yields { ahead } else { self.insisting };
         let unpassable = self.waiters.iter().take(ahead).filter(move |it| it.insists || yields);
         let in_the_way = move |waiter: &&Waiter| mode.conflicts_with(waiter.mode.bit(false));
-        unpassable.take(count).filter(in_the_way).map(|waiter| waiter.owner.id)
+        unpassable.take(count).filter(in_the_way)
     }
 }

@@ -143,9 +143,13 @@ impl Locks {
             }
             let now = self.host.now();
             if deadline.is_some_and(|deadline| now >= deadline) {
-                let was_reserved = name.is_none()
-                    && !waiting.is_for_reservation()
-                    && self.revoke_all(owner, request);
+                // A reservation, whether held or only wanted, fails nobody.
+                let is_for_row = name.is_none() && !waiting.is_for_reservation();
+                let was_reserved = is_for_row && self.revoke_all(owner, request);
+                if is_for_row && let Some(granted) = self.table.pass_reservers(owner.id, request) {
+                    outcome = granted;
+                    break;
+                }
                 if !was_reserved {
                     return Err(Error::LockTimeout);
                 }

@@ -120,6 +120,24 @@ async fn an_idle_retry_blocks_nobody_for_good_and_is_still_checked() {
 }
 
 #[tokio::test]
+async fn a_reservation_that_is_only_wanted_fails_nobody() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &["a"]).await;
+    let client = loser(&engine, tree, &[], "a").await;
+    let mut holder = begin(&engine);
+    holder.lock_row(tree, b"a", RowLock::Increment, Wait::Block).await.unwrap();
+    // It joins the row's queue when it is first polled, and stays there until it is dropped.
+    let mut retry = std::pin::pin!(attempt(&client));
+    let mut task = std::task::Context::from_waker(std::task::Waker::noop());
+    assert!(retry.as_mut().poll(&mut task).is_pending());
+    for wait in [Wait::Block, Wait::No] {
+        let mut other = begin(&engine);
+        other.client().set_lock_timeout(Some(std::time::Duration::from_millis(1)));
+        other.lock_row(tree, b"a", RowLock::Increment, wait).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn a_revoked_reservation_does_not_free_its_successors() {
     let engine = testing::writer();
     let tree = tree_with(&engine, &["a"]).await;
