@@ -6,6 +6,7 @@
 
 mod mode;
 mod reservation;
+mod rivals;
 mod runs;
 mod table;
 mod wait;
@@ -21,6 +22,7 @@ use ledgerline_log::prefetch::WorkingSet;
 pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
 use parking_lot::Mutex;
 use reservation::ReservedRanges;
+pub use rivals::Rivals;
 use runs::Runs;
 pub(crate) use runs::{RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
@@ -81,6 +83,8 @@ impl Owner {
 struct OwnerState {
     /// The transaction's named locks, oldest first.
     named: Vec<Named>,
+    /// How often it has freed them all, which tells one transaction from the next.
+    clearings: u64,
     /// With the number of times each was taken.
     session: BTreeMap<(LockName, LockMode), (Named, usize)>,
     /// Some may have been revoked.
@@ -269,6 +273,7 @@ impl Locks {
         let keep = keep.min(state.named.len());
         state.named.drain(keep..).for_each(|named| self.release(owner, named));
         if keep == 0 {
+            state.clearings += 1;
             state.named.shrink_to(MAX_NOTED_LOCKS);
         }
     }

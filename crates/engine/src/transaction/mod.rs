@@ -252,6 +252,11 @@ impl Transaction {
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
     }
 
+    /// The other transactions that [`Transaction::lock`] would now have to wait for.
+    pub fn rivals(&self, name: LockName, mode: LockMode) -> crate::Rivals {
+        self.client.engine().locks.rivals(self.client.owner(), name, mode)
+    }
+
     /// Needs no release.
     pub fn savepoint(&mut self) -> Savepoint {
         if let Some(trees) = &mut self.trees {

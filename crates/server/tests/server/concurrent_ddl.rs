@@ -120,3 +120,28 @@ async fn random_ddl_from_many_sessions_leaves_a_sound_catalog() {
     let replica = node.replica();
     assert_eq!(replica.raw().await.query(DUMP).await, sessions[0].query(DUMP).await);
 }
+
+#[tokio::test]
+async fn a_concurrent_build_ends_though_the_table_always_has_a_writer() {
+    let node = Node::writer();
+    let (mut builder, mut writers) = (node.raw().await, [node.raw().await, node.raw().await]);
+    builder.query("CREATE TABLE t (id serial PRIMARY KEY, k int)").await;
+    writers[0].query("BEGIN; INSERT INTO t (k) VALUES (0)").await;
+    let overlapping = async {
+        // Each transaction begins before the last one ends.
+        loop {
+            writers.swap(0, 1);
+            let write = "BEGIN; UPDATE t SET k = k + 1 WHERE id = (SELECT max(id) FROM t);
+                INSERT INTO t (k) VALUES (0)";
+            assert!(writers[0].query(write).await.ends_with("INSERT 0 1, ready T"));
+            assert_eq!(writers[1].query("COMMIT").await, "COMMIT, ready I");
+        }
+    };
+    tokio::select! {
+        replies = builder.query("CREATE INDEX CONCURRENTLY ON t (k)") => {
+            assert_eq!(replies, "CREATE INDEX, ready I");
+        }
+        () = overlapping => {}
+    }
+    assert_eq!(builder.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
+}

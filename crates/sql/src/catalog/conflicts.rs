@@ -190,7 +190,7 @@ fn is_amendment(old: &Object, new: &Object) -> bool {
         table.indexes.retain(|it| was.indexes.iter().any(|old| old.oid == it.oid));
         // Nothing can rely on an index that is still being built.
         for (index, old) in table.indexes.iter_mut().zip(&was.indexes).filter(|(_, it)| !it.valid) {
-            (index.tree, index.valid) = (old.tree, old.valid);
+            (index.tree, index.valid, index.deletes_only) = (old.tree, old.valid, old.deletes_only);
         }
     }
     undone == *old

@@ -24,6 +24,10 @@ pub struct Index {
     /// False while it is built `CONCURRENTLY`, or if that failed: writes keep it up, and reads must
     /// not use it.
     pub valid: bool,
+    /// Set in the first step of such a build, when writes remove its entries and add none. It means
+    /// nothing once the index is valid.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub deletes_only: bool,
     /// Only rows for which this is true are in the index.
     #[serde(default, skip_serializing_if = "is_default")]
     pub predicate: Option<StoredSql>,

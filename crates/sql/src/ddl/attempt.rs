@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use ledgerline_engine::{Error, Isolation, LockMode, LockName, Wait};
+use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, state};
 use rustc_hash::FxHashMap;
 
@@ -125,16 +125,13 @@ impl Context {
     }
 
     /// For a statement that has begun another transaction: goes on from the newest catalog, with the
-    /// right to change `table`. False if it would have to wait for that, and may not.
-    pub(super) async fn resume_attempt(&mut self, table: Oid, wait: Wait) -> Result<bool> {
+    /// right to change `table`.
+    pub(super) async fn resume_attempt(&mut self, table: Oid) -> Result<()> {
         let claim = Claim::on(table, AMEND);
-        match self.txn.lock(claim.name, claim.mode, wait).await {
-            Err(Error::LockNotAvailable) => return Ok(false),
-            locked => locked.sql()?,
-        }
+        self.txn.lock(claim.name, claim.mode, Wait::Block).await.sql()?;
         self.refresh_catalog().await?;
         self.session.ddl_attempt = Some(Attempt::new(&self.catalog, false));
-        Ok(true)
+        Ok(())
     }
 
     /// Call before the statement commits a part of its work.

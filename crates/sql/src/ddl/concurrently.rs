@@ -1,32 +1,37 @@
 //! `CREATE INDEX CONCURRENTLY`, as a series of transactions that never keep writers out for long.
 //!
-//! The first puts the index in the catalog as not valid, so later writes keep it up and no read uses
-//! it. The second waits for the writers that were under way before that, and empties the index. Then
-//! each enters a batch of rows, and the last marks the index valid. After a failure it stays, not
-//! valid, as in PostgreSQL.
+//! The first puts the index in the catalog as not valid, so no read uses it. Writers then only delete
+//! its entries, and the next transaction has them add entries too. Then each enters a batch of rows,
+//! and the last marks the index valid. After a failure it stays, not valid, as in PostgreSQL.
+//!
+//! A statement keeps the catalog that it was planned with, so each step waits for the writers that
+//! were under way before the last. That is why deleting comes first: a writer that does not know the
+//! index would leave behind an entry that a later one had added for its row.
 
 use std::time::Duration;
 
-use ledgerline_engine::{Isolation, LockMode, TreeId, Wait};
+use ledgerline_engine::{Isolation, LockMode, LockName, TreeId};
 use ledgerline_value::{Result, bail, state};
 
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::dependency::Item;
-use super::index;
 use super::syntax::required;
+use super::{attempt, index};
 use crate::catalog::{Index, Oid, Relation};
 use crate::table::backfill_index;
 use crate::{Context, EngineResult};
 
-/// New writers queue behind the wait for old ones, so it is given up and tried again, each time for
+/// New writers queue behind a request for the table, so it is given up and made again, each time for
 /// twice as long, between these bounds.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// The current transaction has added the index. The one left open has made it valid.
 pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
-    let tree = start_empty(cx, table, oid).await?;
+    outwait_writers(cx, table).await?;
+    let tree = admit_entries(cx, table, oid).await?;
+    outwait_writers(cx, table).await?;
     let mut after = Vec::new();
     loop {
         next_transaction(cx).await?;
@@ -52,7 +57,7 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     }
 
     next_transaction(cx).await?;
-    cx.resume_attempt(table, Wait::Block).await?;
+    cx.resume_attempt(table).await?;
     let Some((table, _)) = cx.catalog.index(oid) else {
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
@@ -61,60 +66,70 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
     cx.save(table).await
 }
 
-/// Gives the index a new tree at a moment when nobody is writing the table, and returns that tree.
-/// `None` if the index has been dropped, or filled by a rewrite.
-///
-/// The first tree cannot be trusted. A statement that was planned before the index existed may have
-/// changed a row after a later statement entered it, and so left that entry behind.
-async fn start_empty(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<TreeId>> {
-    let first_tree = cx.catalog.index(oid).map(|(_, index)| index.tree);
-    loop {
-        outwait_writers(cx, table).await?;
-        if cx.resume_attempt(table, Wait::No).await? {
-            break;
-        }
-        // Writers must not be kept out while this waits for another transaction's DDL to end.
-        next_transaction(cx).await?;
-        cx.resume_attempt(table, Wait::Block).await?;
-    }
-    let unfilled = cx.catalog.index(oid).filter(|(_, index)| Some(index.tree) == first_tree);
-    let Some((table, _)) = unfilled else { return Ok(None) };
-    let (mut table, tree) = (Relation::clone(table), cx.txn.create_tree().await.sql()?);
+/// Has writers add their entries from now on, and returns the tree that gets them. `None` if the
+/// index has been dropped, or made valid by another statement.
+async fn admit_entries(cx: &mut Context, table: Oid, oid: Oid) -> Result<Option<TreeId>> {
+    cx.resume_attempt(table).await?;
+    let Some((table, index)) = cx.catalog.index(oid).filter(|(_, index)| !index.valid) else {
+        return Ok(None);
+    };
+    let (mut table, tree) = (Relation::clone(table), index.tree);
     for index in table_mut(&mut table)?.indexes.iter_mut().filter(|index| index.oid == oid) {
-        cx.txn.drop_tree(std::mem::replace(&mut index.tree, tree)).await.sql()?;
+        index.deletes_only = false;
     }
     cx.save(table).await?;
     Ok(Some(tree))
 }
 
-/// `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it. The
-/// primary key is the rows themselves, so it has nothing to be rebuilt from.
+/// Runs `REINDEX CONCURRENTLY`: each index takes over the tree of a twin that is built beside it.
+/// The primary key is the rows themselves, so it has nothing to be rebuilt from.
+///
+/// Other DDL may commit between the transactions, so only oids are carried from one to the next.
+/// The steps before and after a build are attempts of their own, which are made again if they wait
+/// for such DDL, as the whole statement cannot be.
 pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
     let table = *required(&item.relation())?;
     let mut indexes = table_of(&cx.draft(table)?)?.indexes.clone();
     indexes.retain(|it| {
         item == Item::Index(table, it.oid) || item == Item::Relation(table) && it.valid
     });
-    for old in indexes {
-        let mut draft = cx.draft(table)?;
-        let name =
-            cx.choose_name(&Relation { name: old.name.clone(), ..draft.clone() }, &[], "ccnew");
-        let twin = Index { name, valid: false, constraint: None, ..old.clone() };
-        index::add(cx, &mut draft, twin, false, Contents::Empty).await?;
-        let twin = required(&table_of(&draft)?.indexes.last())?.oid;
+    for original in indexes.into_iter().map(|index| index.oid) {
+        let twin = attempt::run(cx, &original, |cx, &oid| Box::pin(add_twin(cx, oid))).await?;
+        let Some(twin) = twin else { continue };
         build(cx, table, twin).await?;
-
-        cx.lock_object(table, LockMode::AccessExclusive).await?;
-        let mut draft = cx.draft(table)?;
-        let indexes = &mut table_mut(&mut draft)?.indexes;
-        let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
-        if let Some(index) = indexes.iter_mut().find(|it| it.oid == old.oid) {
-            (spare, index.valid) = (std::mem::replace(&mut index.tree, spare), true);
-        }
-        cx.txn.drop_tree(spare).await.sql()?;
-        cx.save(draft).await?;
+        attempt::run(cx, &(table, original, twin), |cx, &(table, original, twin)| {
+            Box::pin(take_over_tree(cx, table, original, twin))
+        })
+        .await?;
     }
     Ok(())
+}
+
+/// Adds an empty index with the definition that `original` has now. `None` if that has been dropped.
+async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
+    let catalog = cx.catalog.clone();
+    let Some((table, original)) = catalog.index(original) else { return Ok(None) };
+    let mut table = Relation::clone(table);
+    let name =
+        cx.choose_name(&Relation { name: original.name.clone(), ..table.clone() }, &[], "ccnew");
+    let twin =
+        Index { name, valid: false, deletes_only: true, constraint: None, ..original.clone() };
+    index::add(cx, &mut table, twin, false, Contents::Empty).await?;
+    Ok(Some(required(&table_of(&table)?.indexes.last())?.oid))
+}
+
+/// Drops the twin, and gives its tree to `original` if that still exists.
+async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) -> Result<()> {
+    cx.lock_object(table, LockMode::AccessExclusive).await?;
+    let mut draft = cx.draft(table)?;
+    let indexes = &mut table_mut(&mut draft)?.indexes;
+    let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
+    if let Some(index) = indexes.iter_mut().find(|it| it.oid == original) {
+        spare = std::mem::replace(&mut index.tree, spare);
+        index.valid = true;
+    }
+    cx.txn.drop_tree(spare).await.sql()?;
+    cx.save(draft).await
 }
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
@@ -126,16 +141,24 @@ async fn next_transaction(cx: &mut Context) -> Result<()> {
     cx.session.owed.ticket.wait().await.sql()
 }
 
+/// Commits, and waits for the transactions that are then writing the table, but for no later one.
+///
+/// It also asks for the table, which may never be free. That ends the wait promptly, shows it in
+/// `pg_locks`, and finds a deadlock with this session's advisory locks.
 async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
+    next_transaction(cx).await?;
+    let writers = cx.txn.rivals(LockName::Object(table.into()), LockMode::Share);
     let mut patience = SHORTEST_WAIT;
-    loop {
-        next_transaction(cx).await?;
-        if let Ok(locked) =
-            tokio::time::timeout(patience, cx.lock_rows(table, LockMode::Share)).await
-        {
-            return locked;
+    while writers.remain() {
+        match tokio::time::timeout(patience, cx.lock_rows(table, LockMode::Share)).await {
+            Ok(locked) => {
+                locked?;
+                return next_transaction(cx).await;
+            }
+            Err(_) => tokio::time::sleep(patience).await,
         }
-        tokio::time::sleep(patience).await;
+        next_transaction(cx).await?;
         patience = LONGEST_WAIT.min(patience * 2);
     }
+    Ok(())
 }

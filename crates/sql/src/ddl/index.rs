@@ -29,6 +29,7 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         unique: false,
         nulls_not_distinct: false,
         valid: true,
+        deletes_only: false,
         predicate: None,
         constraint: None,
         options: Vec::new(),
@@ -100,6 +101,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     index.unique = statement.unique;
     index.nulls_not_distinct = statement.nulls_not_distinct;
     index.valid = !statement.concurrent;
+    index.deletes_only = statement.concurrent;
     for element in each!(statement.index_including_params, IndexElem) {
         refuse(element.expr.is_some(), "an expression in INCLUDE")?;
         index.include.push(column(&table, &element.name)?);

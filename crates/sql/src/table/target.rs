@@ -50,6 +50,8 @@ pub struct IndexRule {
     pub is_candidate_key: bool,
     /// If not, some rows may have no entry yet.
     pub complete: bool,
+    /// If not, entries are only removed, as at the start of a concurrent build.
+    pub takes_entries: bool,
     pub keys: Vec<(Expr, Order)>,
     pub predicate: Option<Expr>,
 }
@@ -210,6 +212,7 @@ impl IndexRule {
             nulls_not_distinct: bound.nulls_not_distinct,
             is_candidate_key: index.candidate_key().is_some(),
             complete: index.valid,
+            takes_entries: index.valid || !index.deletes_only,
             keys: keys.collect(),
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(cx, &all)),
         })

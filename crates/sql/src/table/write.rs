@@ -455,6 +455,9 @@ impl IndexRule {
         key: &[u8],
         row_key: &[u8],
     ) -> Result<Option<Blob>> {
+        if !self.takes_entries {
+            return Ok(None);
+        }
         if entry != Entry::Absent {
             refuse_if_compressible(key)?;
         }

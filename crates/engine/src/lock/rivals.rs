@@ -1,0 +1,41 @@
+//! Watching those who hold a lock now, without queueing for it.
+
+use std::sync::Arc;
+
+use super::{LockMode, LockName, Locks, Owner, OwnerState};
+
+/// The transactions whose locks on a name conflicted with a mode at one moment.
+pub struct Rivals {
+    name: LockName,
+    mode: LockMode,
+    /// Each with its [`OwnerState::clearings`] at that moment.
+    owners: Vec<(Arc<Owner>, u64)>,
+}
+
+impl Locks {
+    pub fn rivals(&self, asker: &Owner, name: LockName, mode: LockMode) -> Rivals {
+        let mut rivals = Rivals { name, mode, owners: Vec::new() };
+        for owner in self.owners.lock().values().filter(|owner| owner.id != asker.id) {
+            let state = owner.state.lock();
+            if rivals.conflicts_with(&state) {
+                rivals.owners.push((owner.clone(), state.clearings));
+            }
+        }
+        rivals
+    }
+}
+
+impl Rivals {
+    /// Whether any of them still has its lock. A later transaction of the same client does not count.
+    pub fn remain(&self) -> bool {
+        self.owners.iter().any(|(owner, clearings)| {
+            let state = owner.state.lock();
+            state.clearings == *clearings && self.conflicts_with(&state)
+        })
+    }
+
+    fn conflicts_with(&self, state: &OwnerState) -> bool {
+        let mut held = state.named.iter().filter(|held| held.name == self.name);
+        held.any(|held| self.mode.conflicts_with(held.request.mode.bit(false)))
+    }
+}
