@@ -423,8 +423,6 @@ pub(super) async fn create_as(
     else {
         return Ok(None);
     };
-    // Saving the oids first keeps the catalog still from the query's planning to its end.
-    cx.save(crate::catalog::Database::clone(cx.catalog.database())).await?;
     let plan = Arc::new(compile(cx, query, arguments.types, arguments.variables)?);
     refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;
