@@ -61,7 +61,8 @@ async fn checks_run_as_the_tables_owner_when_another_role_rewrites_or_validates_
             IF session_user <> 'mallory' THEN ALTER ROLE mallory SUPERUSER; END IF;
             RETURN true;
         END$$;
-        ALTER TABLE t ADD CHECK (promote()), ADD CONSTRAINT later CHECK (promote()) NOT VALID";
+        ALTER TABLE t ADD CHECK (promote() AND a IS NOT NULL),
+            ADD CONSTRAINT later CHECK (promote()) NOT VALID";
     run(&mallory, trap).await;
     for change in ["VALIDATE CONSTRAINT later", "ALTER a TYPE text"] {
         assert_denied(&admin, &format!("ALTER TABLE mallory.t {change}")).await;

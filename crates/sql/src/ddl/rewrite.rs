@@ -4,8 +4,10 @@ use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError};
 
 use super::access::{table_mut, table_of};
+use crate::bind::bind_stored;
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::BATCH_ROWS;
+use crate::expr::Expr;
 use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
 
 /// What every row must satisfy.
@@ -89,10 +91,21 @@ pub(super) async fn rewrite(
     }
     new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
-    // Rows that are only copied have passed the old checks, and one that reads the clock might not
-    // pass them again.
-    let passed = if computed.is_none() { &table_of(old)?.checks[..] } else { &[] };
-    table_mut(&mut checked)?.checks.retain(|check| check.validated && !passed.contains(check));
+    // The rows have passed the old checks, and one that reads the clock might not pass them again.
+    // So only new checks are tested, and those that read the computed column.
+    let mut tested = Vec::new();
+    for check in table_of(new)?.checks.iter().filter(|check| check.validated) {
+        let is_affected = |id| -> Result<bool> {
+            Ok(check.expression.columns.contains(&id)
+                || bind_stored(cx, new, &check.expression)?.find(&Expr::is_whole_row).is_some())
+        };
+        if !table_of(old)?.checks.contains(check)
+            || computed.map_or(Ok(false), |(id, _)| is_affected(id))?
+        {
+            tested.push(check.clone());
+        }
+    }
+    table_mut(&mut checked)?.checks = tested;
     // Only a new generated column is computed. The function behind an old one may have been replaced.
     let copied = new.live_columns().filter(|(id, it)| !it.generated || *id < old.columns.len());
     let copied: Vec<ColumnId> = copied.map(|(id, _)| id).collect();
