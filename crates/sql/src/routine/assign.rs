@@ -242,6 +242,20 @@ impl<'a> Frame<'a> {
         Ok(())
     }
 
+    /// Applies `strict_multi_assignment` to `:=`, if that gives a row to a variable of a row type.
+    #[inline]
+    pub fn check_width(&self, cx: &mut Context, target: &Target, value: &Value) -> Result<()> {
+        let declared = &self.routine.program.namespace.variables[target.slot].ty;
+        if let Value::Record(record) = value
+            && self.takes_row(target)
+            && let Some(shape) = shape_of(&cx.catalog.renewed(declared))
+        {
+            let width = shape.fields.len();
+            return extra_checks::check_widths(cx, record.values.len(), width);
+        }
+        Ok(())
+    }
+
     /// The type that a row variable has for a query with these columns.
     fn row_type(
         &self,

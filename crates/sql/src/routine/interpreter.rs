@@ -188,6 +188,7 @@ impl<'a> Frame<'a> {
             Op::Assign(target, None) => self.assign(cx, target, Value::Null, &Type::Unknown)?,
             Op::Assign(target, Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
+                self.check_width(cx, target, &value)?;
                 self.assign(cx, target, value, &ty)?;
             }
             Op::Jump(to) => return Ok(Flow::Jump(*to)),
