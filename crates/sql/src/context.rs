@@ -151,6 +151,20 @@ impl Context {
         self.env.names = Some(Arc::new(self.namer()));
     }
 
+    /// Asks a question of another catalog, as if it were this session's.
+    pub(crate) fn with_catalog<T>(
+        &mut self,
+        catalog: Arc<Catalog>,
+        ask: impl FnOnce(&Context) -> T,
+    ) -> T {
+        let own = std::mem::replace(&mut self.catalog, catalog);
+        self.resolve_path();
+        let answer = ask(self);
+        self.catalog = own;
+        self.resolve_path();
+        answer
+    }
+
     /// Whether a `READ ONLY` transaction forbids writing to this relation: all but temporary ones.
     pub(crate) fn is_read_only(&self, relation: Oid) -> bool {
         self.exec.read_only

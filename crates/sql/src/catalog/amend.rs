@@ -84,6 +84,20 @@ impl Catalog {
         Ok(())
     }
 
+    /// The newest catalog with this one's changes, if this one is amended.
+    pub(crate) fn newest_with_changes(&self) -> Option<Arc<Catalog>> {
+        let newest = self.sources.as_ref()?.newest.clone();
+        Some(match &self.changes {
+            Some(changes) => Arc::new(self.rebased(changes, newest)),
+            None => newest,
+        })
+    }
+
+    /// The newest committed catalog that this one has taken account of.
+    pub(crate) fn newest_known(self: &Arc<Self>) -> &Arc<Catalog> {
+        self.sources.as_ref().map_or(self.committed(), |sources| &sources.newest)
+    }
+
     /// Fails with 40001 if the newest rights could show `role` more of the snapshot's `relation` than
     /// they were meant to. Whoever narrows a view or drops a column, and then grants what is left,
     /// has not granted what was there before.
@@ -133,6 +147,8 @@ fn amend(old: &Object, new: Option<&Object>) -> Option<Object> {
         (Object::Function(old), None) if old.security_definer => {
             Some(Function { security_definer: false, ..Function::clone(old) }.into())
         }
+        // It holds the default privileges, and names no tree.
+        (Object::Database(_), Some(new)) => (new != old).then(|| new.clone()),
         (_, Some(new)) => {
             let (was, is) = (old.secured()?, new.secured()?);
             if (was.owner(), was.acl()) == (is.owner(), is.acl()) {

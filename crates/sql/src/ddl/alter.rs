@@ -17,7 +17,8 @@ use crate::Context;
 use crate::catalog::{Oid, Relation, RelationKind};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
-    let found = target::class(cx, Name::of(required(&statement.relation)?)?, statement.objtype());
+    let name = Name::of(required(&statement.relation)?)?;
+    let found = cx.look_up(|cx| target::class(cx, name, statement.objtype()));
     let Some(item) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     let mut commands: Vec<&AlterTableCmd> =
         each!(statement.cmds, AlterTableCmd).map(|command| &**command).collect();

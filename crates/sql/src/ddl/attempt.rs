@@ -102,14 +102,14 @@ impl Context {
     }
 
     /// Call after waiting for a table. As in PostgreSQL, the statement then sees all that was
-    /// committed meanwhile, such as a type that the table's last holder made.
+    /// committed meanwhile, such as a type that the table's last holder made. Above READ COMMITTED
+    /// it only learns whether its look-ups still hold.
     pub(super) async fn repeat_if_overtaken(&mut self) -> Result<()> {
         let newest = self.catalogs.newest(&mut self.txn).await?;
-        let can_repeat = self.txn.isolation() == Isolation::ReadCommitted
-            && self.session.ddl_attempt.as_ref().is_some_and(|attempt| attempt.is_repeatable);
+        let can_repeat = self.session.ddl_attempt.as_ref().is_some_and(|it| it.is_repeatable);
         if can_repeat
             && newest.plan_generation(&self.path)
-                != self.catalog.committed().plan_generation(&self.path)
+                != self.catalog.newest_known().plan_generation(&self.path)
         {
             return Err(self.repeat_attempt());
         }

@@ -20,11 +20,12 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
     let mut targets = Vec::new();
     for object in &statement.objects {
         if kind == ObjectType::ObjectExtension {
-            let members = extension::members(cx, &parts(object).concat());
+            let members = cx.look_up(|cx| extension::members(cx, &parts(object).concat()));
             targets.extend(cx.or_skip(statement.missing_ok, members)?.into_iter().flatten());
             continue;
         }
-        let mut found = target::find_or_miss(cx, kind, object, statement.missing_ok);
+        let mut found =
+            cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
             && kind != ObjectType::ObjectTrigger
@@ -314,7 +315,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
 pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
     let mut tables: Vec<Oid> = Vec::new();
     for name in each!(statement.relations, RangeVar) {
-        let oid = cx.find_relation(Name::of(name)?)?.oid;
+        let oid = cx.look_up_relation(Name::of(name)?)?.oid;
         tables.extend((!tables.contains(&oid)).then_some(oid));
     }
     let mut next = 0;

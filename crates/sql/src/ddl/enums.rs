@@ -31,7 +31,7 @@ fn check_new_label(ty: &EnumType, label: &str) -> Result<()> {
 pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Result<()> {
     let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
     let schema = cx.creation_schema(schema)?;
-    check_new_name(cx, schema, name)?;
+    cx.look_up(|cx| check_new_name(cx, schema, name))?;
     let oid = cx.catalogs.allocate(2)?;
     let mut ty = EnumType {
         oid,
@@ -84,7 +84,7 @@ fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
     let name = Name::from_parts(&strings(&statement.type_name))?;
-    let item = target::enum_type(cx, name, ObjectType::ObjectType)?;
+    let item = cx.look_up(|cx| target::enum_type(cx, name, ObjectType::ObjectType))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;
     let mut ty = EnumType::clone(required(&found)?);
@@ -98,7 +98,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
     };
     let renamed =
         (!statement.old_val.is_empty()).then(|| position(&statement.old_val)).transpose()?;
-    if cx.or_skip(statement.skip_if_new_val_exists, check_new_label(&ty, label))?.is_none() {
+    let check_free =
+        |cx: &Context| check_new_label(required(&cx.catalog.enum_type(ty.oid))?, label);
+    if !cx.should_create(statement.skip_if_new_val_exists, check_free)? {
         return Ok(());
     }
     if let Some(at) = renamed {

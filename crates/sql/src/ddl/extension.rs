@@ -59,9 +59,12 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateExtensionStmt) ->
     let Some(extension) = AVAILABLE.iter().find(|it| it.name == name) else {
         return Err(SqlError::unsupported(format_args!("extension \"{name}\"")));
     };
-    if extension.installed(&cx.catalog).is_some() {
-        let exists = error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists");
-        return cx.or_skip::<()>(statement.if_not_exists, Err(exists)).map(|_| ());
+    let check_free = |cx: &Context| match extension.installed(&cx.catalog) {
+        Some(_) => Err(error!(DUPLICATE_OBJECT, "extension \"{name}\" already exists")),
+        None => Ok(()),
+    };
+    if !cx.should_create(statement.if_not_exists, check_free)? {
+        return Ok(());
     }
     // Both are what PostgreSQL calls trusted extensions, which need no superuser.
     cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)?;

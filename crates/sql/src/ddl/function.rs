@@ -68,6 +68,7 @@ pub(super) async fn create(
     if let Some(body) = &statement.sql_body {
         bound_body::bind(cx, &mut function, body)?;
     }
+    cx.look_up(|cx| Ok(namesake(cx, &function).map(|old| old.oid)))?;
     match namesake(cx, &function) {
         None => {
             refuse_capture(cx, &function)?;
@@ -306,8 +307,8 @@ fn check_replacement(old: &Function, new: &Function) -> Result<()> {
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Result<()> {
-    let Item::Function(oid) = target::routine(cx, statement.objtype(), required(&statement.func)?)?
-    else {
+    let (kind, routine) = (statement.objtype(), required(&statement.func)?);
+    let Item::Function(oid) = cx.look_up(|cx| target::routine(cx, kind, routine))? else {
         return Err(SqlError::internal("a routine that is not a function"));
     };
     let mut function = Function::clone(required(&cx.catalog.function(oid))?);

@@ -76,7 +76,7 @@ fn left_unchanged(name: &str, is_grant: bool) -> SqlError {
 
 pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()> {
     let change = Change::of(cx, statement)?;
-    for mut object in objects(cx, statement)? {
+    for mut object in cx.look_up_objects(|cx| objects(cx, statement))? {
         match &object {
             Object::Relation(relation) => {
                 refuse(relation.kind == RelationKind::Composite, "a privilege on a type")?;
@@ -137,16 +137,17 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
 /// Takes these roles off every access list that the current role may change.
 pub(super) async fn revoke_everything(cx: &mut Context, roles: &[Oid]) -> Result<()> {
     let listed = |grant: &Grant| roles.contains(&grant.grantee);
-    for object in cx.catalog.clone().objects() {
-        let Some(secured) = object.secured() else { continue };
-        if !secured.acl().iter().flatten().any(listed) {
-            continue;
-        } else if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
+    let grants_to_them = |object: &&Object| {
+        object.secured().is_some_and(|secured| secured.acl().iter().flatten().any(listed))
+    };
+    let find = |cx: &Context| Ok(cx.catalog.objects().filter(grants_to_them).cloned().collect());
+    for mut object in cx.look_up_objects(find)? {
+        let secured = *required(&object.secured())?;
+        if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
             let (_, name) = secured.noun_and_name();
             cx.session.notice(Severity::Warning, left_unchanged(name, false));
             continue;
         }
-        let mut object = object.clone();
         if let Some((_, Some(grants))) = object.owner_and_acl_mut() {
             grants.retain(|grant| !listed(grant));
         }

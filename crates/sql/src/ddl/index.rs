@@ -87,7 +87,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
         )));
     }
     let options = storage_options(&statement.table_space, &statement.options)?;
-    let found = cx.find_relation(Name::of(required(&statement.relation)?)?)?;
+    let found = cx.look_up_relation(Name::of(required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
     cx.claim(&found, mode).await?;
     cx.require_idle(&found, "CREATE INDEX")?;
@@ -111,7 +111,9 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
         require_immutable(&scalar, "predicate")?;
         index.predicate = Some(predicate);
     }
-    if cx.or_skip(statement.if_not_exists, cx.require_free(table.schema, &index.name))?.is_none() {
+    if !cx
+        .should_create(statement.if_not_exists, |cx| cx.require_free(table.schema, &index.name))?
+    {
         return Ok(());
     }
 

@@ -123,7 +123,8 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         ReindexObjectType::ReindexObjectTable => ObjectType::ObjectTable,
         _ => return refuse(true, "REINDEX of more than a table"),
     };
-    let item: Item = target::class(cx, Name::of(required(&statement.relation)?)?, kind)?;
+    let name = Name::of(required(&statement.relation)?)?;
+    let item: Item = cx.look_up(|cx| target::class(cx, name, kind))?;
     if !options.is_empty() {
         target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
         return concurrently::rebuild(cx, item).await;

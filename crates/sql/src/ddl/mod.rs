@@ -23,6 +23,7 @@ pub(crate) mod large_load;
 mod maintenance;
 mod materialized;
 pub(crate) mod nested;
+mod old_snapshot;
 mod owner;
 mod pin;
 mod rename;

@@ -12,7 +12,8 @@ use crate::catalog::predefined::is_predefined;
 use crate::catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
-    let item = target::find(cx, statement.object_type(), required(&statement.object)?)?;
+    let item =
+        cx.look_up(|cx| target::find(cx, statement.object_type(), required(&statement.object)?))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     change(cx, item, cx.specified_role(required(&statement.newowner)?)?).await
 }
@@ -118,9 +119,9 @@ fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
     each!(list, RoleSpec).map(role).collect()
 }
 
-fn owned_by(catalog: &Catalog, roles: &[Oid]) -> Vec<Object> {
+fn owned_by(cx: &mut Context, roles: &[Oid]) -> Result<Vec<Object>> {
     let owned = |object: &&Object| object.secured().is_some_and(|o| roles.contains(&o.owner()));
-    catalog.objects().filter(owned).cloned().collect()
+    cx.look_up_objects(|cx| Ok(cx.catalog.objects().filter(owned).cloned().collect()))
 }
 
 pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) -> Result<()> {
@@ -128,7 +129,8 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
     if !cx.catalog.acts_as(cx.path.role, role) {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to reassign objects");
     }
-    for object in owned_by(&cx.catalog, &controlled_roles(cx, &statement.roles)?) {
+    let roles = controlled_roles(cx, &statement.roles)?;
+    for object in owned_by(cx, &roles)? {
         require_right_to_create(cx, item_of(&object))?;
         if !matches!(object, Object::Relation(_)) {
             require_right_to_hold(cx, &object, role)?;
@@ -140,7 +142,7 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
 
 pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> Result<()> {
     let roles = controlled_roles(cx, &statement.roles)?;
-    let mut items: Vec<Item> = owned_by(&cx.catalog, &roles).iter().map(item_of).collect();
+    let mut items: Vec<Item> = owned_by(cx, &roles)?.iter().map(item_of).collect();
     items.retain(|item| *item != Item::Database);
     drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
     grant::revoke_everything(cx, &roles).await

@@ -18,15 +18,15 @@ use crate::catalog::{
 
 /// The grammar puts a relation's name in one field, and any other object's in another.
 fn find(
-    cx: &Context,
+    cx: &mut Context,
     kind: ObjectType,
     relation: &Option<RangeVar>,
     object: &Option<Box<Node>>,
 ) -> Result<Item> {
-    match relation {
+    cx.look_up(|cx| match relation {
         Some(relation) => target::class(cx, Name::of(relation)?, kind),
         None => target::find(cx, kind, required(object)?),
-    }
+    })
 }
 
 pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<()> {
@@ -34,7 +34,7 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     let (kind, old, new) = (statement.rename_type(), &statement.subname, &statement.newname);
     let item = match kind {
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
-            let table = cx.find_relation(Name::of(required(&statement.relation)?)?);
+            let table = cx.look_up_relation(Name::of(required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
         }
@@ -220,7 +220,8 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
             &statement.comment,
         );
     }
-    let item = target::find(cx, statement.objtype(), required(&statement.object)?)?;
+    let item =
+        cx.look_up(|cx| target::find(cx, statement.objtype(), required(&statement.object)?))?;
     target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());
     let catalog = cx.catalog.clone();

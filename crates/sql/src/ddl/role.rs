@@ -64,7 +64,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Resu
     if !controls(cx, false) {
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create role");
     }
-    check_new_name(cx, &statement.role)?;
+    cx.look_up(|cx| check_new_name(cx, &statement.role))?;
     let mut role = Role::new(cx.catalogs.allocate(1)?, &statement.role);
     role.login = statement.stmt_type() == RoleStmtType::RolestmtUser;
     configure(cx, role, &options(&statement.options)?, true).await

@@ -28,7 +28,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSchemaStmt) -> Re
     }
     let name =
         if statement.schemaname.is_empty() { owner_name } else { statement.schemaname.clone() };
-    if cx.or_skip(statement.if_not_exists, check_new_name(cx, &name))?.is_none() {
+    if !cx.should_create(statement.if_not_exists, |cx| check_new_name(cx, &name))? {
         return Ok(());
     }
     let oid = cx.catalogs.allocate(1)?;

@@ -23,7 +23,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Resul
     refuse(target.relpersistence == "u", "an unlogged sequence")?;
     let name = Name::of(target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
-    if cx.or_skip(statement.if_not_exists, cx.require_free(schema, name.name))?.is_none() {
+    if !cx.should_create(statement.if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(());
     }
     let options = options(&statement.options)?;
@@ -160,7 +160,7 @@ fn set_owning_column(cx: &Context, relation: &mut Relation, options: &[&DefElem]
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterSeqStmt) -> Result<()> {
-    let found = cx.find_relation(Name::of(required(&statement.sequence)?)?);
+    let found = cx.look_up_relation(Name::of(required(&statement.sequence)?)?);
     let Some(relation) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     cx.claim(&relation, LockMode::ShareRowExclusive).await?;
     change(cx, relation.oid, None, &options(&statement.options)?).await

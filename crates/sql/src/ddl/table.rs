@@ -55,7 +55,7 @@ pub(super) async fn new_table(
         OnCommitAction::OncommitDrop => OnCommit::Drop,
         _ => OnCommit::Preserve,
     };
-    if cx.or_skip(if_not_exists, cx.require_free(schema, name.name))?.is_none() {
+    if !cx.should_create(if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(None);
     }
     let options = storage_options(storage)?;
@@ -137,7 +137,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
 pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt) -> Result<()> {
     let Name { schema, name } = Name::of(required(&statement.typevar)?)?;
     let schema = cx.creation_schema(schema)?;
-    enums::check_new_name(cx, schema, name)?;
+    cx.look_up(|cx| enums::check_new_name(cx, schema, name))?;
     let mut ty = Relation {
         acl: None,
         ..new_relation(cx, schema, name, Vec::new(), RelationKind::Composite)?

@@ -23,7 +23,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let on_truncate = has(statement.events, TriggerType::Truncate);
     refuse(on_truncate && statement.row, "TRUNCATE FOR EACH ROW")?;
     refuse(on_truncate && statement.when_clause.is_some(), "WHEN in a TRUNCATE trigger")?;
-    let mut table = Relation::clone(&*cx.find_relation(Name::of(required(&statement.relation)?)?)?);
+    let mut table =
+        Relation::clone(&*cx.look_up_relation(Name::of(required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
     refuse(table.view().is_some(), "a trigger on a view")?;
     plain_table_of(&table)?;

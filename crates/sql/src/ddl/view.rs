@@ -36,7 +36,7 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     match cx.catalog.class_in(schema, name.name).filter(|_| statement.replace) {
         Some(oid) => replace(cx, oid, name.name, columns, kind).await,
         None => {
-            cx.require_free(schema, name.name)?;
+            cx.look_up(|cx| cx.require_free(schema, name.name))?;
             let view = new_relation(cx, schema, name.name, columns, kind)?;
             cx.save(view).await
         }
