@@ -19,6 +19,7 @@ pub(crate) use eval;
 mod aggregate;
 mod authorship;
 mod cte;
+mod disk_reserve;
 mod evaluate;
 mod expand;
 mod increment;

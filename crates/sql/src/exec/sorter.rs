@@ -7,12 +7,12 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use ledgerline_value::{Result, SqlError, Value, key};
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use super::disk_reserve::write_temporary;
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
@@ -75,7 +75,7 @@ impl Buffer {
         for (at, &tag) in self.tags.iter().enumerate() {
             block.extend_from_slice(&self.bytes[number(tag)..Buffer::record(&self.bytes, tag).end]);
             if block.len() >= 3 * BLOCK_BYTES || at + 1 == self.tags.len() {
-                file.write_all_at(&block, offset)?;
+                write_temporary(file, &block, offset)?;
                 offset += block.len() as u64;
                 block.clear();
             }

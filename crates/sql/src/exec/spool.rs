@@ -1,11 +1,11 @@
 //! Rows that are kept to be read later, by any number of readers.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use ledgerline_value::{Result, Value};
 
+use super::disk_reserve::write_temporary;
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, RecordReader, io_error};
 use crate::rows::row_bytes;
@@ -49,7 +49,7 @@ impl Spool {
 
     fn flush(&mut self) -> Result<()> {
         if let Some(file) = &self.file {
-            file.write_all_at(&self.block, self.written).map_err(io_error)?;
+            write_temporary(file, &self.block, self.written).map_err(io_error)?;
             self.written += self.block.len() as u64;
             self.block.clear();
         }
