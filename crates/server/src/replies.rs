@@ -172,7 +172,7 @@ fn put_row(
         match value {
             Value::Null => continue,
             _ if formats.is_binary(index) => wire::write_binary(&column.ty, value, body)?,
-            _ => wire::write_text(env, value, body),
+            _ => wire::write_result(env, value, body)?,
         }
         if body.len() - row_start > MAX_ROW_BYTES {
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "a result row exceeds 1 GB"));

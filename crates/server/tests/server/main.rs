@@ -8,6 +8,7 @@ mod extended;
 mod held_replies;
 mod interrupts;
 mod isolation;
+mod large_inputs;
 mod literals;
 mod login;
 mod long_lists;

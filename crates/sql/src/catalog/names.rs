@@ -209,6 +209,7 @@ pub(crate) fn schema_and_name(text: &str) -> Result<(String, String)> {
 
 /// Splits `a."B"` into its parts, folding the case of those that are not quoted.
 fn split_name(text: &str) -> Option<Vec<String>> {
+    const MAX_PARTS: usize = 100;
     let mut parts = Vec::new();
     let mut rest = text.trim();
     loop {
@@ -224,7 +225,7 @@ fn split_name(text: &str) -> Option<Vec<String>> {
             let end = rest.find(|c: char| c == '.' || c.is_whitespace()).unwrap_or(rest.len());
             (part, rest) = (rest[..end].to_ascii_lowercase(), &rest[end..]);
         }
-        if part.is_empty() {
+        if part.is_empty() || parts.len() == MAX_PARTS {
             return None;
         }
         parts.push(part);

@@ -115,6 +115,13 @@ impl Decoder {
         None
     }
 
+    /// One field too many shows that the line has too many, so no more are kept.
+    fn keep_field(&mut self, field: Option<Range<usize>>) {
+        if self.fields.len() <= self.options.force_null.len() {
+            self.fields.push(field);
+        }
+    }
+
     fn split_text(&mut self, mut rest: &[u8]) -> Result<()> {
         loop {
             let (raw, start) = (rest, self.bytes.len());
@@ -129,7 +136,7 @@ impl Decoder {
                 }
             }
             let is_null = raw[..raw.len() - rest.len()] == *self.options.null.as_bytes();
-            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+            self.keep_field((!is_null).then_some(start..self.bytes.len()));
             let Some((_, after)) = rest.split_first() else { return Ok(()) };
             rest = after;
         }
@@ -167,7 +174,7 @@ impl Decoder {
                 !forced(&self.options.force_not_null)
             };
             let is_null = may_be_null && self.bytes[start..] == *self.options.null.as_bytes();
-            self.fields.push((!is_null).then_some(start..self.bytes.len()));
+            self.keep_field((!is_null).then_some(start..self.bytes.len()));
             let Some((_, after)) = rest.split_first() else { return Ok(()) };
             rest = after;
         }
@@ -263,6 +270,13 @@ mod tests {
             }
         }
         Ok(rows)
+    }
+
+    #[test]
+    fn the_fields_past_the_last_column_are_not_kept() {
+        for (format, delimiter) in [(Format::Text, b'\t'), (Format::Csv, b',')] {
+            assert_eq!(decode(format, &[delimiter; 1000], 100).unwrap()[0].len(), 3);
+        }
     }
 
     fn formats() -> impl Strategy<Value = Format> {

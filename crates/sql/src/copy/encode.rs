@@ -43,7 +43,7 @@ impl Encoder {
                 line.extend(self.options.null.as_bytes());
             } else {
                 self.field.clear();
-                wire::write_text(env, value, &mut self.field);
+                wire::write_result(env, value, &mut self.field)?;
                 self.escape(&self.field, self.options.force_quote[index], row.len(), line);
                 check_length(line)?;
             }

@@ -28,10 +28,20 @@ fn check_new_label(ty: &EnumType, label: &str) -> Result<()> {
     Ok(())
 }
 
+fn check_label_count(count: usize) -> Result<()> {
+    /// Ranks lengthen as labels are appended, so a type's size grows with the square of their number.
+    const MAX_LABELS: usize = 65_536;
+    if count > MAX_LABELS {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "an enum can have at most {MAX_LABELS} labels");
+    }
+    Ok(())
+}
+
 pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Result<()> {
     let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
     let schema = cx.creation_schema(schema)?;
     cx.look_up(|cx| check_new_name(cx, schema, name))?;
+    check_label_count(statement.vals.len())?;
     let oid = cx.catalogs.allocate(2)?;
     let mut ty = EnumType {
         oid,
@@ -44,6 +54,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
         labels: Vec::new(),
     };
     for label in strings(&statement.vals) {
+        cx.spend(ty.labels.len()).await?;
         check_new_label(&ty, label)?;
         let at = ty.labels.len();
         insert(cx, &mut ty, at, label)?;
@@ -52,6 +63,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
 }
 
 fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result<()> {
+    check_label_count(ty.labels.len() + 1)?;
     let below = at.checked_sub(1).map_or(&[][..], |below| &ty.labels[below].rank);
     let rank = rank_between(below, ty.labels.get(at).map(|above| &above.rank[..]));
     ty.labels.insert(at, EnumLabel { oid: cx.catalogs.allocate(1)?, name: label.to_owned(), rank });

@@ -207,6 +207,7 @@ pub(super) async fn alter_defaults(
             );
         }
         for &schema in &schemas {
+            cx.breathe().await?;
             let all = &mut database.default_grants;
             let known =
                 all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));

@@ -139,7 +139,10 @@ fn may_set_superuser(cx: &Context, role: &Role, option: &DefElem) -> bool {
 async fn verifier(cx: &mut Context, password: Option<String>) -> Result<Option<ScramVerifier>> {
     /// Testing a verifier takes time in proportion to its iterations, and cannot be cancelled.
     const MAX_ITERATIONS: u32 = 1_000_000;
+    /// Preparing a password takes more than linear time, and each login copies a verifier's salt.
+    const MAX_BYTES: usize = 4096;
     let Some(password) = password else { return Ok(None) };
+    refuse(password.len() > MAX_BYTES, "a password or a verifier of over 4,096 bytes")?;
     let digest = password.strip_prefix("md5").filter(|digest| digest.len() == 32);
     refuse(digest.is_some_and(|d| d.bytes().all(|b| b.is_ascii_hexdigit())), "an MD5 password")?;
     let given = ScramVerifier::parse(&password);

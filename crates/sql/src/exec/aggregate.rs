@@ -110,7 +110,7 @@ impl<'p> Streaming<'p> {
                         held += if is_large { state.heap_bytes() } else { 0 };
                     }
                     State::Sorting(sorting) => {
-                        sorting.0.push_row(&inputs[..call.width()], &sorting.1);
+                        sorting.0.push_row(&inputs[..call.width()], &sorting.1)?;
                         held += if is_large { row_bytes(&inputs[..call.width()]) } else { 0 };
                     }
                 }
@@ -207,7 +207,7 @@ impl<'p> Hashing<'p> {
                     None => groups.table.add(key).0,
                     Some(sorter) => {
                         let Some(group) = groups.table.find(key) else {
-                            sorter.push_row(row, &order);
+                            sorter.push_row(row, &order)?;
                             continue;
                         };
                         group

@@ -61,7 +61,7 @@ impl<'p> Joining<'p> {
             let (keys, mut sorter) =
                 (sort::ascending(bulk.right_keys.clone()), Sorter::new(run.cx));
             for at in 0..hashed.partners.rows.len() {
-                sorter.push_row(hashed.partners.rows.row(at), &keys);
+                sorter.push_row(hashed.partners.rows.row(at), &keys)?;
                 sorter.make_room().await?;
                 run.cx.spend(1).await?;
             }

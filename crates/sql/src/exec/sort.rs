@@ -33,7 +33,7 @@ pub(super) async fn drain(
     keys: &[SlotOrder],
 ) -> Result<()> {
     while input.has_row(run, BATCH_ROWS).await? {
-        sorter.push_row(input.row(), keys);
+        sorter.push_row(input.row(), keys)?;
         sorter.make_room().await?;
         input.advance();
     }

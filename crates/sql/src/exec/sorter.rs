@@ -17,6 +17,7 @@ use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
 use crate::plan::SlotOrder;
+use crate::session::Backend;
 
 /// Sorting more records than this takes too long to do between two yields.
 const INLINE_RECORDS: usize = 4096;
@@ -98,6 +99,8 @@ pub struct Sorter {
     file: Option<Arc<File>>,
     runs: Vec<Range<u64>>,
     writing: Option<JoinHandle<io::Result<Buffer>>>,
+    /// So that a cancel need not wait for the thread that sorts.
+    backend: Arc<Backend>,
 }
 
 impl Sorter {
@@ -113,6 +116,7 @@ impl Sorter {
             file: None,
             runs: Vec::new(),
             writing: None,
+            backend: cx.session.backend.clone(),
         }
     }
 
@@ -123,13 +127,16 @@ impl Sorter {
     }
 
     #[inline]
-    pub fn push_row(&mut self, row: &[Value], keys: &[SlotOrder]) {
+    pub fn push_row(&mut self, row: &[Value], keys: &[SlotOrder]) -> Result<()> {
         self.key.clear();
-        keys.iter().for_each(|&(at, order)| key::encode(&mut self.key, &row[at], order));
-        if self.cutoff.as_ref().is_some_and(|cutoff| self.key >= *cutoff) {
-            return;
+        for &(at, order) in keys {
+            key::encode(&mut self.key, &row[at], order);
+            spill::check_row_bytes(self.key.len())?;
         }
-        spill::encode_row(row, &mut self.payload);
+        if self.cutoff.as_ref().is_some_and(|cutoff| self.key >= *cutoff) {
+            return Ok(());
+        }
+        spill::encode_row(row, &mut self.payload)?;
         self.buffer.push(&self.key, &self.payload);
         self.count(self.key.len() + self.payload.len());
         if let Some(bound) = self.bound
@@ -137,6 +144,7 @@ impl Sorter {
         {
             self.discard_after(bound);
         }
+        Ok(())
     }
 
     pub fn push_bytes(&mut self, key: &[u8], payload: &[u8]) {
@@ -187,7 +195,9 @@ impl Sorter {
     /// Waits for the run that is being written, and gives its emptied buffer.
     async fn written(&mut self) -> Result<Buffer> {
         match self.writing.take() {
-            Some(writing) => writing.await.map_err(stopped)?.map_err(io_error),
+            Some(writing) => {
+                self.backend.interruptible(writing).await?.map_err(stopped)?.map_err(io_error)
+            }
             None => Ok(Buffer::default()),
         }
     }
@@ -200,8 +210,11 @@ impl Sorter {
                 buffer.sort();
                 buffer
             };
-            let buffer =
-                if inline { sort() } else { spawn_blocking(sort).await.map_err(stopped)? };
+            let buffer = if inline {
+                sort()
+            } else {
+                self.backend.interruptible(spawn_blocking(sort)).await?.map_err(stopped)?
+            };
             return Ok(Sorted { order: Order::Memory { buffer, next: 0 }, _budget: self.budget });
         };
         self.write_run().await?;

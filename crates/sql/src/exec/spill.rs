@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use ledgerline_value::{Result, SqlError, Value, row, state};
+use ledgerline_value::{MAX_VALUE_BYTES, Result, SqlError, Value, bail, row, state};
 
 use crate::Rows;
 
@@ -16,6 +16,8 @@ use crate::Rows;
 pub const BLOCK_BYTES: usize = 64 << 10;
 /// Marks a length that does not fit in its one byte, and follows in four.
 const LONG: u8 = u8::MAX;
+/// Room for the largest value, or the largest stored row, and as much again.
+const MAX_ROW_BYTES: usize = 2 * MAX_VALUE_BYTES;
 
 pub fn temporary_file() -> Result<Arc<File>> {
     tempfile::tempfile().map(Arc::new).map_err(io_error)
@@ -27,10 +29,27 @@ pub fn io_error(cause: io::Error) -> SqlError {
     SqlError::new(code, format!("could not use a temporary file: {cause}"))
 }
 
+/// Columns may share one large value, so a row can be far larger written out than in memory.
 #[inline]
-pub fn encode_row(row: &[Value], out: &mut Vec<u8>) {
+pub fn check_row_bytes(bytes: usize) -> Result<()> {
+    if bytes > MAX_ROW_BYTES {
+        bail!(
+            PROGRAM_LIMIT_EXCEEDED,
+            "a row to sort or to keep exceeds {} MB",
+            MAX_ROW_BYTES >> 20
+        );
+    }
+    Ok(())
+}
+
+#[inline]
+pub fn encode_row(row: &[Value], out: &mut Vec<u8>) -> Result<()> {
     out.clear();
-    row.iter().for_each(|value| row::encode_untyped(out, value));
+    for value in row {
+        row::encode_untyped(out, value);
+        check_row_bytes(out.len())?;
+    }
+    Ok(())
 }
 
 #[inline]

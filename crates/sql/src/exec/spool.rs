@@ -42,7 +42,7 @@ impl Spool {
             }
             self.file = Some(spill::temporary_file()?);
         }
-        spill::encode_row(row, &mut self.payload);
+        spill::encode_row(row, &mut self.payload)?;
         spill::append_record(&mut self.block, &[], &self.payload);
         if self.block.len() >= BLOCK_BYTES { self.flush() } else { Ok(()) }
     }

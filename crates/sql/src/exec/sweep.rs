@@ -68,7 +68,7 @@ impl Writer<'_> {
                 new[*id] = expr.eval(&run.scope(old))?;
             }
             target.prepare_at_once(run, new)?;
-            let value = writing.encode(layout, new);
+            let value = writing.encode(layout, new)?;
             let stamp = run.cx.txn.next_stamp();
             run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
             run.note_own_writes(stamp);

@@ -31,7 +31,7 @@ pub(super) struct Portal {
     number: u64,
     /// Held, and its transaction has committed.
     lasting: bool,
-    /// Only a named portal is charged for.
+    /// `None` for the unnamed portal, unless its parameters are large.
     memory: Option<Charge>,
 }
 
@@ -81,6 +81,7 @@ impl Portal {
         (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
         self.is_fresh = false;
         self.params.clear();
+        self.memory = None;
         self.stream.close();
     }
 

@@ -15,9 +15,12 @@ use super::timeout::Deadline;
 use super::{Block, Formats, Output, Session, Statement, Tag};
 use crate::ResultColumn;
 use crate::parse::parse;
+use crate::rows::row_bytes;
 
 /// Bounds a connection's memory. Drivers keep a few hundred.
 const MAX_PREPARED: usize = 10_000;
+/// The unnamed portal is not worth a charge while its parameters take less than this.
+const FREE_PARAMETER_BYTES: usize = 64 << 10;
 
 pub(super) struct Prepared {
     pub statement: Arc<Statement>,
@@ -331,7 +334,7 @@ impl Session {
         }
         portal.formats = formats;
         portal.is_fresh = name.is_empty() && self.cx.session.has_fresh_unnamed;
-        if !portal_name.is_empty() {
+        if !portal_name.is_empty() || row_bytes(&portal.params) > FREE_PARAMETER_BYTES {
             portal.charge(&self.cx, portal_name)?;
         }
         self.cx.session.portals.put(portal_name, portal);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_engine::{self as engine, Isolation};
+use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::{TransactionStmt, TransactionStmtKind as Kind};
 
@@ -54,6 +55,7 @@ pub(super) struct NamedSavepoint {
     portals: u64,
     /// The objects in all the distinct catalogs that it and the earlier savepoints keep.
     saved_objects: usize,
+    _memory: Charge,
 }
 
 impl Modes {
@@ -271,12 +273,15 @@ impl Session {
             )
             .with_hint("Release the savepoints that are no longer needed."));
         }
+        // The list may have twice the room that it needs.
+        let _memory = self.cx.account().charge_for(2 * size_of::<NamedSavepoint>() + name.len())?;
         let (savepoint, portals) = (self.cx.savepoint(), self.cx.session.portals.next_number());
         self.savepoints.push(NamedSavepoint {
             name: name.into(),
             savepoint,
             portals,
             saved_objects,
+            _memory,
         });
         self.cx.session.has_savepoint = true;
         Ok(())

@@ -119,6 +119,10 @@ fn database_oid(cx: &Context, value: &Value) -> Result<Oid> {
 
 /// The role, which is the current one unless it is given, the object, and the list of privileges.
 fn question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<String>)> {
+    const MAX_PRIVILEGES: usize = 1000;
+    if text(&args[args.len() - 1]).split(',').nth(MAX_PRIVILEGES).is_some() {
+        bail!(PROGRAM_LIMIT_EXCEEDED, "a list can have at most {MAX_PRIVILEGES} privileges");
+    }
     let role = if args.len() == 3 { role_oid(cx, &args[0])? } else { cx.path.role };
     let asked = text(&args[args.len() - 1]).split(',').map(|word| word.trim().to_uppercase());
     Ok((role, &args[args.len() - 2], asked.collect()))

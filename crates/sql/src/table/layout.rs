@@ -8,10 +8,11 @@
 //! An index entry's key is the index's columns. If those are unique, its value is the row's key;
 //! if not, the row's key is appended to make them so, and the value is empty.
 
-use ledgerline_engine::TreeId;
+use ledgerline_engine::{Error, MAX_VALUE_BYTES, TreeId};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Type, Value, row};
 
+use super::long_key::encode_key_part;
 use crate::Rows;
 use crate::catalog::{Column, ColumnId, Relation};
 
@@ -61,20 +62,29 @@ impl Layout {
         self.from_value.iter().map(|(id, _)| *id)
     }
 
+    /// A key that is far too long for any tree is cut short, and is still too long.
     #[inline]
     pub fn encode_key(&self, row: &[Value], out: &mut Vec<u8>) {
         out.clear();
-        self.key.iter().for_each(|&id| key::encode(out, &row[id], Order::ASC));
+        for &id in &self.key {
+            encode_key_part(out, &row[id], Order::ASC);
+        }
     }
 
+    /// Columns may share one large value, so it stops once the row is too long to be stored.
     #[inline]
-    pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) {
+    pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
         out.clear();
         let stored = self.from_value.iter().rposition(|(id, _)| !row[*id].is_null());
         for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1).max(self.missing.len())]
         {
             row::encode(out, &row[*id]);
+            if out.len() > MAX_VALUE_BYTES {
+                let (what, limit) = ("the size of a row", MAX_VALUE_BYTES);
+                return Err(crate::engine_error(Error::TooLarge { what, limit }));
+            }
         }
+        Ok(())
     }
 
     /// Sets every live column of `row`.

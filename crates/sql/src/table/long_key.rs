@@ -5,7 +5,19 @@
 //! with 0A000. For the others the engine gives 54000, as PostgreSQL does.
 
 use ledgerline_engine::MAX_KEY_BYTES;
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::key::{self, Order};
+use ledgerline_value::{Result, SqlError, Value};
+
+/// Neither PostgreSQL's method of compression nor LZ4 shrinks anything by more than this factor.
+const BEST_RATIO: usize = 255;
+
+/// Appends a column, unless the key is hopelessly long already. Its columns may share one large value.
+#[inline]
+pub(super) fn encode_key_part(key: &mut Vec<u8>, value: &Value, order: Order) {
+    if key.len() <= BEST_RATIO * MAX_KEY_BYTES {
+        key::encode(key, value, order);
+    }
+}
 
 #[inline]
 pub(super) fn refuse_if_compressible(key: &[u8]) -> Result<()> {
@@ -22,8 +34,6 @@ pub(super) fn refuse_if_compressible(key: &[u8]) -> Result<()> {
 /// PostgreSQL's own method is not LZ4 and may do better, so this errs towards yes.
 #[cold]
 fn might_compress_to_fit(key: &[u8]) -> bool {
-    // Neither method shrinks anything by more than this factor.
-    const BEST_RATIO: usize = 255;
     key.len() <= BEST_RATIO * MAX_KEY_BYTES
         && lz4_flex::compress(key).len() <= (2 * MAX_KEY_BYTES).min(key.len() / 10 * 9)
 }

@@ -6,7 +6,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::foreign_key::{self, Obligation};
-use super::long_key::refuse_if_compressible;
+use super::long_key::{encode_key_part, refuse_if_compressible};
 use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Layout, Target, violation};
 use crate::exec::{Author, Run, eval};
@@ -52,9 +52,9 @@ pub(super) enum Entry {
 impl Writing {
     /// Gives the row's stored value, in this one's buffer.
     #[inline]
-    pub fn encode(&mut self, layout: &Layout, row: &[Value]) -> &[u8] {
-        layout.encode_value(row, &mut self.value);
-        &self.value
+    pub fn encode(&mut self, layout: &Layout, row: &[Value]) -> Result<&[u8]> {
+        layout.encode_value(row, &mut self.value)?;
+        Ok(&self.value)
     }
 
     pub fn buffer_bytes(&self) -> usize {
@@ -117,7 +117,7 @@ impl Target {
     ) -> Result<Option<Box<Conflict>>> {
         run.cx.txn.check_room().sql()?;
         let tree = self.layout.tree;
-        self.layout.encode_value(row, &mut writing.value);
+        self.layout.encode_value(row, &mut writing.value)?;
         if self.layout.key.is_empty() {
             let step =
                 |last: Option<ledgerline_engine::Counter>| Some(last.map_or(1, |c| c.last + 1));
@@ -186,7 +186,7 @@ impl Target {
     ) -> Result<()> {
         run.cx.txn.check_room().sql()?;
         let (tree, first) = (self.layout.tree, run.cx.txn.next_stamp());
-        self.layout.encode_value(new, &mut writing.value);
+        self.layout.encode_value(new, &mut writing.value)?;
         writing.moved_key.clear();
         if self.moves_rows && self.layout.key.iter().any(|&id| old[id] != new[id]) {
             self.layout.encode_key(new, &mut writing.moved_key);
@@ -430,7 +430,7 @@ impl IndexRule {
         for (expr, order) in &self.keys {
             let value = run.eval(expr, row).await?;
             unique &= self.nulls_not_distinct || !value.is_null();
-            key::encode(out, &value, *order);
+            encode_key_part(out, &value, *order);
         }
         if unique {
             return Ok(Entry::Unique);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::series::rows;
 use super::{Args, MAX_SCANNED, Registry, text};
 use crate::array::{MAX_ITEMS, too_large};
+use crate::interrupt::checkpoint;
 use crate::{Array, Dimension, Result, Value, bail, wire};
 
 pub(super) fn register(r: &mut Registry) {
@@ -136,7 +137,7 @@ pub(super) fn register(r: &mut Registry) {
 
 /// Stops at the most items that an array may have.
 pub(super) fn collect(items: impl Iterator<Item = Value>) -> Result<Vec<Value>> {
-    let items: Vec<_> = items.take(MAX_ITEMS + 1).collect();
+    let items: Vec<_> = items.take(MAX_ITEMS + 1).inspect(|_| checkpoint()).collect();
     if items.len() > MAX_ITEMS { Err(too_large()) } else { Ok(items) }
 }
 

@@ -30,10 +30,7 @@ pub(super) fn register(r: &mut Registry) {
     });
     r.scalar("position(bytea, bytea) int4", |_, a| {
         let (bytes, wanted) = (a.bytes(0)?, a.bytes(1)?);
-        Ok((0..=bytes.len())
-            .find(|&at| bytes[at..].starts_with(wanted))
-            .map_or(0, |at| at as i64 + 1)
-            .into())
+        Ok(memchr::memmem::find(bytes, wanted).map_or(0, |at| at as i64 + 1).into())
     });
     r.scalar("get_byte(bytea, int4) int4", |_, a| Ok(i64::from(a.bytes(0)?[index(a)?]).into()));
     r.scalar("set_byte(bytea, int4, int4) bytea", |_, a| {

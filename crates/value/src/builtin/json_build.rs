@@ -1,6 +1,9 @@
 //! Making and changing `json` and `jsonb`.
 
+use std::collections::BTreeSet;
+
 use super::{Args, Registry};
+use crate::interrupt::checkpoint;
 use crate::json::{self, Edit, Quoted};
 use crate::{Context, Dimension, Jsonb, Result, Value, bail};
 
@@ -150,7 +153,11 @@ fn edit(json: &Jsonb, path: &[Value], edit: Edit) -> Result<Value> {
 }
 
 fn remove_keys(json: &Jsonb, keys: &[Value]) -> Result<Value> {
-    let is_removed = |key: &str| keys.iter().any(|removed| removed.as_str() == Some(key));
+    let keys: BTreeSet<&str> = keys.iter().filter_map(Value::as_str).collect();
+    let is_removed = |key: &str| {
+        checkpoint();
+        keys.contains(key)
+    };
     let mut json = json.clone();
     match &mut json {
         Jsonb::Object(pairs) => pairs.retain(|(key, _)| !is_removed(key)),

@@ -158,7 +158,7 @@ pub(super) fn register(r: &mut Registry) {
         write_without_nulls(Raw::new(a.str(0)?), &mut out)?;
         Ok(Value::Json(out.into()))
     });
-    r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(format!("{:#}", a.jsonb(0)?).into()));
+    r.scalar("jsonb_pretty(jsonb) text", |_, a| Ok(a.jsonb(0)?.pretty()?.into()));
 }
 
 fn register_extraction<const AS_TEXT: bool>(r: &mut Registry, ty: &str) {

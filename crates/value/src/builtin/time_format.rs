@@ -5,6 +5,7 @@ use super::{Args, Registry};
 use crate::datetime::{
     Civil, Clock, FIRST_DAY, MICROS_PER_SECOND, MONTHS, Offset, WEEKDAYS, is_finite,
 };
+use crate::interrupt::checkpoint;
 use crate::{Context, Result, SqlError, TimeZone, Value, bail};
 
 pub(super) fn register(r: &mut Registry) {
@@ -40,6 +41,7 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
     };
     let mut out = String::new();
     for token in tokens(template) {
+        checkpoint();
         let pattern = match token {
             Token::Pattern(pattern) => pattern,
             Token::Separator(c) | Token::Literal(c) => {

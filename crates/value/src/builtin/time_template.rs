@@ -1,5 +1,7 @@
 //! The templates of `to_char`, `to_date` and `to_timestamp`, divided into their parts.
 
+use crate::interrupt::checkpoint;
+
 use crate::wire;
 
 /// Longer patterns come before those that they start with. Each may also be in lower case.
@@ -39,6 +41,7 @@ pub(super) fn is_separator(c: char) -> bool {
 pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
     let mut tokens = Vec::new();
     loop {
+        checkpoint();
         // A prefix that no pattern follows is dropped.
         let prefix = take_one_of(&mut template, &["FM", "fm", "TM", "tm"]).unwrap_or_default();
         if let Some(written) = take_pattern(&mut template) {
@@ -58,6 +61,7 @@ pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
             None => return tokens,
             Some('"') => {
                 while let Some(c) = chars.next().filter(|&c| c != '"') {
+                    checkpoint();
                     let escaped = if c == '\\' { chars.next() } else { None };
                     tokens.push(Token::Literal(escaped.unwrap_or(c)));
                 }

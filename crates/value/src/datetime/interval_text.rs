@@ -56,7 +56,8 @@ pub(crate) fn parse_interval(text: &str, fields: IntervalFields) -> Result<Inter
 fn may_be_unusual(text: &str) -> bool {
     let is_stray = |c: char| c.is_ascii_punctuation() && !"+-.:@,".contains(c);
     let is_open = |word: &String| word.ends_with(':') || word.contains("::") || word.contains(":.");
-    text.contains(|c: char| c.is_ascii_digit())
+    text.len() <= MAX_BYTES
+        && text.contains(|c: char| c.is_ascii_digit())
         && (text.starts_with('P') || text.contains(is_stray) || words(text).iter().any(is_open))
 }
 

@@ -2,11 +2,13 @@
 
 use super::reader::is_number;
 use super::{Jsonb, Quoted};
+use crate::interrupt::checkpoint;
 use crate::value::check_size;
 use crate::{Context, Dimension, Result, Value, bail, datetime, wire};
 
 /// Appends what `to_json` gives.
 pub(crate) fn write_value(context: &Context, value: &Value, out: &mut String) -> Result<()> {
+    checkpoint();
     match value {
         Value::Null => out.push_str("null"),
         Value::Json(_) | Value::Jsonb(_) => out.push_str(&wire::to_text(context, value)),
@@ -74,6 +76,7 @@ fn scalar_text(context: &Context, value: &Value) -> String {
 
 /// What `to_jsonb` gives.
 pub(crate) fn from_value(context: &Context, value: &Value) -> Result<Jsonb> {
+    checkpoint();
     Ok(match value {
         Value::Jsonb(json) => Jsonb::clone(json),
         Value::Int(number) => Jsonb::Number((*number).into()),

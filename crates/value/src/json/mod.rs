@@ -14,10 +14,12 @@ pub(crate) use convert::{from_value, key_text, write_value};
 pub(crate) use edit::Edit;
 pub(crate) use reader::{Raw, validate};
 
+use crate::interrupt::checkpoint;
 use crate::{Numeric, Result, SqlError, Text, error};
 
 /// Everything that walks a document recurses, so none is let in or built deeper than this.
 const MAX_DEPTH: usize = 256;
+const INDENT: &str = "    ";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Jsonb {
@@ -44,7 +46,10 @@ impl Jsonb {
     /// Of pairs with one key, the last is kept.
     pub fn object(mut pairs: Vec<(Text, Jsonb)>) -> Jsonb {
         pairs.reverse();
-        pairs.sort_by(|a, b| key_order(&a.0, &b.0));
+        pairs.sort_by(|a, b| {
+            checkpoint();
+            key_order(&a.0, &b.0)
+        });
         pairs.dedup_by(|a, b| a.0 == b.0);
         Jsonb::Object(pairs)
     }
@@ -95,6 +100,7 @@ impl Jsonb {
 
     /// `?`: whether this has the key, or is or holds the string.
     pub(crate) fn has(&self, key: &str) -> bool {
+        checkpoint();
         let is_key = |item: &Jsonb| matches!(item, Jsonb::String(text) if text == key);
         match self {
             Jsonb::Array(items) => items.iter().any(is_key),
@@ -111,7 +117,7 @@ impl Jsonb {
     }
 
     fn covers(&self, other: &Jsonb) -> bool {
-        crate::interrupt::checkpoint();
+        checkpoint();
         match (self, other) {
             (Jsonb::Object(_), Jsonb::Object(wanted)) => wanted
                 .iter()
@@ -177,6 +183,17 @@ impl Jsonb {
         size_of::<Jsonb>() + own + self.children().map(Jsonb::heap_bytes).sum::<usize>()
     }
 
+    /// What `jsonb_pretty` gives. Indentation can make that far longer than the value.
+    pub(crate) fn pretty(&self) -> Result<String> {
+        crate::value::check_size(self.indentation_bytes(0))?;
+        Ok(format!("{self:#}"))
+    }
+
+    fn indentation_bytes(&self, depth: usize) -> usize {
+        let inner = self.children().map(|child| child.indentation_bytes(depth + 1));
+        depth * INDENT.len() + inner.sum::<usize>()
+    }
+
     /// With `indent`, one item a line, at that depth.
     fn write(&self, out: &mut impl Write, indent: Option<usize>) -> fmt::Result {
         let (open, close) = match self {
@@ -189,11 +206,12 @@ impl Jsonb {
         };
         out.write_char(open)?;
         for (index, child) in self.children().enumerate() {
+            checkpoint();
             if index > 0 {
                 out.write_str(if indent.is_some() { "," } else { ", " })?;
             }
             if let Some(depth) = indent {
-                write!(out, "\n{}", "    ".repeat(depth + 1))?;
+                write!(out, "\n{}", INDENT.repeat(depth + 1))?;
             }
             if let Jsonb::Object(pairs) = self {
                 write!(out, "{}: ", Quoted(&pairs[index].0))?;
@@ -201,7 +219,7 @@ impl Jsonb {
             child.write(out, indent.map(|depth| depth + 1))?;
         }
         if let Some(depth) = indent {
-            write!(out, "\n{}", "    ".repeat(depth))?;
+            write!(out, "\n{}", INDENT.repeat(depth))?;
         }
         out.write_char(close)
     }
@@ -223,6 +241,7 @@ impl fmt::Display for Quoted<'_> {
         f.write_char('"')?;
         let mut rest = self.0;
         while let Some(at) = rest.bytes().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+            checkpoint();
             f.write_str(&rest[..at])?;
             match rest.as_bytes()[at] {
                 b'\x08' => f.write_str("\\b"),

@@ -168,8 +168,10 @@ impl Numeric {
         }
     }
 
+    /// The zeros after the point count, as they take room once the number is written out.
     pub(crate) fn heap_bytes(&self) -> usize {
-        if let Repr::Large(number) = &self.0 { 56 + number.units.bits() as usize / 8 } else { 0 }
+        let Repr::Large(number) = &self.0 else { return 0 };
+        56 + number.units.bits() as usize / 8 + number.scale as usize
     }
 
     /// Rounds half away from zero, then fails with 22003 if the result does not fit `type_name`.

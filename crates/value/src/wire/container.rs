@@ -2,6 +2,8 @@
 
 use super::{is_space, parse_field, parse_literal, show, to_text, trim, write_text};
 use crate::array::{MAX_DIMENSIONS, MAX_ITEMS, too_large};
+use crate::extent::Extent;
+use crate::interrupt::checkpoint;
 use crate::{Array, CompositeType, Context, Dimension, Record, Result, Type, Value, bail, error};
 
 pub(super) fn parse_array(
@@ -31,9 +33,14 @@ pub(super) fn parse_array(
         false if declared.iter().map(|d| d.length).eq(found.map(|d| d.length)) => declared,
         false => return Err(malformed()),
     };
-    let items = reader.items.iter().map(|item| match item {
-        Some(text) => parse_literal(context, element, typmod, text),
-        None => Ok(Value::Null),
+    // A number's text can be far longer written out than as it was given.
+    let mut extent = Extent::default();
+    let items = reader.items.iter().map(|item| {
+        checkpoint();
+        let item = item
+            .as_ref()
+            .map_or(Ok(Value::Null), |it| parse_literal(context, element, typmod, it))?;
+        extent.add(&item).map(|()| item)
     });
     Array::shaped(dimensions, items.collect::<Result<_>>()?)
 }
@@ -72,6 +79,7 @@ impl ArrayReader<'_> {
         self.lengths.resize(self.lengths.len().max(depth + 1), None);
         let mut length = 0;
         while !self.eat('}') {
+            checkpoint();
             (self.items.len() <= MAX_ITEMS && (length == 0 || self.eat(','))).then_some(())?;
             self.rest = self.rest.trim_start_matches(is_space);
             if self.rest.starts_with('{') {
@@ -131,6 +139,7 @@ fn write_list(context: &Context, dimensions: &[Dimension], items: &[Value], out:
     out.push(b'{');
     if let [outer, inner @ ..] = dimensions {
         for (index, part) in items.chunks(items.len() / outer.length as usize).enumerate() {
+            checkpoint();
             if index > 0 {
                 out.push(b',');
             }

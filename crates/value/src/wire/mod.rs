@@ -139,6 +139,21 @@ pub fn write_text(context: &Context, value: &Value, out: &mut Vec<u8>) {
     }
 }
 
+/// [`write_text`] for a client's result. A cancel ends it, and leaves a part of the text in `out`.
+#[inline]
+pub fn write_result(context: &Context, value: &Value, out: &mut Vec<u8>) -> Result<()> {
+    let mut write = || {
+        write_text(context, value, out);
+        Ok(())
+    };
+    match value {
+        Value::Array(_) | Value::Record(_) | Value::Jsonb(_) => {
+            crate::interrupt::interruptible(write)
+        }
+        _ => write(),
+    }
+}
+
 pub fn to_text(context: &Context, value: &Value) -> String {
     let mut out = Vec::new();
     write_text(context, value, &mut out);

@@ -277,6 +277,7 @@ fn show_amount(amount: u64, units: &[(&str, f64)]) -> String {
 
 /// Splits a list of identifiers, folding those that are not quoted.
 pub fn split_names(list: &str) -> Option<Vec<String>> {
+    const MAX_NAMES: usize = 10_000;
     let mut names = Vec::new();
     let mut rest = list.trim();
     while !rest.is_empty() {
@@ -295,6 +296,9 @@ pub fn split_names(list: &str) -> Option<Vec<String>> {
             rest = &rest[end..];
         }
         names.push(name);
+        if names.len() > MAX_NAMES {
+            return None;
+        }
         rest = rest.trim_start();
         if !rest.is_empty() {
             rest = Some(rest.strip_prefix(',')?.trim_start()).filter(|rest| !rest.is_empty())?;
