@@ -1,5 +1,7 @@
 //! One budget for all the memory that a node's clients can make it hold. README.md has the rules.
 
+pub mod meter;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -64,6 +66,10 @@ impl Budget {
 }
 
 impl Account {
+    pub fn budget(&self) -> &Arc<Budget> {
+        &self.budget
+    }
+
     /// A charge of no bytes yet.
     pub fn charge(self: &Arc<Self>) -> Charge {
         Charge { account: self.clone(), bytes: 0 }
@@ -87,6 +93,20 @@ impl Charge {
     #[inline]
     pub fn cover_if_plenty(&mut self, bytes: usize) -> bool {
         bytes <= self.bytes || self.grow(bytes, self.account.budget.limit() / 2).is_ok()
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.set(self.bytes + bytes)
+    }
+
+    /// Makes it exactly `bytes`.
+    pub fn set(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.resize(bytes, self.account.budget.limit())
+    }
+
+    /// The same whatever is left, for memory that the node cannot do without.
+    pub fn force(&mut self, bytes: usize) {
+        self.resize(bytes, usize::MAX).expect("no limit can be exceeded");
     }
 
     /// Makes it at most `bytes`.

@@ -21,6 +21,7 @@ use std::panic::{AssertUnwindSafe, PanicHookInfo, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
 
+use ledgerline_memory::meter::{self, Footprint};
 use ledgerline_value::Result as SqlResult;
 use ledgerline_value::interrupt::interruptible;
 
@@ -109,6 +110,12 @@ pub(crate) fn pure<T>(compute: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
     let result = interruptible(compute);
     IS_PURE.set(outer);
     result
+}
+
+/// Runs a compilation as [`pure`] does, and charges for the memory of its result.
+pub(crate) fn metered<T>(compile: impl FnOnce() -> SqlResult<T>) -> SqlResult<(T, Footprint)> {
+    let (compiled, bytes) = meter::measure(|| pure(compile));
+    Ok((compiled?, Footprint::new(bytes)?))
 }
 
 /// Guards state that sessions share. A panic while it is held stops the process.

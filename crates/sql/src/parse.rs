@@ -1,5 +1,6 @@
 //! SQL text to PostgreSQL's own parse tree, with a bound on nesting and with error positions.
 
+mod cost;
 mod multiple_assignment;
 mod visit;
 
@@ -7,6 +8,7 @@ use std::ffi::{CStr, CString, c_char, c_int};
 use std::ops::Range;
 use std::sync::Arc;
 
+use ledgerline_memory::meter::{self, Footprint};
 use ledgerline_value::interrupt::in_background;
 use ledgerline_value::{Result, SqlError, state};
 use pg_query::NodeEnum;
@@ -14,6 +16,7 @@ use pg_query::protobuf::{Node, ParseResult, Token};
 use prost::Message;
 pub(crate) use visit::visit_nodes;
 
+pub(crate) use self::cost::Reservation;
 use crate::STACK_BYTES;
 use crate::panics::pure;
 
@@ -22,10 +25,8 @@ use crate::panics::pure;
 const MAX_MESSAGE_DEPTH: usize = 1000;
 /// The parser cannot be interrupted, so a text of this length is parsed on another thread.
 const BACKGROUND_BYTES: usize = 64 << 10;
-/// A tree takes up to 500 bytes for a token.
+/// A tree takes some hundreds of bytes for a token, or some thousands.
 const MAX_TOKENS: usize = 2_000_000;
-/// Counting tokens takes memory too. Of any two in a row, one has such a mark in or before it.
-const MAX_MARKS: usize = 8_000_000;
 /// The most stack that parsing and decoding take for one byte of SQL, in an unoptimised build.
 const STACK_PER_BYTE: usize = if cfg!(debug_assertions) { 64 << 10 } else { 2 << 10 };
 const LEAST_STACK: usize = 256 << 10;
@@ -37,6 +38,8 @@ pub struct Statement {
     pub node: NodeEnum,
     /// Where its text lies in the string, in bytes.
     pub range: Range<usize>,
+    /// The memory of the whole string and its trees. Keep it with any of them.
+    pub footprint: Arc<Footprint>,
 }
 
 /// Which production of the grammar the text must match.
@@ -52,40 +55,29 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 }
 
 pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
-    if sql.len() < BACKGROUND_BYTES {
-        return parse_here(sql, mode);
-    }
-    let sql = Arc::<str>::from(sql);
-    pure(|| in_background(STACK_BYTES, move || parse_here(&sql, mode)))
-}
-
-fn parse_here(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
-    check_tokens(sql)?;
-    check_numbers(sql)?;
-    multiple_assignment::check_copies(sql)?;
-    let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
-    let tree = stacker::maybe_grow(stack, MOST_STACK, || pure(|| raw_parse(sql, mode)))?;
+    let (tree, bytes) = meter::measure(|| {
+        if sql.len() < BACKGROUND_BYTES {
+            return parse_here(sql, mode);
+        }
+        let sql = Arc::<str>::from(sql);
+        pure(|| in_background(STACK_BYTES, move || parse_here(&sql, mode)))
+    });
+    let tree = tree?;
+    let footprint = Arc::new(Footprint::new(sql.len() + bytes)?);
     let statements = tree.stmts.into_iter().filter_map(|raw| {
         let start = raw.stmt_location.max(0) as usize;
         let end = if raw.stmt_len == 0 { sql.len() } else { start + raw.stmt_len as usize };
-        Some(Statement { node: raw.stmt?.node?, range: start..end })
+        Some(Statement { node: raw.stmt?.node?, range: start..end, footprint: footprint.clone() })
     });
     Ok(statements.collect())
 }
 
-fn check_tokens(sql: &str) -> Result<()> {
-    if sql.len() <= MAX_TOKENS {
-        return Ok(());
-    }
-    let is_mark = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
-    let unreadable = |error: pg_query::Error| SqlError::new(state::SYNTAX_ERROR, error.to_string());
-    if sql.bytes().filter(is_mark).count() > MAX_MARKS
-        || pg_query::scan(sql).map_err(unreadable)?.tokens.len() > MAX_TOKENS
-    {
-        return Err(SqlError::new(state::PROGRAM_LIMIT_EXCEEDED, "the query string is too long")
-            .with_hint("Split it, pass long values as parameters, or use COPY."));
-    }
-    Ok(())
+fn parse_here(sql: &str, mode: Mode) -> Result<ParseResult> {
+    let mut reservation = Reservation::for_parsing(sql)?;
+    check_numbers(sql)?;
+    reservation.add_copies(multiple_assignment::check_copies(sql)?)?;
+    let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
+    stacker::maybe_grow(stack, MOST_STACK, || pure(|| raw_parse(sql, mode)))
 }
 
 /// The parser is a later version's, which also reads `0x10` and `1_000`.
@@ -258,7 +250,7 @@ mod tests {
 
     #[test]
     fn a_text_whose_tree_would_fill_the_memory_is_refused() {
-        for items in [MAX_TOKENS, 10 * MAX_MARKS] {
+        for items in [MAX_TOKENS, 40 * MAX_TOKENS] {
             let list = format!("SELECT ARRAY[1{}]", ",1".repeat(items));
             assert_eq!(parse(&list).unwrap_err().state, state::PROGRAM_LIMIT_EXCEEDED);
         }

@@ -1,5 +1,6 @@
 //! One expression, compiled apart from any statement.
 
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
@@ -7,7 +8,7 @@ use crate::bind::{Binder, Choices, Found};
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::{Run, RunState};
 use crate::expr::{Expr, Kind, Scope};
-use crate::panics::pure;
+use crate::panics::metered;
 use crate::plan::lower_over_table;
 use crate::{Context, EngineResult, Variables};
 
@@ -24,6 +25,7 @@ pub struct Scalar {
     pub(crate) choices: Option<Box<Choices>>,
     /// Whether it calls a routine that reads with its caller's snapshot.
     needs_snapshot: bool,
+    pub(crate) footprint: Footprint,
     expr: Expr,
 }
 
@@ -43,9 +45,9 @@ impl Scalar {
         mut binder: Binder<'_>,
         node: &Node,
     ) -> Result<Option<Scalar>> {
-        match pure(|| binder.lone_expr(node, None, "an expression")) {
+        match metered(|| binder.lone_expr(node, None, "an expression")) {
             Err(_) if binder.found.needs_plan => Ok(None),
-            bound => Ok(Some(Scalar::bound(cx, &bound?, binder.found))),
+            bound => Ok(Some(Scalar::bound(cx, bound?, binder.found))),
         }
     }
 
@@ -67,12 +69,12 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        let expr = pure(|| binder.lone_expr(node, table, place))?;
-        Ok(Scalar::bound(cx, &expr, binder.found))
+        let bound = metered(|| binder.lone_expr(node, table, place))?;
+        Ok(Scalar::bound(cx, bound, binder.found))
     }
 
-    fn bound(cx: &Context, expr: &Expr, found: Found) -> Scalar {
-        Scalar { choices: found.choices, ..Scalar::new(cx, expr, found.uses) }
+    fn bound(cx: &Context, (expr, footprint): (Expr, Footprint), found: Found) -> Scalar {
+        Scalar { choices: found.choices, footprint, ..Scalar::new(cx, &expr, found.uses) }
     }
 
     pub(crate) fn new(cx: &Context, expr: &Expr, uses: Vec<Oid>) -> Scalar {
@@ -84,6 +86,7 @@ impl Scalar {
             volatility: expr.volatility(),
             choices: None,
             needs_snapshot: expr.find(&is_stable_call).is_some(),
+            footprint: Footprint::default(),
             expr: lower_over_table(cx, expr),
         }
     }
@@ -112,6 +115,7 @@ impl Scalar {
         Ok(converted.map(|expr| Scalar {
             columns: self.columns,
             choices: self.choices,
+            footprint: self.footprint,
             ..Scalar::new(cx, &expr, self.uses)
         }))
     }

@@ -1,11 +1,14 @@
-//! Stopping a computation whose statement has been cancelled.
+//! Stopping a computation whose statement has been cancelled, or has outgrown the node's memory.
 //!
 //! Binding, planning and the built-in functions never yield, and most of their loops have no error
 //! to return. So a [`checkpoint`] unwinds to the [`interruptible`] call around it, much as
 //! PostgreSQL's `CHECK_FOR_INTERRUPTS` jumps out. No caller in between can mistake the cancel for a
 //! bad value and carry on. What runs inside must change nothing that outlives its statement, except
 //! to store finished values.
+//!
+//! Code without checkpoints, such as a library's, runs [`in_background`] when it may take long.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
@@ -14,39 +17,60 @@ use std::sync::atomic::{AtomicU8, AtomicUsize};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use ledgerline_memory::{Account, Exhausted, meter};
+
 use crate::{Result, SqlError, error};
 
-/// Threads that [`in_background`] may have at once. A cancelled one runs to its end, so without a
-/// bound a client could pile them up.
-const MAX_BACKGROUND_THREADS: usize = 8;
+/// A cancelled thread runs on to its next checkpoint or its end. While there are this many no more
+/// are started, or a client could pile them up. Each of the others has a session waiting for it.
+const MAX_ABANDONED_THREADS: usize = 8;
 const BACKGROUND_POLL: Duration = Duration::from_millis(5);
 
-static BACKGROUND_THREADS: AtomicUsize = AtomicUsize::new(0);
+static ABANDONED_THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The flag of the session that this thread is serving.
     static FLAG: RefCell<Option<Arc<AtomicU8>>> = const { RefCell::new(None) };
     static IS_INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
+    static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
 }
 
 /// What a checkpoint unwinds with. It is not a panic, and the panic hook does not see it.
-struct Interrupted;
+enum Interrupted {
+    Cancelled,
+    OutOfMemory(Exhausted),
+}
 
-/// Ties checkpoints to one session's flag, which is not zero while that session should stop.
-pub struct Watch(Option<Arc<AtomicU8>>);
+/// Ties checkpoints to one session.
+pub struct Watch {
+    /// A flag that is not zero while the session should stop.
+    flag: Option<Arc<AtomicU8>>,
+    account: Option<Arc<Account>>,
+}
 
 impl Watch {
     pub fn new(flag: Arc<AtomicU8>) -> Watch {
-        Watch(Some(flag))
+        Watch { flag: Some(flag), account: None }
+    }
+
+    /// Makes the session's computations pay for their memory.
+    pub fn charging(self, account: Arc<Account>) -> Watch {
+        Watch { account: Some(account), ..self }
     }
 
     /// Runs one poll of the session.
     #[inline]
     pub fn during<T>(&mut self, poll: impl FnOnce() -> T) -> T {
-        FLAG.with_borrow_mut(|flag| std::mem::swap(flag, &mut self.0));
+        self.swap();
         let result = poll();
-        FLAG.with_borrow_mut(|flag| std::mem::swap(flag, &mut self.0));
+        self.swap();
         result
+    }
+
+    #[inline]
+    fn swap(&mut self) {
+        FLAG.with_borrow_mut(|flag| std::mem::swap(flag, &mut self.flag));
+        meter::swap_account(&mut self.account);
     }
 }
 
@@ -55,7 +79,12 @@ impl Watch {
 #[inline]
 pub fn checkpoint() {
     if is_requested() {
-        unwind();
+        unwind(Interrupted::Cancelled);
+    }
+    if meter::is_due()
+        && let Err(exhausted) = meter::pay(0)
+    {
+        unwind(Interrupted::OutOfMemory(exhausted));
     }
 }
 
@@ -65,64 +94,112 @@ fn is_requested() -> bool {
 }
 
 #[cold]
-fn unwind() {
+fn unwind(cause: Interrupted) {
     if IS_INTERRUPTIBLE.get() && !std::thread::panicking() {
-        resume_unwind(Box::new(Interrupted));
+        resume_unwind(Box::new(cause));
     }
 }
 
-/// Runs a computation that a checkpoint may end, in which case it fails with 57014. Of nested calls
-/// the outermost fails.
+/// Runs a computation that a checkpoint may end, in which case it fails with 57014 or 53200. Of
+/// nested calls the outermost fails.
 #[inline(always)]
 pub fn interruptible<T>(compute: impl FnOnce() -> Result<T>) -> Result<T> {
     let is_nested = IS_INTERRUPTIBLE.replace(true);
+    if !is_nested {
+        meter::start();
+    }
     let outcome = catch_unwind(AssertUnwindSafe(|| {
         checkpoint();
         compute()
     }));
     IS_INTERRUPTIBLE.set(is_nested);
+    if !is_nested {
+        meter::stop();
+    }
     match outcome {
         Ok(result) => result,
-        Err(cause) if cause.is::<Interrupted>() && !is_nested => Err(cancelled()),
-        Err(cause) => resume_unwind(cause),
+        Err(cause) if is_nested => resume_unwind(cause),
+        Err(cause) => Err(error_for(cause)),
     }
 }
 
+/// Turns the cause of an interruption into its error. Any other panic goes on unwinding.
 #[cold]
-fn cancelled() -> SqlError {
-    error!(QUERY_CANCELED, "canceling statement due to user request")
+fn error_for(cause: Box<dyn Any + Send>) -> SqlError {
+    match cause.downcast_ref() {
+        Some(Interrupted::Cancelled) => {
+            error!(QUERY_CANCELED, "canceling statement due to user request")
+        }
+        Some(Interrupted::OutOfMemory(exhausted)) => (*exhausted).into(),
+        None => resume_unwind(cause),
+    }
 }
 
-/// Runs a long call to a library, which has no checkpoints, on another thread, and waits for it at
-/// a checkpoint. If there is no thread to be had, it runs here and cannot be interrupted.
+/// Runs a long call on another thread, and waits for it at a checkpoint. If the wait is interrupted, so
+/// are the call's own checkpoints. If there is no thread to be had, it runs here.
 pub fn in_background<T: Send + 'static>(
     stack_bytes: usize,
     call: impl FnOnce() -> T + Clone + Send + 'static,
 ) -> T {
-    /// Counts one thread for as long as it lives.
-    struct Counted;
-    impl Drop for Counted {
-        fn drop(&mut self) {
-            BACKGROUND_THREADS.fetch_sub(1, Relaxed);
-        }
+    if IS_BACKGROUND.get() || ABANDONED_THREADS.load(Relaxed) >= MAX_ABANDONED_THREADS {
+        return call();
     }
-    let (others, counted) = (BACKGROUND_THREADS.fetch_add(1, Relaxed), Counted);
     let (sender, receiver) = mpsc::channel();
-    let thread = std::thread::Builder::new().name("sql-call".into()).stack_size(stack_bytes);
+    let task = Arc::new(Task::default());
     let copy = call.clone();
+    let own_task = task.clone();
+    let account = meter::account();
+    let is_interruptible = IS_INTERRUPTIBLE.get();
     let work = move || {
-        let _counted = counted;
+        let task = own_task;
+        IS_BACKGROUND.set(true);
+        IS_INTERRUPTIBLE.set(is_interruptible);
+        let mut watch = Watch { flag: Some(task.is_abandoned.clone()), account };
+        meter::start();
+        let outcome = watch.during(|| catch_unwind(AssertUnwindSafe(|| meter::measure(copy))));
+        meter::stop();
         // Nobody listens any more if the statement was cancelled.
-        sender.send(copy()).ok();
+        sender.send(outcome).ok();
     };
-    if others >= MAX_BACKGROUND_THREADS || thread.spawn(work).is_err() {
+    let thread = std::thread::Builder::new().name("sql-call".into()).stack_size(stack_bytes);
+    if thread.spawn(work).is_err() {
         return call();
     }
     loop {
         match receiver.recv_timeout(BACKGROUND_POLL) {
-            Ok(result) => return result,
-            Err(RecvTimeoutError::Timeout) => checkpoint(),
-            Err(RecvTimeoutError::Disconnected) => panic!("a call in the background panicked"),
+            Ok(Ok((result, bytes))) => {
+                meter::count(bytes as isize);
+                return result;
+            }
+            Ok(Err(cause)) => resume_unwind(cause),
+            Err(RecvTimeoutError::Timeout) if is_requested() && is_interruptible => {
+                task.abandon();
+                unwind(Interrupted::Cancelled);
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => unreachable!("the thread always answers"),
+        }
+    }
+}
+
+/// Shared by a background thread and its caller. Once abandoned, it is counted until both are done.
+#[derive(Default)]
+struct Task {
+    is_abandoned: Arc<AtomicU8>,
+}
+
+impl Task {
+    fn abandon(&self) {
+        if self.is_abandoned.swap(1, Relaxed) == 0 {
+            ABANDONED_THREADS.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        if self.is_abandoned.load(Relaxed) != 0 {
+            ABANDONED_THREADS.fetch_sub(1, Relaxed);
         }
     }
 }
@@ -131,6 +208,26 @@ pub fn in_background<T: Send + 'static>(
 mod tests {
     use super::*;
     use crate::state;
+
+    #[test]
+    fn a_cancel_does_not_wait_for_a_call_in_the_background() {
+        let flag = Arc::new(AtomicU8::new(0));
+        let raised = flag.clone();
+        let release = Arc::new(std::sync::Barrier::new(2));
+        let released = release.clone();
+        let stuck = move || {
+            raised.store(1, Relaxed);
+            released.wait();
+        };
+        let wait = || {
+            interruptible(|| {
+                in_background(1 << 20, stuck);
+                Ok(())
+            })
+        };
+        assert_eq!(Watch::new(flag).during(wait).unwrap_err().state, state::QUERY_CANCELED);
+        release.wait();
+    }
 
     #[test]
     fn a_cancel_passes_callers_that_ignore_errors_and_spares_code_that_is_not_interruptible() {

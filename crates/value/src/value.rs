@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use ledgerline_memory::meter;
+
 use crate::{Array, EnumLabel, Field, Interval, Jsonb, Numeric, Oid, Result, SqlError, bail};
 
 /// Up to 23 bytes lie inline; longer text is shared.
@@ -219,6 +221,11 @@ pub(crate) fn float_order(value: f64) -> u64 {
 }
 
 pub(crate) fn check_size(bytes: usize) -> Result<()> {
+    crate::interrupt::checkpoint();
+    // The value is about to be made, and it is too late to refuse it afterwards.
+    if (meter::STEP_BYTES..=MAX_VALUE_BYTES).contains(&bytes) {
+        meter::pay(bytes)?;
+    }
     if bytes > MAX_VALUE_BYTES {
         bail!(PROGRAM_LIMIT_EXCEEDED, "requested length too large");
     }

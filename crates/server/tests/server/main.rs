@@ -27,3 +27,10 @@ mod short_of_room;
 mod spills;
 mod stale_catalogs;
 mod verify;
+
+use std::alloc::System;
+
+use ledgerline_memory::meter::Metered;
+
+#[global_allocator]
+static ALLOCATOR: Metered<System> = Metered(System);

@@ -187,3 +187,66 @@ async fn a_large_copy_does_not_fail_on_rows_that_were_there_before() {
         assert_eq!(raw.exchange(&messages).await, format!("G, COPY {ROWS}, ready I"), "{cause}");
     }
 }
+
+/// A short query of `wide` has a plan of several megabytes.
+async fn node_with_a_large_view() -> (Node, Raw) {
+    let (node, mut raw) = small_node().await;
+    let view = format!("CREATE VIEW wide AS SELECT ARRAY[id{}] AS a FROM t", ",id".repeat(2000));
+    assert_eq!(raw.query(&view).await, "CREATE VIEW, ready I");
+    (node, raw)
+}
+
+#[tokio::test]
+async fn whatever_compiling_takes_fails_its_statement_and_is_given_back() {
+    let (node, _) = node_with_a_large_view().await;
+    let compilations = [
+        format!("SELECT ARRAY[1{}]", ",1".repeat(200_000)),
+        format!("TABLE wide{}", " UNION ALL TABLE wide".repeat(300)),
+        format!("DO $$ DECLARE n int; BEGIN {} END $$", "n := 1 + 1;".repeat(30_000)),
+        format!("DO $$ BEGIN {} END $$", "PERFORM a FROM wide;".repeat(300)),
+        "SELECT execute_nested(100)".to_owned(),
+    ];
+    let nested =
+        "CREATE FUNCTION execute_nested(depth int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        IF depth > 0 THEN
+            EXECUTE 'SELECT execute_nested($1), (SELECT a FROM wide), (SELECT a FROM wide)'
+                USING depth - 1;
+        END IF;
+        RETURN 0;
+    END $$";
+    node.raw().await.query(nested).await;
+    for text in compilations {
+        let mut raw = node.raw().await;
+        let (replies, start) = (raw.query(&text).await, &text[..26]);
+        assert!(replies.ends_with("ERROR 53200, ready I"), "{start}: {replies}");
+        assert_eq!(node.engine.memory().used(), 0, "{start}");
+    }
+}
+
+#[tokio::test]
+async fn the_unnamed_statement_is_charged_too() {
+    let (node, mut raw) = node_with_a_large_view().await;
+    let text = format!("TABLE wide{}", " UNION ALL TABLE wide".repeat(20));
+    assert_eq!(raw.exchange(&[parse("", &text), sync()]).await, "1, ready I");
+    assert!(node.engine.memory().used() > 0);
+    drop(raw);
+    until(async || node.engine.memory().used() == 0).await;
+}
+
+#[tokio::test]
+async fn a_function_that_makes_much_of_a_small_argument_is_stopped() {
+    let (_node, mut raw) = small_node().await;
+    let deep = "(repeat('[', 200) || repeat('1,', 100000) || '1' || repeat(']', 200))::jsonb";
+    let cases = [
+        (&*format!("jsonb_pretty({deep})"), "53200"),
+        ("to_char(now(), repeat('-', 5000000))", "53200"),
+        ("to_timestamp('1', repeat('-', 5000000))", "53200"),
+        ("string_to_array(repeat(',', 5000000), ',')", "53200"),
+        ("('{' || repeat('1,', 3000000) || '1}')::int[]", "53200"),
+        ("array_fill(1e-16000, ARRAY[100000])", "53200"),
+    ];
+    for (call, state) in cases {
+        let replies = raw.query(&format!("SELECT {call} IS NULL")).await;
+        assert!(replies.ends_with(&format!("ERROR {state}, ready I")), "{call}: {replies}");
+    }
+}

@@ -59,11 +59,6 @@ pub(super) struct Usage {
 }
 
 impl Binder<'_> {
-    /// Roughly the memory of the expressions that it has built.
-    pub(crate) fn bytes_built(&self) -> usize {
-        self.usage.nodes * size_of::<Expr>()
-    }
-
     /// Binds something one level further down. A tree is measured only on the way back up, which
     /// would be too late for the binder's own stack.
     pub(super) fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

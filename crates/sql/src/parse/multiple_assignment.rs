@@ -14,8 +14,8 @@ const BYTES_PER_TOKEN: usize = 256;
 
 // The scanner names a mark by its code.
 const OPENING_ROUND: Token = Token::Ascii40;
-const CLOSING_ROUND: Token = Token::Ascii41;
-const COMMA: Token = Token::Ascii44;
+pub(super) const CLOSING_ROUND: Token = Token::Ascii41;
+pub(super) const COMMA: Token = Token::Ascii44;
 const DOT: Token = Token::Ascii46;
 const SEMICOLON: Token = Token::Ascii59;
 const EQUALS: Token = Token::Ascii61;
@@ -49,9 +49,10 @@ fn may_assign_a_list(sql: &str) -> bool {
     })
 }
 
-pub(super) fn check_copies(sql: &str) -> Result<()> {
+/// Gives the number of tokens that the copies add.
+pub(super) fn check_copies(sql: &str) -> Result<usize> {
     if !may_assign_a_list(sql) {
-        return Ok(());
+        return Ok(0);
     }
     let (mut enclosing, mut current) = (Vec::new(), Bracket::new(1, false));
     let (mut previous, mut copied) = (Token::Nul, 0usize);
@@ -86,7 +87,7 @@ pub(super) fn check_copies(sql: &str) -> Result<()> {
     if copied > MAX_TOKENS {
         bail!(PROGRAM_LIMIT_EXCEEDED, "an assignment to a list of columns is too large");
     }
-    Ok(())
+    Ok(copied)
 }
 
 #[cfg(test)]

@@ -1,8 +1,11 @@
 //! A routine made ready to run, and the cache that keeps it so.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
 use pg_query::NodeEnum;
 use rustc_hash::FxHashMap;
@@ -13,11 +16,16 @@ use super::plpgsql::{self, Returning};
 use super::program::{Op, Program, Query, Step};
 use crate::Context;
 use crate::catalog::{Function, Language, Oid, ParameterMode, Relation};
+use crate::panics::metered;
 use crate::parse::parse;
 use crate::session::Scope;
 
-/// For each thread. A cache that reaches it starts again.
+/// For each thread. A cache that reaches either starts again.
 const MAX_CACHED_ROUTINES: usize = 512;
+const MAX_CACHED_BYTES: usize = 32 << 20;
+/// A session can go on running a routine that the cache has dropped. So beyond this much, the parts
+/// of a routine stay charged to the sessions that compiled them.
+const FREE_BYTES_PER_ROUTINE: usize = 512 << 10;
 
 /// In the order in which [`super::fire_trigger`] gives them, after `new` and `old`.
 const TRIGGER_VARIABLES: [(&str, Type); 9] = [
@@ -48,6 +56,7 @@ pub struct Routine {
     /// Where its variables' types are as they were declared. `None` if it was compiled from an
     /// outdated definition.
     pub scope: Option<Scope>,
+    footprint: Footprint,
 }
 
 /// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
@@ -56,6 +65,32 @@ type Key = (Oid, Option<Oid>, Scope);
 thread_local! {
     // Kept by thread so that reference counts, here and in the plans, stay in one core's cache.
     static CACHE: RefCell<FxHashMap<Key, Arc<Routine>>> = RefCell::default();
+    /// An upper bound on the memory of what `CACHE` holds.
+    static CACHED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// How much of the cache one routine takes. It grows as each statement is first run.
+#[derive(Default)]
+pub struct CacheShare {
+    is_cached: AtomicBool,
+    bytes: AtomicUsize,
+}
+
+impl CacheShare {
+    /// Takes note of a part of the routine that has just been compiled.
+    pub(super) fn add(&self, part: &Footprint) {
+        if !self.is_cached.load(Relaxed) {
+            return;
+        }
+        if self.bytes.fetch_add(part.bytes(), Relaxed) + part.bytes() <= FREE_BYTES_PER_ROUTINE {
+            part.release();
+        }
+        CACHED_BYTES.set(CACHED_BYTES.get() + part.bytes());
+        if CACHED_BYTES.get() > MAX_CACHED_BYTES {
+            CACHE.take();
+            CACHED_BYTES.set(0);
+        }
+    }
 }
 
 impl Routine {
@@ -80,9 +115,13 @@ impl Routine {
             CACHE.with_borrow_mut(|cache| {
                 if cache.len() >= MAX_CACHED_ROUTINES {
                     cache.clear();
+                    CACHED_BYTES.set(0);
                 }
                 cache.insert(key, routine.clone());
             });
+            let share = &routine.program.namespace.cache_share;
+            share.is_cached.store(true, Relaxed);
+            share.add(&routine.footprint);
         }
         Ok(routine)
     }
@@ -123,15 +162,18 @@ impl Routine {
             (false, _) => Returning::Nothing,
         };
         let (program, title) = if is_sql {
-            let program = compile_sql(function, namespace, returning);
+            let program = metered(|| compile_sql(function, namespace, returning));
             (program, format!("SQL function \"{}\"", function.name))
         } else {
             let types: Vec<_> = function.inputs().map(|input| input.ty.to_string()).collect();
-            let program = plpgsql::compile(cx, &function.body, namespace, returning);
+            let program = metered(|| plpgsql::compile(cx, &function.body, namespace, returning));
             (program, format!("PL/pgSQL function {}({})", function.name, types.join(",")))
         };
+        let (program, footprint) =
+            program.map_err(|error| in_body(error, format!("compilation of {title}")))?;
         Ok(Routine {
-            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            program,
+            footprint,
             language: function.language,
             is_procedure: function.is_procedure,
             title,
@@ -165,9 +207,13 @@ impl Routine {
     /// The body of a `DO`.
     pub fn inline(cx: &Context, body: &str) -> Result<Routine> {
         let title = "PL/pgSQL function inline_code_block".to_owned();
-        let program = plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing);
+        let program =
+            metered(|| plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing));
+        let (program, footprint) =
+            program.map_err(|error| in_body(error, format!("compilation of {title}")))?;
         Ok(Routine {
-            program: program.map_err(|error| in_body(error, format!("compilation of {title}")))?,
+            program,
+            footprint,
             language: Language::PlPgSql,
             is_procedure: false,
             title,

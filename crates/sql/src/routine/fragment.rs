@@ -8,6 +8,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
 
 use super::ProcedureCall;
+use super::compiled::CacheShare;
 use super::program::Iteration;
 use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
 use crate::bind::Binder;
@@ -65,6 +66,7 @@ pub struct Namespace {
     /// The innermost name, while compiling.
     pub visible: Option<usize>,
     pub conflict: Conflict,
+    pub cache_share: CacheShare,
 }
 
 struct Name {
@@ -218,7 +220,14 @@ impl Fragment {
             }
             return self.variant(cx, names, frame);
         }
-        let variant = Box::new(Variant { scope: cx.scope(), shapes, form: form? });
+        let form = form?;
+        match &form {
+            Form::Scalar(scalar) => names.cache_share.add(&scalar.footprint),
+            Form::Plan(plan) => names.cache_share.add(&plan.footprint),
+            Form::Call(call) => names.cache_share.add(&call.footprint),
+            Form::Utility => {}
+        }
+        let variant = Box::new(Variant { scope: cx.scope(), shapes, form });
         let Err(variant) = self.first.set(variant) else {
             return Ok(VariantRef::First(self.first.wait()));
         };

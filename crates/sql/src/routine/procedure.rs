@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{
     Coercion, Field, Result, Signature, SqlError, Type, Value, bail, resolve_function,
 };
@@ -21,6 +22,7 @@ pub struct ProcedureCall {
     pub output_positions: Vec<Option<usize>>,
     /// The types of `$1` and so on, as given or as inferred.
     pub param_types: Vec<Option<Type>>,
+    pub(crate) footprint: Footprint,
 }
 
 /// A record of the procedure's outputs, even if it has just one; `void` if it has none.
@@ -50,6 +52,12 @@ impl ProcedureCall {
         statement: &CallStmt,
         binder: &mut Binder<'_>,
     ) -> Result<ProcedureCall> {
+        let (call, footprint) =
+            crate::panics::metered(|| ProcedureCall::bind(cx, statement, binder))?;
+        Ok(ProcedureCall { footprint, ..call })
+    }
+
+    fn bind(cx: &Context, statement: &CallStmt, binder: &mut Binder<'_>) -> Result<ProcedureCall> {
         let call =
             statement.funccall.as_deref().ok_or_else(|| SqlError::internal("an empty CALL"))?;
         if call.agg_star || call.agg_distinct || call.func_variadic || !call.agg_order.is_empty() {
@@ -79,7 +87,13 @@ impl ProcedureCall {
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
         let param_types = binder.found.params.clone();
-        Ok(ProcedureCall { procedure, arguments, output_positions, param_types })
+        Ok(ProcedureCall {
+            procedure,
+            arguments,
+            output_positions,
+            param_types,
+            footprint: Footprint::default(),
+        })
     }
 
     pub fn output_type(&self) -> Type {

@@ -172,7 +172,7 @@ impl Backend {
 
     /// Whoever polls the session does so through this, so that an interrupt reaches computations.
     pub fn interrupt_watch(&self) -> Watch {
-        Watch::new(self.interrupt.clone())
+        Watch::new(self.interrupt.clone()).charging(self.client.account().clone())
     }
 
     #[inline]

@@ -5,12 +5,14 @@ use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
 
-/// The text in each generation. Trees and plans are up to 100 times their text.
-const MAX_TEXT_BYTES: usize = 96 << 10;
+/// The memory of each generation.
+const MAX_BYTES: usize = 10 << 20;
+/// An entry counts as at least this many times its text, which also bounds the number of entries.
+const LEAST_EXPANSION: usize = 100;
 
 /// A hit moves an entry to `young`, and `old` is dropped when `young` is full.
 pub(super) struct Generations<K, V> {
-    /// Each with the length of its text.
+    /// Each with the memory that it counts for.
     young: FxHashMap<K, (V, usize)>,
     old: FxHashMap<K, (V, usize)>,
     young_bytes: usize,
@@ -30,7 +32,7 @@ impl<K: Hash + Eq, V> Generations<K, V> {
         if !self.old.is_empty()
             && let Some((key, (value, bytes))) = self.old.remove_entry(key)
         {
-            self.insert(key, value, bytes);
+            self.insert_sized(key, value, bytes);
         }
         self.young.get(key).map(|(value, _)| value)
     }
@@ -40,12 +42,16 @@ impl<K: Hash + Eq, V> Generations<K, V> {
         young.or_else(|| self.old.remove(key)).map(|(value, _)| value)
     }
 
-    pub fn insert(&mut self, key: K, value: V, text_bytes: usize) {
+    pub fn insert(&mut self, key: K, value: V, text_length: usize, compiled_bytes: usize) {
+        self.insert_sized(key, value, compiled_bytes.max(text_length * LEAST_EXPANSION));
+    }
+
+    fn insert_sized(&mut self, key: K, value: V, bytes: usize) {
         self.remove(&key);
-        if self.young_bytes + text_bytes > MAX_TEXT_BYTES {
+        if self.young_bytes + bytes > MAX_BYTES {
             (self.old, self.young_bytes) = (std::mem::take(&mut self.young), 0);
         }
-        self.young_bytes += text_bytes;
-        self.young.insert(key, (value, text_bytes));
+        self.young_bytes += bytes;
+        self.young.insert(key, (value, bytes));
     }
 }

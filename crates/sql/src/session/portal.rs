@@ -71,7 +71,7 @@ pub(super) struct Portals {
 impl Portal {
     /// Charges for its statement, which it may be the last to keep, and for its parameters.
     pub fn charge(&mut self, cx: &Context, name: &str) -> Result<()> {
-        let statement = self.statement.as_ref().map_or(0, |statement| statement.bytes());
+        let statement = self.statement.as_ref().map_or(0, |statement| statement.uncharged_bytes());
         self.memory =
             Some(cx.account().charge_for(name.len() + statement + row_bytes(&self.params))?);
         Ok(())

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use ledgerline_memory::Charge;
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 
@@ -26,8 +27,8 @@ pub(super) struct Prepared {
     pub statement: Arc<Statement>,
     pub from_sql: bool,
     pub created: i64,
-    /// `None` for the unnamed statement, of which there is only one.
-    _memory: Option<Charge>,
+    /// For the parts that it shares with a cache. `None` for the unnamed statement, where those are small.
+    memory: Option<Charge>,
 }
 
 impl Session {
@@ -76,7 +77,8 @@ impl Session {
             self.enter(&text, Some(&parsed.node))?;
             self.cx.session.in_block |= count > 1;
             let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&self.cx));
-            let statement = self.compile(text.clone(), count == 1, Some(parsed.node), &[]).await?;
+            let tree = Some((parsed.node, parsed.footprint));
+            let statement = self.compile(text.clone(), count == 1, tree, &[]).await?;
             statement.share_if_seen_before();
             occurrences.get(index).inspect(|occurrence| occurrence.learn(&self.cx, &statement));
             self.run_simple(statement, index + 1 == count, deadline, out).await?;
@@ -184,9 +186,9 @@ impl Session {
         if statements.len() > 1 {
             bail!(SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        let node = statements.pop().map(|statement| statement.node);
-        self.enter(&text, node.as_ref())?;
-        let statement = self.compile(text.clone(), true, node, declared).await?;
+        let tree = statements.pop().map(|parsed| (parsed.node, parsed.footprint));
+        self.enter(&text, tree.as_ref().map(|(node, _)| node))?;
+        let statement = self.compile(text.clone(), true, tree, declared).await?;
         statement.share();
         occurrence.inspect(|occurrence| occurrence.learn(&self.cx, &statement));
         Ok(statement)
@@ -205,13 +207,14 @@ impl Session {
         &mut self,
         text: Arc<str>,
         is_whole: bool,
-        node: Option<NodeEnum>,
+        tree: Option<(NodeEnum, Arc<Footprint>)>,
         declared: &[Option<Type>],
     ) -> Result<Arc<Statement>> {
-        if node.as_ref().is_some_and(Statement::needs_catalog) {
+        if tree.as_ref().is_some_and(|(node, _)| Statement::needs_catalog(node)) {
             self.cx.refresh_catalog().await?;
         }
-        Statement::compile(&self.cx, text, is_whole, node.map(Arc::new), declared).map(Arc::new)
+        let tree = tree.map(|(node, footprint)| (Arc::new(node), footprint));
+        Statement::compile(&self.cx, text, is_whole, tree, declared).map(Arc::new)
     }
 
     /// What compiling a cached statement's text would give now.
@@ -237,9 +240,9 @@ impl Session {
             );
         }
         let created = self.cx.env.statement_time;
-        let charge = || self.cx.account().charge_for(name.len() + statement.bytes());
-        let _memory = (!name.is_empty()).then(charge).transpose()?;
-        let prepared = Prepared { statement, from_sql, created, _memory };
+        let charge = || self.cx.account().charge_for(name.len() + statement.uncharged_bytes());
+        let memory = (!name.is_empty()).then(charge).transpose()?;
+        let prepared = Prepared { statement, from_sql, created, memory };
         self.cx.session.prepared.insert(name.to_owned(), prepared);
         Ok(())
     }
@@ -272,6 +275,9 @@ impl Session {
             statement = statement.recompile_with_same_columns(&self.cx)?;
             self.note_catalog_revealed();
             if let Some(prepared) = self.cx.session.prepared.get_mut(name) {
+                if let Some(memory) = &mut prepared.memory {
+                    memory.set(name.len() + statement.uncharged_bytes())?;
+                }
                 prepared.statement = statement.clone();
             }
         }

@@ -229,7 +229,7 @@ impl Session {
                     .push(Some(resolve_type(&self.cx, name)?.0).filter(|ty| *ty != Type::Unknown));
             }
         }
-        let query = Some(inner(&prepare.query)?.clone());
+        let query = Some(inner(&prepare.query)?.clone()).zip(outer.node_footprint.clone());
         let statement = self.compile(outer.text.clone(), false, query, &declared).await?;
         let statement = self.settle(statement).await?;
         self.keep_prepared(&prepare.name, statement, true)

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TransactionStmtKind;
@@ -18,6 +19,8 @@ use crate::statement::compile_prepared;
 use crate::{Context, Plan, ResultColumn};
 
 pub(super) const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
+/// A short text can have a large plan, through views.
+pub(super) const MAX_CACHED_COMPILED_BYTES: usize = 2 << 20;
 const SIGHTINGS: usize = 1024;
 
 pub struct Statement {
@@ -26,6 +29,7 @@ pub struct Statement {
     /// Whether `text` is this statement alone, and so can name it in the cache.
     is_whole: bool,
     pub(super) node: Option<Arc<NodeEnum>>,
+    pub(super) node_footprint: Option<Arc<Footprint>>,
     /// Set if `node` and `kind` are a template's: its place among the statements of `text`.
     borrows: Option<usize>,
     /// What a template's plan takes after the client's parameters.
@@ -70,9 +74,10 @@ impl Statement {
         cx: &Context,
         text: Arc<str>,
         is_whole: bool,
-        node: Option<Arc<NodeEnum>>,
+        tree: Option<(Arc<NodeEnum>, Arc<Footprint>)>,
         declared: &[Option<Type>],
     ) -> Result<Statement> {
+        let (node, node_footprint) = tree.unzip();
         let plan = |node| compile_prepared(cx, node, declared).map(Arc::new);
         let kind = match node.as_deref() {
             None => Kind::Empty,
@@ -98,6 +103,7 @@ impl Statement {
             text,
             is_whole,
             node,
+            node_footprint,
             borrows,
             literals,
             declared,
@@ -118,6 +124,7 @@ impl Statement {
             text,
             is_whole: false,
             node: self.node.clone(),
+            node_footprint: self.node_footprint.clone(),
             borrows: Some(index),
             literals,
             declared: self.declared.clone(),
@@ -127,19 +134,13 @@ impl Statement {
         }
     }
 
-    /// Roughly the memory that keeping it takes.
-    pub(super) fn bytes(&self) -> usize {
-        /// A literal is in the text, in the tree and in the plan.
-        const TEXT_COPIES: usize = 3;
-        /// The rest of a parse tree is this many times as large as its encoding.
-        const TREE_EXPANSION: usize = 16;
-        let encoded = self.node.as_deref().map_or(0, NodeEnum::encoded_len);
-        let tree = encoded.saturating_sub(self.text.len()) * TREE_EXPANSION;
-        let plan = match &self.kind {
-            Kind::Plan(plan) | Kind::Cursor(plan) => plan.bytes,
-            _ => 0,
-        };
-        size_of::<Statement>() + self.text.len() * TEXT_COPIES + tree + plan
+    /// What a session must charge for keeping it. A part that was never shared has its own charge.
+    pub(super) fn uncharged_bytes(&self) -> usize {
+        size_of::<Statement>() + self.footprints().map(Footprint::released_bytes).sum::<usize>()
+    }
+
+    pub(super) fn footprints(&self) -> impl Iterator<Item = &Footprint> {
+        self.node_footprint.as_deref().into_iter().chain(self.kind.footprint())
     }
 
     /// Whether its names still mean what they meant when it was compiled.
@@ -210,11 +211,14 @@ impl Statement {
         // An enum's labels and a row's fields are part of their types, and may have changed.
         let renewed = |ty: &Type| cx.catalog.renewed(ty).into_owned();
         let types: Vec<_> = types.map(|ty| ty.map(renewed)).collect();
-        let node = match self.borrows {
-            Some(index) => parse(&self.text)?.into_iter().nth(index).map(|it| Arc::new(it.node)),
-            None => self.node.clone(),
+        let tree = match self.borrows {
+            Some(index) => {
+                let parsed = parse(&self.text)?.into_iter().nth(index);
+                parsed.map(|parsed| (Arc::new(parsed.node), parsed.footprint))
+            }
+            None => self.node.clone().zip(self.node_footprint.clone()),
         };
-        Statement::compile(cx, self.text.clone(), self.is_whole, node, &types).map(Arc::new)
+        Statement::compile(cx, self.text.clone(), self.is_whole, tree, &types).map(Arc::new)
     }
 
     /// `None` also for `SHOW`, `FETCH` and `EXECUTE`, whose columns the session knows.
@@ -230,12 +234,17 @@ impl Statement {
     }
 
     pub(super) fn share(self: &Arc<Self>) {
+        let bytes = self.footprints().map(Footprint::bytes).sum();
         if self.is_whole
+            && bytes <= MAX_CACHED_COMPILED_BYTES
             && self.text.len() <= MAX_CACHED_STATEMENT_BYTES
             && !names_the_present(&self.text)
         {
-            let (text, bytes) = (self.text.clone(), self.text.len());
-            CACHE.with_borrow_mut(|cache| cache.statements.insert(text, self.clone(), bytes));
+            self.footprints().for_each(Footprint::release);
+            let (text, length) = (self.text.clone(), self.text.len());
+            CACHE.with_borrow_mut(|cache| {
+                cache.statements.insert(text, self.clone(), length, bytes)
+            });
         }
     }
 
@@ -252,6 +261,14 @@ impl Statement {
 }
 
 impl Kind {
+    pub(super) fn footprint(&self) -> Option<&Footprint> {
+        match self {
+            Kind::Plan(plan) | Kind::Cursor(plan) => Some(&plan.footprint),
+            Kind::Call(call, _) => Some(&call.footprint),
+            _ => None,
+        }
+    }
+
     pub(super) fn param_types(&self, declared: &[Option<Type>]) -> Result<Vec<Type>> {
         match self {
             Kind::Plan(plan) | Kind::Cursor(plan) => Ok(plan.param_types.clone()),

@@ -8,12 +8,15 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Cast, Coercion, Oid, Type, Value};
 use pg_query::NodeEnum;
 
 use super::generations::Generations;
 use super::shape::Shape;
-use super::statement::{Kind, MAX_CACHED_STATEMENT_BYTES, names_the_present};
+use super::statement::{
+    Kind, MAX_CACHED_COMPILED_BYTES, MAX_CACHED_STATEMENT_BYTES, names_the_present,
+};
 use super::{Scope, Statement};
 use crate::Context;
 use crate::bind::{Binder, Candidate, Hoisting};
@@ -46,6 +49,16 @@ pub(super) struct Template {
     fixed: Vec<(usize, Box<str>)>,
     /// Values for which there may be a better plan.
     index_constants: Vec<Value>,
+}
+
+impl Template {
+    fn footprints(&self) -> impl Iterator<Item = &Footprint> {
+        self.model.footprints().chain(self.kind.footprint())
+    }
+
+    fn bytes(&self) -> usize {
+        self.footprints().map(Footprint::bytes).sum()
+    }
 }
 
 struct Hole {
@@ -127,12 +140,19 @@ impl<'a> Occurrence<'a> {
                     entry.is_settled &= usual.take_if(|it| **it != *self.written(at)).is_none();
                 }
                 if !std::mem::replace(&mut entry.is_settled, true) {
-                    entry.template = self.generalise(cx, compiled, &entry.usual).map(Arc::new);
+                    let template = self.generalise(cx, compiled, &entry.usual);
+                    entry.template =
+                        template.filter(|it| it.bytes() <= MAX_CACHED_COMPILED_BYTES).map(Arc::new);
                 }
                 entry
             }
         };
-        ENTRIES.with_borrow_mut(|entries| entries.insert(key, entry, self.text.len()));
+        let mut bytes = 0;
+        if let Some(template) = &entry.template {
+            template.footprints().for_each(Footprint::release);
+            bytes = template.bytes();
+        }
+        ENTRIES.with_borrow_mut(|entries| entries.insert(key, entry, self.text.len(), bytes));
     }
 
     fn generalise(

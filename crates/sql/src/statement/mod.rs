@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 pub(crate) use foresight::Expectations;
 use ledgerline_engine::LockMode;
+use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::TypeName;
@@ -82,8 +83,7 @@ pub struct Plan {
     /// Only from [`compile_view`].
     pub(crate) references: Option<Box<crate::bind::References>>,
     pub(crate) choices: Option<Box<crate::bind::Choices>>,
-    /// Roughly the memory that it takes.
-    pub(crate) bytes: usize,
+    pub(crate) footprint: Footprint,
     generation: u64,
     path: SearchPath,
     locks: Vec<(Oid, LockMode)>,
@@ -222,7 +222,8 @@ pub(crate) fn compile_trusted(
 
 /// Also gives what the plan does not keep of the binder's findings.
 fn compile_with(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
-    crate::panics::pure(|| bind_and_plan(cx, binder, node))
+    let ((plan, found), footprint) = crate::panics::metered(|| bind_and_plan(cx, binder, node))?;
+    Ok((Plan { footprint, ..plan }, found))
 }
 
 fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Result<(Plan, Found)> {
@@ -237,7 +238,6 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
             (Bound::Write(Box::new(write)), outputs)
         }
     };
-    let bytes = binder.bytes_built();
     let mut found = binder.found;
     let param_types = found.param_types()?;
     let columns =
@@ -274,7 +274,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
         runs_routines,
-        bytes,
+        footprint: Footprint::default(),
         command,
         param_types,
         columns,

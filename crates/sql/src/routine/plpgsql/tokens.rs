@@ -29,6 +29,7 @@ pub struct Tokens<'a> {
 
 impl<'a> Tokens<'a> {
     pub fn new(source: &'a str) -> Result<Tokens<'a>> {
+        let _reservation = crate::parse::Reservation::for_scanning(source)?;
         let scanned = pg_query::scan(source).map_err(|error| match error {
             pg_query::Error::Scan(message) => error!(SYNTAX_ERROR, "{message}"),
             other => error!(SYNTAX_ERROR, "{other}"),
