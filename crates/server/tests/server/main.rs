@@ -28,9 +28,10 @@ mod spills;
 mod stale_catalogs;
 mod verify;
 
-use std::alloc::System;
-
 use ledgerline_memory::meter::Metered;
+use mimalloc::MiMalloc;
 
+/// The product's own. The system's allocator changes the process's mappings for each few kilobytes that
+/// a thread's heap grows by, and all the tests here would queue for the kernel's one lock on those.
 #[global_allocator]
-static ALLOCATOR: Metered<System> = Metered(System);
+static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);

@@ -9,7 +9,7 @@ use ledgerline_value::{Result, error};
 
 use super::encoding::{decode, plain_bytes};
 use super::store::{HEADER_KEY, Header};
-use super::{Catalog, FIRST_USER_OID, Object, Oid};
+use super::{Catalog, Column, FIRST_USER_OID, Object, Oid, Relation};
 use crate::EngineResult;
 
 /// The bytes of a committed catalog's objects, in the order of their oids.
@@ -78,8 +78,22 @@ pub(super) fn differences(old: &Stored, new: &Stored) -> Vec<Oid> {
 /// Whether putting `new` in the place of `old` can leave a mention of a user's type out of date.
 pub(super) fn needs_linking(old: Option<&Object>, new: Option<&Object>) -> bool {
     let Some(new) = new else { return false };
-    matches!(old, Some(Object::Enum(_) | Object::Relation(_)))
-        || new.types().iter().any(|ty| ty.oid() >= FIRST_USER_OID)
+    // Linking goes through the whole catalog, and `CREATE TABLE` alone saves its table several times.
+    let redefines_type = match (old, new) {
+        (Some(Object::Relation(old)), Object::Relation(new)) => !has_same_row_type(old, new),
+        (old, _) => matches!(old, Some(Object::Enum(_) | Object::Relation(_))),
+    };
+    redefines_type || new.types().iter().any(|ty| ty.oid() >= FIRST_USER_OID)
+}
+
+fn has_same_row_type(old: &Relation, new: &Relation) -> bool {
+    let is_same = |(old, new): (&Column, &Column)| {
+        (&old.name, old.ty.oid(), old.typmod, old.dropped)
+            == (&new.name, new.ty.oid(), new.typmod, new.dropped)
+    };
+    old.name == new.name
+        && old.columns.len() == new.columns.len()
+        && old.columns.iter().zip(&new.columns).all(is_same)
 }
 
 impl Catalog {
@@ -132,5 +146,24 @@ impl Catalog {
         let stored = self.stored.iter().filter_map(|(oid, _)| self.object(*oid));
         let mut shared = stored.filter(|object| self.private_schema(object).is_none());
         shared.any(|object| self.references(object).into_iter().any(|it| self.is_temporary(it)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_change_to_its_row_type_makes_a_saved_table_relink_the_catalog() {
+        let old = crate::system::catalog().relations().next().unwrap().clone();
+        let needs_linking_after = |change: fn(&mut Relation)| {
+            let mut new = Relation::clone(&old);
+            change(&mut new);
+            needs_linking(Some(&Object::Relation(old.clone())), Some(&new.into()))
+        };
+        assert!(!needs_linking_after(|table| table.columns[0].not_null ^= true));
+        assert!(needs_linking_after(|table| table.columns[0].name.push('x')));
+        assert!(needs_linking_after(|table| table.columns[0].dropped = true));
+        assert!(needs_linking_after(|table| table.name.push('x')));
     }
 }

@@ -14,7 +14,9 @@ use super::{Namer, Oid, StoredSql};
 use crate::parse::{Mode, parse_with};
 
 /// Enough to walk the deepest tree that the parser lets through, in an unoptimised build.
-pub(crate) const WALK_STACK: usize = 64 << 20;
+const WALK_STACK: usize = 64 << 20;
+/// The same for each byte of a tree's encoding, in which a level of nesting takes at least two.
+const WALK_STACK_PER_BYTE: usize = 32 << 10;
 /// The walk describes the whole tree first, which takes kilobytes for each token.
 const MAX_STORED_TOKENS: usize = 250_000;
 
@@ -53,6 +55,13 @@ impl Mention {
     }
 }
 
+/// Runs a pass that has large frames, over a tree with this `encoded_len`. A small tree needs no new
+/// stack, and mapping one would wait for every other thread that is changing the process's memory.
+pub(crate) fn with_walk_stack<T>(encoded_len: usize, pass: impl FnOnce() -> T) -> T {
+    let needed = (encoded_len + 8).saturating_mul(WALK_STACK_PER_BYTE);
+    stacker::maybe_grow(needed.min(WALK_STACK), WALK_STACK, pass)
+}
+
 fn broken(cause: &dyn std::fmt::Display) -> SqlError {
     SqlError::internal(format!("stored SQL: {cause}"))
 }
@@ -73,8 +82,10 @@ pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
         Walk { sql, tokens, ctes: Vec::new(), list_items: BTreeSet::new(), found: Vec::new() };
     for statement in parse_with(sql, mode)? {
         // The tree has some 250 kinds of node and no visitor, but it can describe itself.
-        stacker::grow(WALK_STACK, || serde_json::to_value(&statement.node).map(|j| walk.visit(&j)))
-            .map_err(|cause| broken(&cause))?;
+        with_walk_stack(statement.node.encoded_len(), || {
+            serde_json::to_value(&statement.node).map(|j| walk.visit(&j))
+        })
+        .map_err(|cause| broken(&cause))?;
     }
     walk.found.sort_by_key(|mention| mention.span.start);
     Ok(walk.found)

@@ -9,12 +9,12 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation};
 use serde_json::Value as Json;
 
-use crate::catalog::mentions::{WALK_STACK, tokens_of};
+use crate::catalog::mentions::{tokens_of, with_walk_stack};
 use crate::parse::{parse, visit_nodes};
 
 pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
     let refusal = |why: String| SqlError::unsupported("storing this SQL").with_detail(why);
-    stacker::grow(WALK_STACK, || {
+    with_walk_stack(statement.encoded_len(), || {
         let mut quoted = statement.clone();
         visit_nodes(&mut quoted, &mut quote_names);
         let sql = quoted.deparse(Default::default()).map_err(|cause| refusal(cause.to_string()))?;

@@ -11,7 +11,7 @@ use super::syntax::{refuse, required};
 use crate::Context;
 use crate::bind::{Choices, Location, RoutineCall};
 use crate::catalog::Namer;
-use crate::catalog::mentions::WALK_STACK;
+use crate::catalog::mentions::with_walk_stack;
 use crate::parse::{parse_expression, visit_nodes};
 
 /// Gives each user's function its schema, and its arguments their casts, so that no other function can
@@ -23,8 +23,8 @@ pub(super) fn pin(cx: &Context, node: &NodeEnum, choices: &Choices) -> Result<No
     )?;
     let namer = Namer::qualifying(&cx.catalog);
     let mut pinner = Pinner { namer, choices, has_cast: BTreeSet::new(), spelt: BTreeSet::new() };
-    let (mut node, mut outcome) = (stacker::grow(WALK_STACK, || node.clone()), Ok(()));
-    stacker::grow(WALK_STACK, || {
+    let (mut node, mut outcome) = (with_walk_stack(node.encoded_len(), || node.clone()), Ok(()));
+    with_walk_stack(node.encoded_len(), || {
         visit_nodes(&mut node, &mut |node| {
             if outcome.is_ok() {
                 outcome = pinner.visit(node);
@@ -130,7 +130,7 @@ pub(super) fn alias_namesakes(query: &mut NodeEnum, choices: &Choices) -> Result
         return Ok(());
     }
     let (text, mut aliases, mut number) = (deparse(query)?, BTreeMap::new(), 0);
-    stacker::grow(WALK_STACK, || {
+    with_walk_stack(query.encoded_len(), || {
         visit_nodes(query, &mut |node| {
             let NodeEnum::RangeVar(relation) = node else { return };
             if choices.namesakes.contains(&relation.location) {
