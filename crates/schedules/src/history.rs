@@ -19,6 +19,8 @@ pub struct Transaction {
     /// Whether its session has the restricted role.
     pub restricted: bool,
     pub began: usize,
+    /// The round of its first request that needs a snapshot, even if that failed or was undone.
+    pub first_query: Option<usize>,
     pub ended: Rounds,
     pub committed: bool,
 }
@@ -72,6 +74,7 @@ impl<'a> History<'a> {
                         level,
                         restricted: restricted[session],
                         began,
+                        first_query: None,
                         ended: ran,
                         committed: succeeded,
                     };
@@ -80,6 +83,9 @@ impl<'a> History<'a> {
                 }
             };
             history.transaction_of.push(transaction);
+            if command.actions().iter().any(|action| action.effect != Effect::Nothing) {
+                history.transactions[transaction].first_query.get_or_insert(ran.first);
+            }
             match (command, &mut blocks[session]) {
                 (Command::Commit | Command::Rollback, Some(block)) => {
                     let ending = &mut history.transactions[transaction];

@@ -10,6 +10,8 @@ use crate::history::{History, Operation};
 use crate::run::Runner;
 use crate::schedule::Level;
 
+const RULE: &str = "no-serial-order";
+
 /// Bounds the search. Nearly always the first order that is tried is the right one.
 const MAX_REPLAYS: usize = 2000;
 
@@ -48,12 +50,13 @@ pub async fn check(runner: &mut Runner, history: &History<'_>) -> Result<Option<
         let Some((failed, difference)) = replay(runner, &units, &order).await? else {
             return Ok(None);
         };
-        first_difference.get_or_insert(difference);
+        let first = first_difference.get_or_insert(difference);
         if !next_order(&mut order, failed, &units) {
-            break;
+            return Ok(Some(Violation::new(RULE, first.clone())));
         }
     }
-    Ok(first_difference.map(|difference| Violation::new("no-serial-order", difference)))
+    let caveat = format!("only the first {MAX_REPLAYS} orders were tried");
+    Ok(first_difference.map(|first| Violation::new(RULE, format!("{first} ({caveat})"))))
 }
 
 fn units<'a>(history: &'a History) -> Vec<Unit<'a>> {
@@ -83,7 +86,7 @@ fn units<'a>(history: &'a History) -> Vec<Unit<'a>> {
             2 * transaction.ended.last
                 + usize::from(transaction.ended.first < transaction.ended.last)
         } else {
-            2 * first.ran.first
+            2 * transaction.first_query.unwrap_or(first.ran.first)
         };
         units.push(Unit { session: transaction.session, likely_round, operations });
     }
@@ -133,4 +136,39 @@ fn next_order(order: &mut [usize], failed: usize, units: &[Unit]) -> bool {
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::action::Action;
+    use crate::run::{Answer, Request};
+    use crate::schedule::{Block, CAUGHT, Command, Handler, Step};
+
+    fn actions(effect: Effect) -> Vec<Action> {
+        vec![Action { label: 1, sql: String::new(), effect, restricted: false, replayed: true }]
+    }
+
+    /// A reader that is placed after a dozen writers that it did not see is out of the search's reach.
+    #[test]
+    fn a_reader_is_placed_at_a_snapshot_that_undone_work_took() {
+        let undone = Block { actions: actions(Effect::Shows), handler: Handler::CatchesOwnError };
+        let steps = [
+            (0, Command::Begin(Level::Serializable), None),
+            (0, Command::Do(vec![undone]), Some(format!("{CAUGHT} 0 P0001"))),
+            (1, Command::Statements(actions(Effect::Defines)), None),
+            (0, Command::Statements(actions(Effect::Shows)), None),
+            (0, Command::Commit, None),
+        ];
+        let mut requests = Vec::new();
+        for (round, (session, command, notice)) in steps.into_iter().enumerate() {
+            let answer = Answer { notices: notice.into_iter().collect(), ..Answer::default() };
+            let step = Step { session, command };
+            requests.push(Request { step, sent: round, answered: round, answer });
+        }
+
+        let history = History::new(&requests).unwrap();
+        let [reader, writer] = &units(&history)[..] else { panic!("two transactions ran") };
+        assert!(reader.likely_round < writer.likely_round);
+    }
 }
