@@ -61,6 +61,7 @@ impl Folder<'_, '_> {
         let bases = std::iter::from_fn(|| images.next_if(|image| image.lsn <= self.horizon));
         if let Some(base) = bases.last() {
             self.keep_image(history, base);
+            self.folded = self.folded.max(base.lsn);
         }
         for index in 0..changes.len() {
             let (lsn, change) = changes.get(index);
