@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use super::finish_file;
 use super::fold::Folder;
 use super::plan::{Merge, Planner};
+use super::repack::repack_one;
 use crate::Limits;
 use crate::layer::{BadBlock, Cursor, Draft, Output, PageInput};
 use crate::queue::Queue;
@@ -112,6 +113,10 @@ fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
 /// Gives work to idle lanes, and fills one file with short merges. False if there were none.
 async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
     let limits = &store.limits;
+    // First, since it may be what lets a merge fit.
+    if store.short_of_room.load(Relaxed) && repack_one(store).await? {
+        return Ok(true);
+    }
     // Read before the stacks, so that a lane which is idle here has its output in those.
     let claims: Vec<_> = lanes.iter().map(|lane| *lane.claim.lock()).collect();
     let mut idle: Vec<_> =

@@ -18,7 +18,11 @@ pub async fn run(store: Arc<Store>) {
         if let Ok(free) = store.disk.free_bytes().await {
             let largest = store.segments().values().map(|it| it.stack().bytes()).max();
             let reserve = largest.unwrap_or(0) + JOURNALS_IN_RESERVE * store.identity.journal_bytes;
-            store.short_of_room.store(free < reserve, Relaxed);
+            let was_short = store.short_of_room.swap(free < reserve, Relaxed);
+            if free < reserve && !was_short {
+                // The merger now has more that is worth doing.
+                store.stacks_changed.notify_one();
+            }
             store.metrics.reserve_bytes.set(reserve as i64);
         }
         store.host.sleep(CHECK_EVERY).await;

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use super::block::{self, Extent};
 use super::index::IndexPage;
-use super::{BadBlock, Layer};
+use super::{BadBlock, Layer, Unsound};
 
 /// Some bytes of a layer, and where in it they start.
 #[derive(Clone, Copy)]
@@ -31,6 +31,17 @@ impl<'a> Sample<'a> {
 }
 
 impl Layer {
+    /// Some of the layer's bytes as they are stored, mended if need be, and fit to be stored again.
+    pub async fn read_sound_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, BadBlock> {
+        let (start, mut bytes) = (self.offset + offset, Vec::new());
+        match self.file.read_checked(start..start + length as u64, &mut bytes).await {
+            Ok(()) => {}
+            Err(Unsound::NoRecord) => self.read(offset, length, &mut bytes).await?,
+            Err(error @ Unsound::Unmendable(_)) => return Err(self.bad(error)),
+        }
+        self.check_bytes(start, &bytes).await.map(|()| bytes)
+    }
+
     /// Checks what the layer has of `bytes`, which were read at `file_offset` of its file. It is
     /// these very bytes that are judged, whatever the disk would give now.
     pub async fn check_bytes(&self, file_offset: u64, bytes: &[u8]) -> Result<(), BadBlock> {

@@ -9,7 +9,7 @@ use ledgerline_log::{GroupId, Lsn};
 use parking_lot::Mutex;
 
 use super::{CopyStep, Offered, PeerAnswer, answer};
-use crate::layer::{Layer, Unsound};
+use crate::layer::Layer;
 use crate::store::Store;
 
 /// Long enough for a copy's node to restart and go on. A pin keeps merged layers on the disk, so it
@@ -141,19 +141,10 @@ async fn read(
     if length > MAX_CHUNK_BYTES || end > layer.offset + layer.info.bytes {
         return None;
     }
-    let mut bytes = Vec::new();
-    let was_read = match layer.file.read_checked(offset..end, &mut bytes).await {
-        Ok(()) => true,
-        Err(Unsound::Unmendable(_)) => false,
-        Err(Unsound::NoRecord) => {
-            layer.read(offset - layer.offset, length as usize, &mut bytes).await.is_ok()
-        }
-    };
-    if !was_read || layer.check_bytes(offset, &bytes).await.is_err() {
-        layer.mark_damaged();
+    let Ok(bytes) = layer.read_sound_bytes(offset - layer.offset, length as usize).await else {
         store.check_for_damage(&*store.segment(group)?);
         return None;
-    }
+    };
     store.metrics.donated_bytes.inc_by(length.into());
     Some(bytes)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledgerline_log::PageId;
 use ledgerline_protocol::SegmentId;
 use ledgerline_protocol::layout::{Node, Seat, Segment};
 use ledgerline_protocol::message::Ask;
@@ -11,6 +12,7 @@ use ledgerline_storage::{Limits, StartError, inspect};
 
 use crate::fleet::{Fleet, META, serve_metadata, simulate, start_as};
 use crate::holder::node_name;
+use crate::model::{PAGES, group_of};
 
 /// Starts node 0, and says whether it gave its disk up.
 async fn condemned_at_start(fleet: &mut Fleet) -> bool {
@@ -334,5 +336,35 @@ fn the_folder_of_another_node_or_cluster_is_refused_and_left_alone() {
         let refusal = start_as(&machine, "store-0", "other:1").await;
         assert!(matches!(refusal, Err(StartError::OtherCluster)));
         assert!(contents() == before);
+    });
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_gives_back_what_is_dead_in_its_files() {
+    simulate(17, 1, async |fleet| {
+        // Without merges, every file keeps a layer of each segment.
+        (fleet.limits.layers, fleet.limits.merge_bytes) = (1000, 1 << 30);
+        fleet.machines[0].kill();
+        fleet.start_and_admit(0).await;
+        fleet.churn(600, &[0]).await;
+        fleet.until_flushed(0).await;
+        let mut assign = fleet.assignment(0);
+        assign.segments.remove(0);
+        fleet.impose(0, assign).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        let dead = |fleet: &Fleet| {
+            fleet.metric(0, "storage_layer_file_bytes") - fleet.metric(0, "storage_live_bytes")
+        };
+        let before = dead(fleet);
+        assert!(before > 0);
+
+        let drive = fleet.machines[0].drive();
+        let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
+        drive.change_conditions(|disk| disk.capacity = Some(used + (32 << 10)));
+        fleet.until("room", || {}, || (dead(fleet) <= before / 4).then_some(())).await;
+        let head = fleet.durable;
+        for page in (0..PAGES).map(PageId).filter(|&page| group_of(page).0 > 0) {
+            assert_eq!(fleet.read(0, page, head).await, Ok(()));
+        }
     });
 }

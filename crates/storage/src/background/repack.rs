@@ -1,0 +1,79 @@
+//! Gives back the room of dead layers on a disk that is short of it.
+//!
+//! A file goes only with its last layer, so what a copy or a merge has replaced may take room for
+//! long. Merging the rest out of it needs room for all that lies above them in each segment. Moving
+//! them as they are needs only their own.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use crate::layer::{Layer, Output};
+use crate::segment::Segment;
+use crate::store::{Additions, Store};
+
+/// A file is rewritten if at least this fraction of it is dead.
+const DEAD_SHARE: u64 = 16;
+
+type Tenants = Vec<(Arc<Segment>, Arc<Layer>)>;
+
+/// Rewrites one file without its dead layers. False if there is none that is worth it, and fits.
+pub async fn repack_one(store: &Store) -> io::Result<bool> {
+    let Some(tenants) = choose(store, store.disk.free_bytes().await?) else { return Ok(false) };
+    let mut output = Output::new(store, &store.metrics.merge_written, || true);
+    match write(store, &mut output, &tenants).await {
+        Ok(Some(additions)) => store.install(additions, None).await.map(|()| true),
+        outcome => {
+            output.discard().await;
+            tenants.iter().for_each(|(segment, _)| store.check_for_damage(segment));
+            outcome.map(|_| false)
+        }
+    }
+}
+
+/// The layers of the file that has the most dead bytes.
+fn choose(store: &Store, free_bytes: u64) -> Option<Tenants> {
+    let mut files = BTreeMap::<u64, Tenants>::new();
+    for segment in store.segments().values() {
+        for layer in segment.stack().layers() {
+            files.entry(layer.file.number).or_default().push((segment.clone(), layer.clone()));
+        }
+    }
+    let with_gain = |tenants: Tenants| {
+        let live: u64 = tenants.iter().map(|(_, layer)| layer.info.bytes).sum();
+        let (all, needed) = (tenants[0].1.file.bytes, store.identity.stripe.with_parity(live));
+        let dead = all.saturating_sub(live);
+        let fits = needed <= free_bytes && store.claims.leave_room_for(needed, free_bytes);
+        let is_sound = tenants.iter().all(|(_, layer)| !layer.is_damaged());
+        (dead > all / DEAD_SHARE && fits && is_sound).then_some((dead, tenants))
+    };
+    files.into_values().filter_map(with_gain).max_by_key(|(dead, _)| *dead).map(|(_, it)| it)
+}
+
+/// `None` if a layer has a bad block.
+async fn write(
+    store: &Store,
+    output: &mut Output<'_>,
+    tenants: &Tenants,
+) -> io::Result<Option<Additions>> {
+    let mut offsets = Vec::new();
+    for (_, layer) in tenants {
+        offsets.push(output.position());
+        for start in (0..layer.info.bytes).step_by(store.limits.step_bytes) {
+            let length = (layer.info.bytes - start).min(store.limits.step_bytes as u64);
+            let Ok(bytes) = layer.read_sound_bytes(start, length as usize).await else {
+                return Ok(None);
+            };
+            output.buffer().extend(bytes);
+            output.spill().await?;
+        }
+    }
+    let file = output.finish().await?;
+    // A segment may have several layers in the file, and must get them together.
+    let mut additions = BTreeMap::new();
+    for ((segment, layer), offset) in tenants.iter().zip(offsets) {
+        let (_, layers) = additions.entry(segment.id).or_insert((segment.clone(), Vec::new()));
+        layers.push(Arc::new(Layer::open(file.clone(), offset, layer.info)));
+    }
+    Ok(Some(additions.into_values().collect()))
+}
