@@ -2,7 +2,7 @@
 //!
 //! No promise rests on this: a wrong claim costs a failover, never a commit. What it must get right
 //! is not to depose a writer that works, and not to claim what it could not then recover. So it asks
-//! the storage nodes whether they still hear the holder.
+//! the storage nodes whether they still hear the holder, and whether it says that it is stalled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +21,9 @@ const SILENCE: Duration = Duration::from_millis(1200);
 const SILENCE_WHEN_ABSENT: Duration = Duration::from_millis(200);
 /// A holder that has been stalled or recovering this long may be cut off from nodes that we reach.
 const STUCK: Duration = Duration::from_secs(2);
+/// A stalled holder tells the storage nodes so this often, and they pass that on for this long.
+pub const STALL_NOTICE_EVERY: Duration = Duration::from_millis(250);
+pub const STALL_NOTICE_LIFE: Duration = Duration::from_millis(800);
 /// See [`allowance`].
 const MOST_DOUBLINGS: u32 = 4;
 /// How long the evidence against a holder that still answers must last. Nodes that have just woken
@@ -58,6 +61,8 @@ pub struct Suspicion {
     absent: bool,
     stuck_since: Option<Instant>,
     stuck_after: Duration,
+    /// When we last asked a node that had just been told by the holder that it is stuck.
+    said_stuck: Option<Instant>,
     inquired: Option<Instant>,
     /// The last survey of all of a large fleet, and the one before it.
     surveyed: Option<Instant>,
@@ -78,6 +83,7 @@ impl Suspicion {
             absent: false,
             stuck_since: None,
             stuck_after: STUCK,
+            said_stuck: None,
             inquired: None,
             surveyed: None,
             surveyed_before: None,
@@ -97,6 +103,7 @@ impl Suspicion {
         if making_progress {
             (self.surveyed, self.surveyed_before, self.next_survey) = (None, None, now);
             self.survey_backoff.reset();
+            self.said_stuck = None;
         }
     }
 
@@ -119,6 +126,16 @@ impl Suspicion {
         let answer = self.answers.entry(node).or_insert((asked, silent_for));
         if asked > answer.0 {
             *answer = (asked, silent_for);
+        }
+    }
+
+    /// A node has passed on the holder's word that it has been stalled for this long.
+    ///
+    /// A writer without four copies answers no probe. Nor can we tell its state from which nodes hear
+    /// it: one that does not answer us may be dead, or may be its fourth copy.
+    pub fn handle_stall_notice(&mut self, asked: Instant, stalled_for: Duration) {
+        if stalled_for > self.stuck_after {
+            self.said_stuck = self.said_stuck.max(Some(asked));
         }
     }
 
@@ -173,15 +190,11 @@ impl Suspicion {
         let lost_to_holder = |(answering, deaf): (usize, usize)| {
             deaf >= READ_QUORUM || answering >= WRITE_QUORUM && answering - deaf < WRITE_QUORUM
         };
-        let guilty = (silent || stuck)
-            && tallies().all(|(answering, _)| answering >= READ_QUORUM)
-            && tallies().any(if silent && !stuck {
-                |(_, deaf)| deaf >= READ_QUORUM
-            } else {
-                lost_to_holder
-            });
+        let gone = silent && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
+        let guilty = (gone || stuck && tallies().any(lost_to_holder))
+            && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
-        let evidence = if silent { Duration::ZERO } else { STUCK_EVIDENCE };
+        let evidence = if gone { Duration::ZERO } else { STUCK_EVIDENCE };
         let deference = match self.store_trouble {
             _ if !self.last_resort => Duration::ZERO,
             Some(at) if now.since(at) < DEFERENCE => MOST_DEFERENCE,
@@ -219,6 +232,7 @@ impl Suspicion {
 
     fn is_stuck(&self, now: Instant) -> bool {
         self.stuck_since.is_some_and(|since| now.since(since) > self.stuck_after)
+            || self.said_stuck.is_some_and(|asked| now.since(asked) < ANSWER_LIFE)
     }
 
     fn answer(&self, now: Instant, node: NodeId) -> Option<Duration> {

@@ -87,6 +87,8 @@ pub struct Holder {
     /// Nodes whose acknowledgments were struck out when their disks went.
     forgotten: BTreeSet<NodeId>,
     floor: Lsn,
+    /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
+    working_until: Instant,
     due: Due,
     actions: VecDeque<Action>,
 }
@@ -102,6 +104,7 @@ struct Due {
     heartbeat: Instant,
     full_heartbeat: Instant,
     fence: Instant,
+    stall_notice: Instant,
     review: Instant,
     marks: Instant,
     seating: Instant,
@@ -137,6 +140,7 @@ impl Holder {
             recent: VecDeque::new(),
             forgotten: BTreeSet::new(),
             floor: Lsn::ZERO,
+            working_until: now,
             due: Due { last_tick: now, ..Due::default() },
             actions: VecDeque::new(),
         };
@@ -318,7 +322,7 @@ impl Holder {
         if let Some(cut) = recovery.poll_open(now).cloned() {
             self.phase = Phase::Open(Shipping::new(cut.clone(), self.roster.smallest_journal()));
             self.actions.push_back(Action::Open { cut });
-            self.due.heartbeat = now;
+            (self.due.heartbeat, self.working_until) = (now, now);
         }
     }
 
@@ -330,6 +334,7 @@ impl Holder {
             .quorum
             .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
         if let Some(until) = self.rounds.confirm(round) {
+            self.working_until = until;
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

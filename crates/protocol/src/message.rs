@@ -63,6 +63,10 @@ pub enum Ask {
     Relay(Vec<Branch>),
     /// Between storage nodes, in an encoding of their own.
     Peer(Bytes),
+
+    /// The epoch's holder has been unable to commit for this long. Repeated while that lasts, and
+    /// passed on in [`Answer::Hearing`], since a replica may not hear the holder itself. Has no answer.
+    Stalled(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,6 +117,9 @@ pub enum Answer {
         /// Keeps the asker from claiming an epoch on an old copy of the metadata (R13).
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         seen: Revision,
+        /// What the holder said in an [`Ask::Stalled`] just now, or else zero.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        stalled_for: Duration,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.

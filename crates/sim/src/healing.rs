@@ -54,6 +54,13 @@ impl World {
         ensure!(committing, Progress, "commits have stopped: {}", self.describe());
     }
 
+    /// Asks less than [`Self::demand_progress`]: a replica may be cut off from the writer.
+    pub async fn demand_commits(&self) {
+        let goal = self.commits() + PROGRESS;
+        let committing = self.within(PATIENCE, || self.commits() >= goal).await;
+        ensure!(committing, Progress, "commits have stopped: {}", self.describe());
+    }
+
     /// Reads pages straight from each of their voters, until all six have given the right bytes.
     /// The load must have been stopped.
     pub async fn demand_six_copies(&self) {

@@ -18,6 +18,7 @@ use crate::plan::Plan;
 pub(crate) const OPENINGS: &str = "epochs opened";
 /// Longer stalls end with the last healing: under them a copy in tiny steps outlasts our patience.
 const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
+const LASTING_CUTS_CHANCE: f64 = 0.4;
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
     "cache_misses",
@@ -93,6 +94,9 @@ async fn phases(chaos: &Chaos) {
     world.excuse(&absent);
     absent.iter().for_each(|node| absence.begin(chaos, node));
     world.demand_progress().await;
+    if rng.chance(LASTING_CUTS_CHANCE) {
+        demand_commits_despite_cuts(chaos, &absent, &mut rng).await;
+    }
 
     say("HEALED entirely");
     if world.plan.scheduling.longest_stall > LONGEST_LASTING_STALL {
@@ -119,6 +123,31 @@ async fn phases(chaos: &Chaos) {
     world.demand_all_data().await;
     let findings = world.counter("old_metadata_findings");
     ensure!(findings == 0, NoFalseAlarm, "database nodes took the metadata for an old copy");
+}
+
+/// Cuts single links of all database nodes but one, to storage and to each other, for as long as it
+/// takes. That one could be the writer, so commits must go on, whoever makes them.
+async fn demand_commits_despite_cuts(chaos: &Chaos, absent: &[Node], rng: &mut Rng) {
+    let world = &chaos.world;
+    let mut databases = world.of_kind(Kind::Database);
+    databases.retain(|node| !absent.contains(node));
+    rng.shuffle(&mut databases);
+    let others = [world.of_kind(Kind::Storage), databases.clone()].concat();
+    let (chance, mut cuts) = (*rng.pick(&[0.15, 0.3, 0.5]), Vec::new());
+    for node in &databases[1..] {
+        for other in others.iter().filter(|other| *other != node) {
+            if rng.chance(chance) {
+                cuts.push(if rng.chance(0.5) { (node, other) } else { (other, node) });
+            }
+        }
+    }
+    world.events.count("fault: lasting cuts of single links");
+    world.events.show(Level::WARN, format_args!("LASTING CUTS {cuts:?}"));
+    cuts.iter().for_each(|(from, to)| world.sim.net().cut(from.id(), to.id()));
+    // What was under way when the links were cut proves nothing.
+    world.sim.sleep(Duration::from_secs(1)).await;
+    world.demand_commits().await;
+    cuts.iter().for_each(|(from, to)| world.sim.net().mend(from.id(), to.id()));
 }
 
 /// How the nodes that are not healed at first stay away.

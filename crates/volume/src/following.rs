@@ -51,6 +51,7 @@ enum Input {
         asked: Instant,
         silent_for: Duration,
         seen: Revision,
+        stalled_for: Duration,
     },
     Claimed(Option<Box<Claim>>),
 }
@@ -161,10 +162,13 @@ impl Follower<'_> {
                     }
                 }
             }
-            Input::Hearing { epoch, node, asked, silent_for, seen } => {
+            Input::Hearing { epoch, node, asked, silent_for, seen, stalled_for } => {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
+                    if seen.epoch == epoch {
+                        leader.suspicion.handle_stall_notice(asked, stalled_for);
+                    }
                     self.has_new_evidence = true;
                 }
             }
@@ -329,7 +333,7 @@ impl Follower<'_> {
             }
             self.node.host.spawn(async move {
                 let collect = async {
-                    while let Some((node, Answer::Hearing { silent_for, seen, .. })) =
+                    while let Some((node, Answer::Hearing { silent_for, seen, stalled_for, .. })) =
                         question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
@@ -338,6 +342,7 @@ impl Follower<'_> {
                             asked: now,
                             silent_for,
                             seen,
+                            stalled_for,
                         });
                     }
                 };

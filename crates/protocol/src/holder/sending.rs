@@ -7,6 +7,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
 
 use super::{Action, Holder, Phase, is_due};
+use crate::failover::STALL_NOTICE_EVERY;
 use crate::message::{Append, Ask, Fence, Request};
 use crate::relay::Frames;
 use crate::shipping::Parcels;
@@ -17,6 +18,8 @@ const HEARTBEAT: Duration = Duration::from_millis(50);
 /// A full heartbeat mends lost acknowledgments, and looks for nodes that relays do not reach.
 const FULL_HEARTBEAT: Duration = Duration::from_millis(250);
 const FENCE_AGAIN: Duration = Duration::from_millis(100);
+/// A shorter stall would lead no replica to take over, so it is not worth a message to every node.
+const ANNOUNCED_STALL: Duration = Duration::from_secs(1);
 /// For relays during recovery, when there are no commits to tell what is usual.
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
 /// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
@@ -78,6 +81,18 @@ impl Holder {
             self.heartbeat(now);
         }
         self.assign(now);
+        self.announce_stall(now);
+    }
+
+    fn announce_stall(&mut self, now: Instant) {
+        let stalled_for = now.since(self.working_until).max(self.waited(now));
+        if stalled_for > ANNOUNCED_STALL
+            && is_due(&mut self.due.stall_notice, now, STALL_NOTICE_EVERY)
+        {
+            let nodes = self.state.layout.nodes.keys();
+            let hearers = nodes.filter(|&&node| self.roster.answers(now, node));
+            self.send_each(now, hearers.map(|&node| (node, Ask::Stalled(stalled_for))).collect());
+        }
     }
 
     fn fence(&mut self, now: Instant) {

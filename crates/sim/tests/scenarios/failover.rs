@@ -110,6 +110,47 @@ fn a_healthy_writer_is_not_deposed_by_a_replica_that_cannot_see_it() {
 }
 
 #[test]
+fn a_writer_that_is_left_with_three_copies_is_replaced_by_a_replica_that_reaches_five() {
+    for replicas_are_cut_off in [false, true] {
+        play(six_nodes, async |stage| {
+            let old = stage.writer().unwrap();
+            stage.named("a1").power_off();
+            stage.commit().await;
+            let replicas = stage.replicas().into_iter().filter(|_| replicas_are_cut_off);
+            for node in stage.storage_in(2).into_iter().chain(replicas) {
+                stage.sim.net().cut(old.id(), node.id());
+            }
+            let replaced = || stage.writer().is_some_and(|new| new != old);
+            assert!(stage.within(6 * SECOND, replaced).await, "{}", stage.describe());
+            stage.commit().await;
+            stage.always("the epoch stays", 20 * SECOND, || stage.epoch() == Epoch(2)).await;
+        });
+    }
+}
+
+#[test]
+fn a_writer_with_five_copies_is_not_deposed_by_a_replica_that_sees_only_three_of_them() {
+    play(six_nodes, async |stage| {
+        let (writer, blind, net) =
+            (stage.writer().unwrap(), stage.replicas().remove(0), stage.sim.net());
+        stage.nodes("a1 a2").iter().for_each(|node| net.cut(blind.id(), node.id()));
+        net.cut(writer.id(), stage.named("c1").id());
+        net.cut(writer.id(), blind.id());
+        stage.always("the epoch stays", 20 * SECOND, || stage.epoch() == Epoch(1)).await;
+    });
+}
+
+#[test]
+fn a_writer_with_three_copies_is_not_deposed_by_a_replica_that_has_no_more() {
+    play(six_nodes, async |stage| {
+        stage.power_off(&stage.nodes("a1 c1 c2"));
+        stage.always("the epoch stays", 20 * SECOND, || stage.epoch() == Epoch(1)).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.epoch(), Epoch(1));
+    });
+}
+
+#[test]
 fn a_woken_writer_acknowledges_nothing_reads_nothing_stale_and_rejoins() {
     play(idle_engines, async |stage| {
         let old = stage.writer().unwrap();

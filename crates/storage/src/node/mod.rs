@@ -99,6 +99,8 @@ struct OwedToHolder {
     wants_all: bool,
     /// The fence to answer.
     fence: Option<(Link, u32)>,
+    /// When it last said that it is stalled, and for how long it had been.
+    stalled: Option<(Instant, Duration)>,
     /// Its metadata is an old copy, and the log says so.
     distrusted: bool,
 }

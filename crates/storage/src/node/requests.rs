@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
 use ledgerline_protocol::History;
+use ledgerline_protocol::failover::STALL_NOTICE_LIFE;
 use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
 use ledgerline_protocol::rollback::LostCommits;
 
@@ -76,10 +77,15 @@ impl Node {
             Ask::ReadPage(page) => read::enqueue(&self.store, Query::Page(link, page)),
             Ask::ListChanges(list) => read::enqueue(&self.store, Query::Changes(link, list)),
             Ask::Inquire { id } => {
-                let silent_for = self.store.host.now().since(self.heard);
-                let seen = self.orders.revision();
-                self.store.reply(&link, Answer::Hearing { id, silent_for, seen });
+                let (now, seen) = (self.store.host.now(), self.orders.revision());
+                let silent_for = now.since(self.heard);
+                let notice =
+                    self.holder.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
+                let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
+                self.store.reply(&link, Answer::Hearing { id, silent_for, seen, stalled_for });
             }
+            Ask::Stalled(_) if view.epoch < self.orders.epoch => {}
+            Ask::Stalled(time) => self.holder.stalled = Some((self.store.host.now(), time)),
             Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
         }
