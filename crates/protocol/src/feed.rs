@@ -73,6 +73,9 @@ pub struct Probe {
     /// It could not take over now: it lacks the metadata store, or a read quorum of storage.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub unfit: bool,
+    /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub has_claimed: bool,
     /// By the replica's clock. Only echoed.
     pub sent: Instant,
     pub applied: Option<Lsn>,
@@ -122,6 +125,11 @@ pub enum Notice {
         name: String,
         /// The value of [`crate::metadata::CLUSTER_KEY`], once the node has read it.
         cluster: Option<u64>,
+    },
+    /// The writer asks this replica to claim the next epoch, and goes on working until it has. This
+    /// answers the probe that was `sent` then, so that an offer which was held up is not taken.
+    Offer {
+        sent: Instant,
     },
 }
 

@@ -1,6 +1,7 @@
 //! When a writer that works should nonetheless hand over.
 //!
-//! No promise rests on this: a needless handover costs a pause, never a commit.
+//! No promise rests on this: a needless handover costs a pause, never a commit, and one that the
+//! successor cannot claim costs nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -26,6 +26,19 @@ pub struct Claim {
     pub handed_over: bool,
 }
 
+/// Names a claim. After a restore from old copies an epoch's number alone may not (R13).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ClaimId {
+    pub epoch: Epoch,
+    pub nonce: u64,
+}
+
+impl ClaimId {
+    pub fn of(state: &VolumeState) -> Self {
+        Self { epoch: state.epoch, nonce: state.holder.nonce }
+    }
+}
+
 pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta::Error> {
     let entries = meta::read_all::<Registration>(store, STORAGE_PREFIX).await?;
     Ok(entries.into_iter().map(|(name, entry)| (name, entry.value)).collect())
@@ -48,12 +61,12 @@ pub fn readdress(layout: &mut Layout, registrations: &Registrations) -> bool {
 /// has done so first. After an error the claim may yet land; it is then an epoch whose holder is
 /// absent, like any other.
 ///
-/// `seen` is what storage nodes have said that they know. If the store holds less it is an old copy,
+/// `seen` is what this node knows, and what storage nodes have said that they know.
+/// If the store holds less it is an old copy,
 /// and claims on it would only count its epoch up until it passed for a current one (R13).
 pub async fn claim(
     node: &Node,
-    suspected: Option<Epoch>,
-    handed_over: bool,
+    suspected: Option<ClaimId>,
     seen: Revision,
 ) -> Result<Option<Claim>, meta::Error> {
     let store = &*node.meta;
@@ -79,10 +92,10 @@ pub async fn claim(
                     state: ours.value,
                     version: ours.version,
                     registrations,
-                    handed_over,
+                    handed_over: false,
                 }));
             }
-            Some(current) if Some(current.value.epoch) == suspected => {
+            Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
                 let mut state = VolumeState {
                     epoch: current.value.epoch.next(),
                     holder: holder.clone(),
@@ -111,7 +124,7 @@ pub async fn claim(
         };
         if let Ok(Put::Written(version)) = meta::write_if(store, VOLUME_KEY, expected, &state).await
         {
-            return Ok(Some(Claim { state, version, registrations, handed_over }));
+            return Ok(Some(Claim { state, version, registrations, handed_over: false }));
         }
     }
     Ok(None)

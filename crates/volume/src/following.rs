@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link, jitter};
-use ledgerline_log::Epoch;
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
@@ -15,11 +14,12 @@ use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{NodeId, codec};
 use tokio::sync::mpsc;
 
-use crate::claim::{self, Claim};
+use crate::claim::{self, Claim, ClaimId};
 use crate::feed_inbox::{Delivery, FeedInbox};
+use crate::holding::DRAIN_TIMEOUT;
 use crate::node::{Desk, Node};
 use crate::replica::Replica;
-use crate::{FanOut, pacing};
+use crate::{FanOut, pacing, reach};
 
 /// With the writer's heartbeat, this makes a healthy replica provably fresh to about 0.1 s.
 const PROBE_EVERY: Duration = Duration::from_millis(50);
@@ -36,17 +36,21 @@ const MOST_FAILED_CLAIMS: u32 = 4;
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
 const STALL: Duration = Duration::from_millis(500);
+/// The writer may have given up an offer that answers an older probe.
+const OFFER_LIFE: Duration = Duration::from_millis(500);
+/// How long a successor that has claimed lets the writer finish its commits, before fencing it anyway.
+const RELEASE_TIMEOUT: Duration = DRAIN_TIMEOUT.saturating_add(Duration::from_millis(500));
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 enum Input {
-    /// From the holder of this epoch.
-    Notice(Epoch, Delivery),
+    /// From the holder of this claim.
+    Notice(ClaimId, Delivery),
     Looked {
         outcome: Result<Option<Box<VolumeState>>, meta::Error>,
         thoroughly: bool,
     },
     Hearing {
-        epoch: Epoch,
+        about: ClaimId,
         node: NodeId,
         asked: Instant,
         silent_for: Duration,
@@ -58,8 +62,9 @@ enum Input {
 
 /// The epoch's holder, as far as we know.
 struct Leader {
-    epoch: Epoch,
-    claim: u64,
+    claim: ClaimId,
+    /// It has stopped, and given its lease up (R11).
+    has_released: bool,
     link: Link,
     place: Option<Place>,
     suspicion: Suspicion,
@@ -74,6 +79,10 @@ struct Follower<'a> {
     /// One look at the metadata store, or one claim, runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
+    /// The leader asked for the claim that is running or won, and stays our leader until that ends.
+    is_successor: bool,
+    /// A claim that has landed, and when.
+    won: Option<(Box<Claim>, Instant)>,
     /// Since a writer last answered.
     failed_claims: u32,
     next_claim: Instant,
@@ -98,6 +107,8 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         inputs,
         looking_since: None,
         claiming: false,
+        is_successor: false,
+        won: None,
         failed_claims: 0,
         next_claim: Instant::default(),
         next_list: Instant::default(),
@@ -118,13 +129,12 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
                 follower.consider_claim(now);
             }
         }
-        match node.host.timeout(next_probe.since(now), received.recv()).await.flatten() {
-            Some(Input::Claimed(Some(claim))) => {
-                node.bulletin.lock().status.blockage = None;
-                return *claim;
-            }
-            Some(input) => follower.handle(input).await,
-            None => {}
+        if let Some(Some(input)) = node.host.timeout(next_probe.since(now), received.recv()).await {
+            follower.handle(input).await;
+        }
+        if let Some(claim) = follower.poll_won(node.host.now()) {
+            node.bulletin.lock().status.blockage = None;
+            return claim;
         }
         // Weighing the evidence reads every group, so it waits for the answers that have come.
         if follower.has_new_evidence && received.is_empty() {
@@ -137,8 +147,8 @@ impl Follower<'_> {
     async fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
         match input {
-            Input::Notice(epoch, delivery) => match delivery.notice {
-                Ok(notice) => self.handle_notice(now, epoch, notice).await,
+            Input::Notice(from, delivery) => match delivery.notice {
+                Ok(notice) => self.handle_notice(now, from, notice).await,
                 Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
             Input::Looked { outcome, thoroughly } => {
@@ -150,11 +160,12 @@ impl Follower<'_> {
                     leader.suspicion.handle_store_trouble(now);
                 }
                 match outcome {
+                    Ok(_) if self.is_successor => {}
                     Ok(Some(state)) => self.handle_state(now, *state, thoroughly).await,
                     Ok(None) if self.node.reader.map().is_none() => {
                         let nodes = self.node.config.creation.storage_nodes;
                         self.complain(now, &format!("waiting for {nodes} storage nodes in three zones, to make the volume"));
-                        self.claim(None, false);
+                        self.claim(false);
                     }
                     Ok(None) => self.complain(now, "the metadata store has lost the volume"),
                     Err(error) => {
@@ -162,18 +173,24 @@ impl Follower<'_> {
                     }
                 }
             }
-            Input::Hearing { epoch, node, asked, silent_for, seen, stalled_for } => {
+            Input::Hearing { about, node, asked, silent_for, seen, stalled_for } => {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.epoch == epoch) {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.claim == about) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
-                    if seen.epoch == epoch {
+                    if seen.epoch == about.epoch {
                         leader.suspicion.handle_stall_notice(asked, stalled_for);
                     }
                     self.has_new_evidence = true;
                 }
             }
-            Input::Claimed(_) => {
-                self.claiming = false;
+            Input::Claimed(Some(claim)) => {
+                self.won = Some((claim, now));
+                if self.is_successor {
+                    self.probe(now);
+                }
+            }
+            Input::Claimed(None) => {
+                (self.claiming, self.is_successor) = (false, false);
                 self.failed_claims = MOST_FAILED_CLAIMS.min(self.failed_claims + 1);
                 // Each claim lists the registrations.
                 let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
@@ -183,14 +200,22 @@ impl Follower<'_> {
         }
     }
 
+    /// The claim, once it is time to recover. A successor does not fence a writer that is finishing
+    /// its commits.
+    fn poll_won(&mut self, now: Instant) -> Option<Claim> {
+        let predecessor = self.leader.as_ref().filter(|_| self.is_successor);
+        let handed_over = predecessor.is_some_and(|leader| leader.has_released);
+        let is_finishing =
+            !handed_over && predecessor.is_some_and(|leader| !leader.suspicion.is_suspect(now));
+        let (claim, _) =
+            self.won.take_if(|(_, since)| !is_finishing || now.since(*since) > RELEASE_TIMEOUT)?;
+        Some(Claim { handed_over, ..*claim })
+    }
+
     /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
     /// and they form one history.
-    async fn handle_notice(&mut self, now: Instant, epoch: Epoch, notice: Notice) {
-        let suspicion = self
-            .leader
-            .as_mut()
-            .filter(|leader| leader.epoch == epoch)
-            .map(|leader| &mut leader.suspicion);
+    async fn handle_notice(&mut self, now: Instant, from: ClaimId, notice: Notice) {
+        let leader = self.leader.as_mut().filter(|leader| leader.claim == from);
         match notice {
             Notice::Batches { batches, .. } => {
                 if let Err(cause) = batches.iter().try_for_each(|batch| self.replica.follow(batch))
@@ -208,14 +233,32 @@ impl Follower<'_> {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
                 (self.failed_claims, self.next_claim) = (0, now);
-                suspicion.into_iter().for_each(|it| it.handle_alive(now, stalled_for < STALL));
+                if let Some(leader) = leader {
+                    leader.suspicion.handle_alive(now, stalled_for < STALL);
+                }
             }
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => self.adopt_map(*map).await,
-            Notice::TakeOver { epoch } => self.claim(Some(epoch), true),
-            Notice::Recovering => suspicion.into_iter().for_each(|it| it.handle_alive(now, false)),
+            Notice::Offer { sent } => {
+                if leader.is_some() && now.since(sent) < OFFER_LIFE {
+                    self.claim(true);
+                }
+            }
+            Notice::TakeOver { .. } => {
+                if let Some(leader) = leader {
+                    leader.has_released = true;
+                    self.claim(true);
+                }
+            }
+            Notice::Recovering => {
+                if let Some(leader) = leader {
+                    leader.suspicion.handle_alive(now, false);
+                }
+            }
             Notice::NotHolder => {
-                suspicion.into_iter().for_each(Suspicion::handle_absent);
+                if let Some(leader) = leader {
+                    leader.suspicion.handle_absent();
+                }
                 self.watch(now);
             }
         }
@@ -242,6 +285,7 @@ impl Follower<'_> {
         if let Some(old) = self.old_metadata() {
             self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
         }
+        let claim = ClaimId::of(&state);
         let VolumeState { epoch, holder, history, layout, .. } = state;
         let map = Map { epoch, history, layout };
         // Only some looks follow nodes that have moved, and the others must not undo that.
@@ -250,18 +294,22 @@ impl Follower<'_> {
         {
             self.adopt_map(map).await;
         }
-        if self.leader.as_ref().is_some_and(|leader| leader.epoch >= epoch) {
+        if self
+            .leader
+            .as_ref()
+            .is_some_and(|leader| leader.claim == claim || leader.claim.epoch > epoch)
+        {
             return;
         }
         let inputs = self.inputs.clone();
-        let deliver = move |delivery| drop(inputs.send(Input::Notice(epoch, delivery)));
+        let deliver = move |delivery| drop(inputs.send(Input::Notice(claim, delivery)));
         let feed = Arc::new(FeedInbox::new(self.node.host.clone(), holder.nonce, deliver));
         *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
         let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
         let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&holder.address);
-        self.leader = Some(Leader { epoch, claim: holder.nonce, link, place, suspicion });
+        self.leader = Some(Leader { claim, has_released: false, link, place, suspicion });
         self.node.bulletin.lock().status.epoch = epoch;
         if holder.name != self.node.config.name {
             tracing::info!("following {} in epoch {}", holder.name, epoch.0);
@@ -286,11 +334,12 @@ impl Follower<'_> {
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
         let probe = Probe {
-            claim: leader.claim,
+            claim: leader.claim.nonce,
             reader: self.reader,
             name: self.node.config.name.clone(),
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
+            has_claimed: self.won.is_some(),
             sent: now,
             applied: self.replica.freshness.applied(),
             floor,
@@ -323,10 +372,10 @@ impl Follower<'_> {
         }
 
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
-        leader.suspicion.handle_history(leader.epoch, &map.history);
+        leader.suspicion.handle_history(leader.claim.epoch, &map.history);
         let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
-            let (node, inputs, epoch) = (self.node.clone(), self.inputs.clone(), leader.epoch);
+            let (node, inputs, about) = (self.node.clone(), self.inputs.clone(), leader.claim);
             let mut question = node.reader.question();
             for witness in witnesses {
                 node.reader.ask(&map, witness, Ask::Inquire { id: question.id });
@@ -337,7 +386,7 @@ impl Follower<'_> {
                         question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
-                            epoch,
+                            about,
                             node,
                             asked: now,
                             silent_for,
@@ -384,9 +433,8 @@ impl Follower<'_> {
         if self.looking_since.is_some_and(|since| now.since(since) > SLOW_LOOK) {
             leader.suspicion.handle_store_trouble(now);
         }
-        if leader.suspicion.should_claim(now, &map.layout) && now >= self.replica.abstains_until {
-            let epoch = leader.epoch;
-            self.claim(Some(epoch), false);
+        if leader.suspicion.should_claim(now, &map.layout) {
+            self.claim(false);
         }
     }
 
@@ -403,16 +451,28 @@ impl Follower<'_> {
         self.node.bulletin.lock().status.old_metadata
     }
 
-    fn claim(&mut self, suspected: Option<Epoch>, handed_over: bool) {
-        let is_due = handed_over || self.node.host.now() >= self.next_claim;
+    /// Claims the epoch after the leader's, or makes the volume if there has been no leader.
+    fn claim(&mut self, is_asked: bool) {
+        let is_due = is_asked || self.node.host.now() >= self.next_claim;
         if !is_due || self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
             return;
         }
         *self.node.desk.lock() = Desk::Claiming;
-        let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
+        self.is_successor = is_asked;
+        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        let suspected = self.leader.as_ref().map(|leader| leader.claim);
+        let known =
+            node.reader.map().map(|it| Revision::new(it.epoch, &it.history, it.layout.version));
+        let mut seen = self.seen_by_fleet.join(known.unwrap_or_default());
         self.node.host.spawn(async move {
-            let claim = claim::claim(&node, suspected, handed_over, seen).await;
-            let _ = inputs.send(Input::Claimed(claim.ok().flatten().map(Box::new)));
+            let claim = async {
+                // Only a claim on suspicion has just had answers from storage.
+                if is_asked {
+                    seen = seen.join(reach::confirm_write_quorum(&node).await?);
+                }
+                claim::claim(&node, suspected, seen).await.ok().flatten()
+            };
+            let _ = inputs.send(Input::Claimed(claim.await.map(Box::new)));
         });
     }
 

@@ -4,6 +4,7 @@
 //! [`Appender::append`], goes out in [`Action::Send`], and comes back as [`Action::Durable`].
 
 mod gauges;
+mod handover;
 mod news;
 mod stewardship;
 
@@ -27,17 +28,19 @@ use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
 use ledgerline_protocol::{Geometry, codec, failover};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
 use self::gauges::Gauges;
+pub use self::handover::DRAIN_TIMEOUT;
+use self::handover::{HandOver, HandOverReply};
 use self::news::News;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, Registrations};
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
 use crate::publisher::{self, Publisher};
+use crate::recorder;
 use crate::replica::Replica;
-use crate::{HandOverError, recorder};
 
 /// Replies waiting to be read. One that does not fit is as good as lost on the way.
 const MAX_INPUTS: usize = 16384;
@@ -46,14 +49,9 @@ const INPUTS_PER_TURN: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// A claimant that cannot record its cut for this long lets another try.
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
-/// How long a handover waits for the commits under way; the outcome of the rest is unknown.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A writer that has heard from neither storage nor the metadata store for this long is about to
 /// have a successor, and nobody will be able to tell it so.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
-const ABSTAIN_AFTER_HANDOVER: Duration = Duration::from_secs(1);
-
-type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
 
 pub enum Input {
     /// With the time at which it was read.
@@ -76,11 +74,7 @@ pub enum Input {
         to: Option<String>,
         done: HandOverReply,
     },
-    Drained {
-        reader: u64,
-        name: String,
-        done: HandOverReply,
-    },
+    Drained,
 }
 
 /// A batch that is not yet durable.
@@ -149,7 +143,7 @@ struct Holding<'a> {
     lease_end: Instant,
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
     unconfirmed_for: Duration,
-    handing_over: bool,
+    hand_over: Option<HandOver>,
     restoration: Restoration,
     gauges: Gauges,
     news: News,
@@ -198,7 +192,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         retention: Retention::new(config.snapshot_log_bytes),
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
-        handing_over: false,
+        hand_over: None,
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
@@ -245,6 +239,7 @@ impl Holding<'_> {
             if now >= next_report {
                 next_report = now + REPORT_EVERY;
                 self.report(now);
+                self.review_offer(now);
                 self.consider_hand_over(now);
             }
         }
@@ -272,16 +267,14 @@ impl Holding<'_> {
             Input::Probe(link, probe) if probe.claim != self.holder.state().holder.nonce => {
                 link.send(codec::encode(&Notice::NotHolder));
             }
-            Input::Probe(link, probe) => match &self.publisher {
-                Some(publisher) => {
-                    publisher.send(publisher::Input::Probe {
-                        link,
-                        probe,
-                        latest_round: self.holder.latest_round(),
-                    });
+            Input::Probe(link, probe) => {
+                self.advance_hand_over(&link, &probe);
+                let latest_round = self.holder.latest_round();
+                match &self.publisher {
+                    Some(it) => it.send(publisher::Input::Probe { link, probe, latest_round }),
+                    None => drop(link.send(codec::encode(&Notice::Recovering))),
                 }
-                None => drop(link.send(codec::encode(&Notice::Recovering))),
-            },
+            }
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
                 self.holder.handle_recorded(now);
@@ -296,17 +289,12 @@ impl Holding<'_> {
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
+            Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
-            Input::HandOver { to, done } => self.begin_hand_over(to, done),
-            Input::Drained { reader, name, done } => {
-                let publisher = self.publisher.take().expect("only a writer drains");
-                // R11: the lease is given up before the successor is told that it need not wait.
-                self.replica.retire();
-                self.replica.abstains_until = now + ABSTAIN_AFTER_HANDOVER;
-                publisher
-                    .send(publisher::Input::HandOver { reader, epoch: self.holder.state().epoch });
-                let _ = done.send(Ok(name));
+            Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
+            Input::Drained => {
+                self.release();
                 return Flow::Break("it handed over");
             }
         }
@@ -463,31 +451,6 @@ impl Holding<'_> {
         self.report(now);
     }
 
-    fn begin_hand_over(&mut self, to: Option<String>, done: HandOverReply) {
-        let successor = || {
-            let publisher = self.publisher.as_ref().ok_or(HandOverError::NotWriter)?;
-            if self.handing_over {
-                return Err(HandOverError::UnderWay);
-            }
-            let replicas = publisher.audience.lock().replicas.clone();
-            let chosen = replicas
-                .into_iter()
-                .find(|(_, replica)| to.as_ref().is_none_or(|to| *to == replica.name));
-            chosen.ok_or(to.clone().map_or(HandOverError::NoReplica, HandOverError::NotFollowing))
-        };
-        let (reader, replica) = match successor() {
-            Ok(successor) => successor,
-            Err(error) => return drop(done.send(Err(error))),
-        };
-        self.handing_over = true;
-        let (host, inputs, drained) =
-            (self.node.host.clone(), self.inputs.clone(), self.replica.compute.drain());
-        self.node.host.spawn(async move {
-            host.timeout(DRAIN_TIMEOUT, drained).await;
-            let _ = inputs.send(Input::Drained { reader, name: replica.name, done }).await;
-        });
-    }
-
     fn report(&mut self, now: Instant) {
         let fleet = self.holder.status(now);
         self.short_of_room.store(fleet.short_of_room, Relaxed);
@@ -540,5 +503,8 @@ impl Holding<'_> {
         *cut_off = false;
         (status.role, status.fleet, status.replicas) = (Role::Replica, None, Vec::new());
         status.oldest_snapshot = None;
+        if let Some(hand_over) = self.hand_over {
+            hand_over.finish();
+        }
     }
 }

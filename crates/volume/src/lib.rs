@@ -81,6 +81,13 @@ pub enum HandOverError {
     NotFollowing(String),
     #[error("the writer is already handing over")]
     UnderWay,
+    #[error("the metadata store is an old copy or has been emptied, so the writer stays")]
+    StoreUnsound,
+    #[error(
+        "{0} has not claimed the next epoch, so the writer stays; a successor must reach four \
+         copies and be able to write to the metadata store"
+    )]
+    NotClaimed(String),
 }
 
 #[derive(Clone)]
@@ -130,8 +137,9 @@ impl Volume {
         bulletin.status.role == status::Role::Replica && bulletin.copies_reached == 0
     }
 
-    /// Finishes the commits under way, gives the lease up, and asks the named replica, or the one
-    /// furthest along, to take over. Returns its name, without waiting for it to open.
+    /// Asks the named replica, or the one furthest along, to claim the next epoch. Once it has, this
+    /// node finishes the commits under way and gives the lease up. Returns the successor's name,
+    /// without waiting for it to open. After an error this node goes on as it was.
     pub async fn hand_over(&self, to: Option<String>) -> Result<String, HandOverError> {
         let (host, began) = (&self.0.host, self.0.host.now());
         loop {

@@ -3,14 +3,16 @@
 //! A replica with a warm cache uses neither, so nobody would learn that it cannot until a client
 //! missed the cache, or the writer failed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT};
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::layout::WRITE_QUORUM;
+use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
+use ledgerline_protocol::rollback::Revision;
 
 use crate::Config;
 use crate::node::Node;
@@ -49,6 +51,26 @@ pub async fn watch_storage(node: Arc<Node>) {
         };
         node.host.timeout(ASK_STORAGE_EVERY, collect).await;
     }
+}
+
+/// Asks the copies of the first group now. If enough answer for this node to be the writer, gives
+/// what they have seen of the metadata.
+pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
+    let (map, mut question) = (node.reader.map()?, node.reader.question());
+    for seat in map.layout.groups.first()? {
+        node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+    }
+    let collect = async {
+        let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
+        while answered.len() < WRITE_QUORUM {
+            if let (from, Answer::Hearing { seen, .. }) = question.answers.recv().await? {
+                answered.insert(from);
+                seen_by_all = seen_by_all.join(seen);
+            }
+        }
+        Some(seen_by_all)
+    };
+    node.host.timeout(ASK_STORAGE_EVERY, collect).await.flatten()
 }
 
 /// Keeps this node registered, and notices a store that is away or has been emptied.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use ledgerline_host::Instant;
 use ledgerline_log::port::{Compute, Tails};
 use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
 use ledgerline_protocol::freshness::Freshness;
@@ -18,8 +17,6 @@ pub struct Replica {
     /// The engine's read point, which `freshness` also names.
     point: Option<ReadPoint>,
     pub freshness: Freshness,
-    /// A writer that has just handed over leaves the claim to its successor until then.
-    pub abstains_until: Instant,
     pub succession: Succession,
 }
 
@@ -30,7 +27,6 @@ impl Replica {
             compute,
             point: None,
             freshness: Freshness::default(),
-            abstains_until: Instant::default(),
             succession: Succession::default(),
         }
     }

@@ -28,6 +28,8 @@ use crate::{console, metadata};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
+/// A successor that takes longer has gained nothing from being spared the lease.
+const RELEASE_LIMIT: Duration = Duration::from_millis(500);
 const RETIRE_POLL: Duration = Duration::from_millis(5);
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// While logins are refused, so that they are let in again promptly.
@@ -161,16 +163,16 @@ impl Db {
 
     /// Hands over if this is the writer, and then lets clients go with the replies they have earned.
     pub async fn retire(&self) {
-        let epoch = self.volume.status().epoch;
-        let hand_over = async {
-            if self.volume.hand_over(None).await.is_ok() {
-                // The successor may not have heard yet, and nobody else can tell it.
-                while self.volume.status().epoch == epoch {
+        if let Ok(Ok(_)) = timeout(RETIRE_STEP_LIMIT, self.volume.hand_over(None)).await {
+            // The successor may not have heard yet that the lease is given up, and nobody else can
+            // tell it. It surely has once it feeds this node.
+            let followed = async {
+                while self.volume.status().lag.is_none() {
                     sleep(RETIRE_POLL).await;
                 }
-            }
-        };
-        timeout(RETIRE_STEP_LIMIT, hand_over).await.ok();
+            };
+            timeout(RELEASE_LIMIT, followed).await.ok();
+        }
         timeout(RETIRE_STEP_LIMIT, self.server.shutdown()).await.ok();
     }
 

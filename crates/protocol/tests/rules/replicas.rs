@@ -22,6 +22,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         name: "db-2".to_owned(),
         last_resort: false,
         unfit: false,
+        has_claimed: false,
         sent: at(millis),
         applied,
         floor: applied,

@@ -8,6 +8,7 @@ mod client;
 mod disks;
 mod failover;
 mod feed;
+mod handover;
 mod membership;
 mod namesakes;
 mod overload;

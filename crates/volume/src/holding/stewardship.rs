@@ -23,12 +23,12 @@ pub enum Restoration {
 
 impl Holding<'_> {
     pub(super) fn consider_hand_over(&mut self, now: Instant) {
-        if self.publisher.is_none() || self.handing_over {
+        if self.publisher.is_none() || self.hand_over.is_some() {
             return;
         }
         if let Some((successor, why)) = self.replica.succession.poll(now, &self.node.status()) {
             tracing::warn!("handing over to {successor}, as {why}");
-            self.begin_hand_over(Some(successor), oneshot::channel().0);
+            self.begin_hand_over(now, Some(successor), oneshot::channel().0);
         }
     }
 

@@ -1,0 +1,155 @@
+//! A hand-over that cannot succeed leaves the writer at work.
+
+use ledgerline_log::Epoch;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::events::Moment;
+use ledgerline_sim::plan::Plan;
+use ledgerline_sim::referee::metadata::Unsure;
+
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, six_nodes};
+
+/// Asks for a hand-over, and demands that it fails, and that no commit so much as waits.
+async fn hand_over_in_vain(stage: &Stage, to: Option<&Node>) {
+    let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+    let volume = writer.database().unwrap().volume;
+    let (outcome, longest) = futures::join!(
+        volume.hand_over(to.map(|node| node.name().into())),
+        stage.longest_commit(10 * SECOND),
+    );
+    assert!(outcome.is_err() && longest < 100 * MILLISECOND, "{outcome:?} {longest:?}");
+    assert_eq!((stage.writer(), stage.epoch()), (Some(writer), epoch));
+}
+
+#[test]
+fn a_writer_stays_if_the_metadata_store_is_down() {
+    for noticed in [0, 5] {
+        play(six_nodes, async |stage| {
+            stage.named("meta").power_off();
+            stage.wait(noticed * SECOND).await;
+            hand_over_in_vain(stage, None).await;
+
+            stage.heal_and_audit().await;
+            let volume = stage.writer().unwrap().database().unwrap().volume;
+            let successor = stage.named(&volume.hand_over(None).await.unwrap());
+            assert_eq!(stage.await_writer().await, successor);
+        });
+    }
+}
+
+#[test]
+fn a_writer_stays_if_the_metadata_store_fails_just_as_the_successor_claims() {
+    play(six_nodes, async |stage| {
+        let fail = async {
+            stage.events.next(Moment::Claims).await.unwrap();
+            stage.named("meta").power_off();
+        };
+        futures::join!(fail, hand_over_in_vain(stage, None));
+    });
+}
+
+#[test]
+fn a_writer_stays_if_the_metadata_store_takes_no_writes() {
+    play(six_nodes, async |stage| {
+        *stage.write_fault.lock() =
+            Some(Box::new(|_, _| Some(Unsure::ArrivesAfter(3600 * SECOND))));
+        hand_over_in_vain(stage, None).await;
+    });
+}
+
+#[test]
+fn a_writer_stays_if_the_successor_has_just_lost_the_metadata_store_or_storage() {
+    for lost in [Kind::Meta, Kind::Storage] {
+        play(six_nodes, async |stage| {
+            let successor = stage.replicas().remove(0);
+            for node in stage.of_kind(lost) {
+                stage.sim.net().cut(successor.id(), node.id());
+            }
+            hand_over_in_vain(stage, Some(&successor)).await;
+        });
+    }
+}
+
+#[test]
+fn a_writer_stays_if_the_metadata_store_has_just_become_an_old_copy() {
+    play(six_nodes, async |stage| {
+        let meta = stage.named("meta");
+        let old_image = meta.drive().image();
+        let added = stage.add(Kind::Storage, 0);
+        stage
+            .until("the layout changes", || stage.recorded().unwrap().layout.nodes.len() == 7)
+            .await;
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&[meta.clone(), added]);
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.boot(&meta);
+        hand_over_in_vain(stage, None).await;
+    });
+}
+
+#[test]
+fn a_writer_of_last_resort_stays_if_the_metadata_store_fails_as_it_hands_over_unasked() {
+    let one_large_node = |plan: &mut Plan| plan.last_resorts = 2;
+    play_from_the_start(3, one_large_node, async |stage| {
+        let large = stage.named("db3");
+        large.kill();
+        stage.commit().await;
+        stage.boot(&large);
+        stage.events.next(Moment::Claims).await.unwrap();
+        stage.named("meta").power_off();
+        assert!(stage.longest_commit(10 * SECOND).await < 100 * MILLISECOND);
+        assert_eq!(stage.epoch(), Epoch(1));
+    });
+}
+
+#[test]
+fn a_hand_over_ends_with_a_writer_whichever_side_dies_after_the_claim() {
+    for successor_dies in [false, true] {
+        play(six_nodes, async |stage| {
+            let (old, successor) = (stage.writer().unwrap(), stage.replicas().remove(0));
+            let (database, to) = (old.database().unwrap(), successor.name().to_owned());
+            database.host.spawn(async move { _ = database.volume.hand_over(Some(to)).await });
+            stage.events.next(Moment::Claims).await.unwrap();
+            if successor_dies {
+                successor.kill()
+            } else {
+                old.pause()
+            }
+            let is_replaced = || stage.epoch() > Epoch(1) && stage.writer().is_some();
+            assert!(stage.within(3 * SECOND, is_replaced).await || stage.serves(&old));
+            stage.commit().await;
+        });
+    }
+}
+
+#[test]
+fn a_hand_over_to_any_replica_gets_past_those_that_have_just_died_or_restarted() {
+    for restarts in [false, true] {
+        play(six_nodes, async |stage| {
+            let (old, mut replicas) = (stage.writer().unwrap(), stage.replicas());
+            stage.sim.rng().shuffle(&mut replicas);
+            replicas[0].kill();
+            if restarts {
+                stage.restart(&replicas);
+            }
+            let start = stage.sim.now();
+            let successor = old.database().unwrap().volume.hand_over(None).await.unwrap();
+            assert_eq!(stage.await_writer().await, stage.named(&successor));
+            assert!(stage.sim.now() - start < 2 * SECOND);
+        });
+    }
+}
+
+/// A known limit: the new epoch opens by a write to the store, and the old one is fenced by then.
+#[test]
+#[should_panic(expected = "commits wait for the metadata store")]
+fn commits_go_on_if_the_metadata_store_fails_between_the_successors_claim_and_its_cut() {
+    play(six_nodes, async |stage| {
+        let database = stage.writer().unwrap().database().unwrap();
+        database.host.spawn(async move { _ = database.volume.hand_over(None).await });
+        stage.events.next(Moment::Fences).await.unwrap();
+        stage.named("meta").power_off();
+        let has_writer = stage.within(10 * SECOND, || stage.writer().is_some()).await;
+        assert!(has_writer, "commits wait for the metadata store");
+    });
+}
