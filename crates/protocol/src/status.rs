@@ -44,6 +44,9 @@ pub struct NodeStatus {
     pub old_metadata: Option<OldMetadata>,
     #[serde(default)]
     pub metadata_unreachable: bool,
+    /// The metadata store answers reads, but has for some seconds failed this node's writes so.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub metadata_write_error: Option<String>,
     /// The metadata store answers, but has been emptied since this node first read it.
     #[serde(default)]
     pub metadata_lost: bool,

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, PAGE_SIZE};
-use ledgerline_meta::{self as meta, Put, Store, Version};
+use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{Geometry, History, Layout, placement};
 
+use crate::failed_writes::Write;
 use crate::node::Node;
 
 /// The holder's writes of its marks can come between our read and our write.
@@ -122,8 +123,9 @@ pub async fn claim(
             }
             _ => return Ok(None),
         };
-        if let Ok(Put::Written(version)) = meta::write_if(store, VOLUME_KEY, expected, &state).await
-        {
+        let written = meta::write_if(store, VOLUME_KEY, expected, &state).await;
+        node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
+        if let Ok(Put::Written(version)) = written {
             return Ok(Some(Claim { state, version, registrations, handed_over: false }));
         }
     }

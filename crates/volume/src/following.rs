@@ -15,6 +15,7 @@ use ledgerline_protocol::{NodeId, codec};
 use tokio::sync::mpsc;
 
 use crate::claim::{self, Claim, ClaimId};
+use crate::failed_writes::FailedWrites;
 use crate::feed_inbox::{Delivery, FeedInbox};
 use crate::holding::DRAIN_TIMEOUT;
 use crate::node::{Desk, Node};
@@ -233,6 +234,8 @@ impl Follower<'_> {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
                 (self.failed_claims, self.next_claim) = (0, now);
+                // We will write no more, and it is for the writer to say whether the store takes writes.
+                self.node.bulletin.lock().failed_writes = FailedWrites::default();
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                 }

@@ -36,6 +36,7 @@ use self::handover::{HandOver, HandOverReply};
 use self::news::News;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, Registrations};
+use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
 use crate::publisher::{self, Publisher};
@@ -163,6 +164,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     {
         let mut bulletin = node.bulletin.lock();
         bulletin.recorded = Revision::of(&state);
+        bulletin.failed_writes = FailedWrites::default();
         bulletin.cluster = bulletin.cluster.or(state.cluster);
     }
     *node.desk.lock() = Desk::Holding(inputs.clone());

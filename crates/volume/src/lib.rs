@@ -6,6 +6,7 @@
 
 pub mod admin;
 mod claim;
+mod failed_writes;
 mod feed_inbox;
 mod following;
 mod holding;

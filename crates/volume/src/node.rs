@@ -14,6 +14,7 @@ use ledgerline_protocol::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::failed_writes::{FailedWrites, Write};
 use crate::feed_inbox::FeedInbox;
 use crate::holding::Input;
 use crate::points::Points;
@@ -50,6 +51,7 @@ pub struct Bulletin {
     pub cluster: Option<u64>,
     /// No other process was found under this node's name, so it may register.
     pub owns_name: bool,
+    pub failed_writes: FailedWrites,
 }
 
 pub struct Node {
@@ -133,9 +135,28 @@ impl Node {
         }
     }
 
+    /// Notes how a write to a metadata store that answers reads has ended, and logs each time that the
+    /// store stops or starts taking writes.
+    pub fn note_write(&self, write: Write, error: Option<String>) {
+        let mut bulletin = self.bulletin.lock();
+        let was_failing = bulletin.failed_writes.lasting_error().is_some();
+        bulletin.failed_writes.note(self.host.now(), write, error);
+        let error = bulletin.failed_writes.lasting_error().cloned();
+        drop(bulletin);
+        match (was_failing, error) {
+            (false, Some(error)) => tracing::error!(
+                "the metadata store answers reads but takes no writes ({error}). There can be no \
+                 failover or repair; see MetadataUnreachable in the runbook"
+            ),
+            (true, None) => tracing::info!("the metadata store takes writes again"),
+            _ => {}
+        }
+    }
+
     pub fn status(&self) -> NodeStatus {
         let (bulletin, now) = (self.bulletin.lock(), self.host.now());
         let mut status = NodeStatus { name: self.config.name.clone(), ..bulletin.status.clone() };
+        status.metadata_write_error = bulletin.failed_writes.lasting_error().cloned();
         status.last_resort = self.config.last_resort;
         if status.role == Role::Writer {
             let stalled = status.fleet.as_ref().is_some_and(|fleet| fleet.blockage.is_some());

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::jitter;
-use ledgerline_meta::{self as meta, CALL_TIMEOUT};
+use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::status::Role;
 
 use crate::Config;
+use crate::failed_writes::Write;
 use crate::node::Node;
 
 const ASK_STORAGE_EVERY: Duration = Duration::from_millis(500);
@@ -23,6 +25,8 @@ const AWAIT_MAP_EVERY: Duration = Duration::from_millis(20);
 /// A copy is out of reach after this many rounds. Rounds, unlike time, do not pass while we are paused.
 const SILENT_ROUNDS: u64 = 4;
 const ASK_STORE_EVERY: Duration = Duration::from_secs(1);
+/// An idle holder has nothing to record, and would not notice a store that takes no writes.
+const TRY_WRITE_EVERY: Duration = Duration::from_secs(4);
 /// One failure may be an election in the store.
 const STORE_FAILURES: u32 = 2;
 
@@ -73,9 +77,9 @@ pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
     node.host.timeout(ASK_STORAGE_EVERY, collect).await.flatten()
 }
 
-/// Keeps this node registered, and notices a store that is away or has been emptied.
+/// Keeps this node registered, and notices a store that is away, has been emptied or takes no writes.
 pub async fn watch_store(node: Arc<Node>) {
-    let mut failures = 0;
+    let (mut failures, mut next_trial) = (0, node.host.now());
     loop {
         let outcome = node.host.timeout(2 * CALL_TIMEOUT, check_store(&node)).await;
         failures = if matches!(outcome, Some(Ok(()))) { 0 } else { failures + 1 };
@@ -89,16 +93,37 @@ pub async fn watch_store(node: Arc<Node>) {
             (true, false) => tracing::info!("{} reaches the metadata store", node.config.name),
             _ => {}
         }
+        if failures == 0 && node.host.now() >= next_trial && try_write(&node).await {
+            next_trial = node.host.now() + TRY_WRITE_EVERY;
+        }
         node.host.sleep(jitter(ASK_STORE_EVERY, node.host.random())).await;
     }
 }
 
-pub async fn check_store(node: &Node) -> Result<(), meta::Error> {
+fn registration(node: &Node) -> (String, DatabaseNode) {
     let Config { name, zone, advertise, sql_address, http_address, .. } = node.config.clone();
     let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
+    (format!("{DATABASE_PREFIX}{name}"), entry)
+}
+
+/// Has a holder write its registration again, and says whether that was done.
+async fn try_write(node: &Node) -> bool {
+    let status = node.status();
+    if status.role == Role::Replica || status.old_metadata.is_some() {
+        return false;
+    }
+    let (key, entry) = registration(node);
+    let Ok(stored) = node.meta.get(&key).await else { return false };
+    let written = meta::write_if(&*node.meta, &key, stored.map(|it| it.version), &entry).await;
+    node.note_write(Write::Trial, written.clone().err().map(|Unavailable(cause)| cause));
+    written.is_ok()
+}
+
+pub async fn check_store(node: &Node) -> Result<(), meta::Error> {
+    let (key, entry) = registration(node);
     let owns_name = node.bulletin.lock().owns_name;
     let register = |stored| (owns_name && stored != Some(entry.clone())).then(|| entry.clone());
-    meta::update(&*node.meta, &format!("{DATABASE_PREFIX}{name}"), register).await?;
+    meta::update(&*node.meta, &key, register).await?;
 
     let stored = meta::cluster_id(&*node.meta).await?;
     let mut bulletin = node.bulletin.lock();

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_log::Epoch;
-use ledgerline_meta::{self as meta, Put, Version, Versioned};
+use ledgerline_meta::{self as meta, Put, Unavailable, Version, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
 use crate::claim::read_registrations;
+use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
 use crate::pacing;
@@ -30,11 +31,13 @@ pub async fn record(
     let outcome = loop {
         // An old copy counts its versions again, so `expected` may come to name another value.
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
-        if !is_old_copy
-            && let Ok(Put::Written(version)) =
-                meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await
-        {
-            break Input::Recorded(version);
+        let mut error = None;
+        if !is_old_copy {
+            match meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await {
+                Ok(Put::Written(version)) => break Input::Recorded(version),
+                Ok(Put::Conflict) => {}
+                Err(Unavailable(cause)) => error = Some(cause),
+            }
         }
         match read_current(&node).await {
             Found::Current(stored) if stored.value == *next => {
@@ -42,9 +45,12 @@ pub async fn record(
             }
             Found::Current(stored) if stored.version != expected => break Input::EpochLost,
             _ if inputs.is_closed() => return,
-            _ => node.host.sleep(backoff.pause(node.host.random())).await,
+            Found::Current(_) => node.note_write(Write::Volume, error),
+            Found::Empty | Found::Unusable => {}
         }
+        node.host.sleep(backoff.pause(node.host.random())).await;
     };
+    node.note_write(Write::Volume, None);
     let _ = inputs.send(outcome).await;
 }
 

@@ -219,8 +219,9 @@ impl Db {
         gauge("storage_unreachable", "1 while this replica reaches no storage", |db| {
             db.volume.is_without_storage().into()
         });
-        gauge("metadata_reachable", "1 if the metadata store answers", |db| {
-            (!db.volume.status().metadata_unreachable).into()
+        gauge("metadata_reachable", "1 if the metadata store answers and takes writes", |db| {
+            let status = db.volume.status();
+            (!status.metadata_unreachable && status.metadata_write_error.is_none()).into()
         });
         gauge("metadata_lost", "1 while the metadata store is known to have been emptied", |db| {
             db.volume.status().metadata_lost.into()

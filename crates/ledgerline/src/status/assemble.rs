@@ -81,6 +81,8 @@ pub(super) fn status(
     let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
+    let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
+    status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     if status.writable {

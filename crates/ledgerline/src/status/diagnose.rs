@@ -111,12 +111,20 @@ pub(super) fn problems(
 
 fn cannot_grow(holder: &DbReport) -> Option<Problem> {
     let is_full = holder.volume.fleet.as_ref()?.headroom_bytes == 0;
-    (is_full && holder.volume.metadata_unreachable).then(|| {
+    let is_refused = holder.volume.metadata_write_error.is_some();
+    (is_full && (holder.volume.metadata_unreachable || is_refused)).then(|| {
         problem(
             "Inserts and updates are refused, as the volume cannot grow without the metadata store.",
             "They resume by themselves once it answers. See MetadataUnreachable in the runbook.",
         )
     })
+}
+
+pub(super) fn read_only_store(error: &str) -> Problem {
+    problem(
+        format!("The metadata store answers reads but takes no writes: {error}."),
+        "Failover, repair and node starts wait for it. See MetadataUnreachable in the runbook.",
+    )
 }
 
 pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {

@@ -213,3 +213,30 @@ fn a_deposed_writer_that_wakes_does_not_put_its_metadata_into_an_emptied_store()
         assert!(stage.last_cut() >= acknowledged);
     });
 }
+
+#[test]
+fn a_store_that_takes_no_writes_is_reported_by_the_writer_and_by_whoever_cannot_succeed_it() {
+    let error_of = |node: &Node| node.status().and_then(|status| status.metadata_write_error);
+    // A store refuses all writes when it is full, and only the volume's when that is too large.
+    for refuses_all in [true, false] {
+        play(six_nodes, async |stage| {
+            let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+            *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+                (refuses_all || key == VOLUME_KEY).then_some(Unsure::ArrivesAfter(3600 * SECOND))
+            }));
+            if !refuses_all {
+                stage.commit().await;
+            }
+            assert!(stage.within(12 * SECOND, || error_of(&writer).is_some()).await);
+            assert!(stage.longest_commit(20 * SECOND).await < 100 * MILLISECOND);
+            assert!(error_of(&writer).is_some() && stage.epoch() == epoch);
+
+            writer.kill();
+            let is_explained = || stage.replicas().iter().all(|node| error_of(node).is_some());
+            assert!(stage.within(10 * SECOND, is_explained).await);
+            *stage.write_fault.lock() = None;
+            stage.heal_and_audit().await;
+            assert!(stage.of_kind(Kind::Database).iter().all(|node| error_of(node).is_none()));
+        });
+    }
+}
