@@ -132,7 +132,7 @@ impl Writer {
         self.holder.flush(self.now);
         while let Some(action) = self.holder.poll_action() {
             match (action, &mut self.open) {
-                (Action::Deposed, _) => return false,
+                (Action::Deposed | Action::Refuted(_), _) => return false,
                 (Action::Record(state), _) => {
                     let encoded = ledgerline_protocol::codec::encode_metadata(&state);
                     let read: Result<VolumeState, _> = ledgerline_protocol::codec::decode_metadata(&encoded);

@@ -20,12 +20,13 @@ use crate::batching::Batch;
 use crate::catch_up::Budget;
 use crate::lease::Rounds;
 use crate::membership::Changes;
-use crate::message::{Answer, Ask, Boot, Fence, Progress, Reply};
+use crate::message::{Answer, Ask, AssignmentId, Boot, Fence, Progress, Reply};
 use crate::metadata::{Registration, VolumeState};
 use crate::quorum::Quorum;
 use crate::recovery::{Facts, Recovery};
 use crate::relay::{FanOut, Relays};
 use crate::repair::{Repair, RepairPolicy};
+use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
 use crate::{NodeId, View, codec};
@@ -58,6 +59,8 @@ pub enum Action {
     },
     /// A later epoch exists. Drop this holder.
     Deposed,
+    /// The claim was made on an old copy of the metadata (R13). Drop this holder.
+    Refuted(OldMetadata),
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +74,8 @@ pub struct Holder {
     /// Exactly what the metadata store has, unless `proposed` has landed.
     state: VolumeState,
     proposed: Option<VolumeState>,
+    /// That of the layout which the claim found. No earlier epoch can have assigned a later one.
+    claimed_layout_version: u64,
     registrations: BTreeMap<String, Registration>,
     phase: Phase,
     roster: Roster,
@@ -127,6 +132,7 @@ impl Holder {
             )),
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),
+            claimed_layout_version: state.layout.version,
             state,
             proposed: None,
             registrations,
@@ -243,6 +249,9 @@ impl Holder {
             // R1: only what a node said while in our epoch, and knowing our history, counts.
             _ if view != self.view() => {}
             Answer::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
+                if let Some(old) = ack.assignment.and_then(|id| self.refutation(id)) {
+                    return self.actions.push_back(Action::Refuted(old));
+                }
                 self.roster.note(now, from, &ack);
                 self.rounds.handle_echo(now, ack.round);
                 for progress in ack.segments {
@@ -263,6 +272,19 @@ impl Holder {
             }
             _ => {}
         }
+    }
+
+    /// R13: a node that works under a layout which the store has forgotten does not report, and its
+    /// acknowledgments must not give the cut its copies either.
+    fn refutation(&self, assigned: AssignmentId) -> Option<OldMetadata> {
+        let is_forgotten = assigned.epoch < self.state.epoch
+            && assigned.layout_version > self.claimed_layout_version;
+        (is_forgotten && !self.is_open()).then(|| {
+            let stored = Revision::of(self.latest_state());
+            // Our own changes of the layout count its version up, but bring the copy no nearer.
+            let layout_version = assigned.layout_version.max(stored.layout_version + 1);
+            OldMetadata { stored, seen: Revision { layout_version, ..stored } }
+        })
     }
 
     /// R9: nothing that a boot says is believed until it has been held against the mark.

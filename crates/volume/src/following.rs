@@ -113,7 +113,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         failed_claims: 0,
         next_claim: Instant::default(),
         next_list: Instant::default(),
-        seen_by_fleet: Revision::default(),
+        seen_by_fleet: node.status().old_metadata.map(|old| old.seen).unwrap_or_default(),
         has_new_evidence: false,
         uneasy_since: None,
         next_look: Instant::default(),

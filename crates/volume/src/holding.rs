@@ -347,6 +347,11 @@ impl Holding<'_> {
             match self.holder.poll_action() {
                 None => break Flow::Continue(()),
                 Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
+                Some(Action::Refuted(old)) => {
+                    self.node.set_old_metadata(Some(old));
+                    self.node.bulletin.lock().recorded = old.seen;
+                    break Flow::Break("it was claimed on an old copy of the metadata");
+                }
                 Some(Action::Send { to, frame }) => {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);

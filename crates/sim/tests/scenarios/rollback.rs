@@ -194,3 +194,33 @@ fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_poi
         });
     }
 }
+
+#[test]
+fn metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let (meta, replaced, stayed) =
+            (stage.named("meta"), stage.nodes("b1 c1 c2"), stage.nodes("a1 a2 b2"));
+        let (old_image, old_history) = (meta.drive().image(), stored_volume(stage).await.history);
+        replaced.iter().for_each(|node| node.pause());
+        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+        stage.until("they are replaced", is_repaired).await;
+        stage.commit_many(3).await;
+        stage.wait(SECOND).await;
+
+        let databases = stage.of_kind(Kind::Database);
+        stage.power_off(&[&databases[..], &added, &stage.nodes("meta")].concat());
+        meta.drive().restore(&old_image);
+        stage.referee().forget_metadata();
+        stayed.iter().for_each(|node| node.pause());
+        replaced.iter().for_each(|node| node.resume());
+        stage.restart(&[meta, databases[0].clone()]);
+        stage.wait(4 * SECOND).await;
+        stayed.iter().for_each(|node| node.resume());
+        stage.wait(20 * SECOND).await;
+        assert_eq!(stored_volume(stage).await.history, old_history);
+        assert!(databases[0].status().unwrap().old_metadata.is_some());
+    });
+}
