@@ -62,6 +62,12 @@ impl History {
         last.is_some_and(|cut| cut.nonce as u32 != view.lineage)
     }
 
+    /// The first cut of `other` that is not the one which this history has in its place. There is
+    /// none unless old copies have been restored (R13).
+    pub fn fork(&self, other: &Self) -> Option<Cut> {
+        self.0.iter().zip(&other.0).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
+    }
+
     /// A recorded cut is a durable point.
     pub fn last_cut(&self) -> Lsn {
         self.0.last().map_or(Lsn::ZERO, |cut| cut.at)

@@ -74,8 +74,7 @@ impl LostCommits {
     /// Holds a disk's own history, and the durable point that it was told under that history,
     /// against the volume's history.
     pub fn find(disk: NodeId, durable: Lsn, own: &History, volume: &History) -> Option<Self> {
-        let fork = own.cuts().iter().zip(volume.cuts()).find(|(own, theirs)| own != theirs);
-        let cut = fork.map(|(_, theirs)| *theirs).or(volume.annulled_by(durable))?;
+        let cut = own.fork(volume).or(volume.annulled_by(durable))?;
         Some(Self { disk, durable, cut, acknowledged: false })
     }
 }

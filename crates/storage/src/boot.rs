@@ -189,7 +189,8 @@ impl Process {
         let boot = self.register(&key, identity.id, volume.as_ref()).await?;
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
-        let (store, node) = self.assemble(identity, loaded, boot).await?;
+        let (store, mut node) = self.assemble(identity, loaded, boot).await?;
+        node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
         if let Some((id, reason)) = condemned {
             tracing::warn!(
                 "starting as a new, empty node: disk {:x} is condemned, as {reason}",

@@ -38,6 +38,12 @@ impl ClaimId {
     pub fn of(state: &VolumeState) -> Self {
         Self { epoch: state.epoch, nonce: state.holder.nonce }
     }
+
+    /// Whether another claim has recorded a cut for this epoch or a later one. The volume has then
+    /// gone on without this claim, however old the store may look otherwise.
+    pub fn is_overruled_by(self, history: &History) -> bool {
+        history.cuts().last().is_some_and(|cut| cut.epoch >= self.epoch && cut.nonce != self.nonce)
+    }
 }
 
 pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta::Error> {

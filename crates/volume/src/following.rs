@@ -11,7 +11,7 @@ use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{NodeId, codec};
+use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
 use crate::claim::{self, Claim, ClaimId};
@@ -185,6 +185,7 @@ impl Follower<'_> {
                 }
             }
             Input::Claimed(Some(claim)) => {
+                self.halt_if_contradicted(&claim.state.history).await;
                 self.won = Some((claim, now));
                 if self.is_successor {
                     self.probe(now);
@@ -241,7 +242,10 @@ impl Follower<'_> {
                 }
             }
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
-            Notice::Map(map) => self.adopt_map(*map).await,
+            Notice::Map(map) => {
+                self.halt_if_contradicted(&map.history).await;
+                self.node.reader.set_map(*map);
+            }
             Notice::Offer { sent } => {
                 if leader.is_some() && now.since(sent) < OFFER_LIFE {
                     self.claim(true);
@@ -268,26 +272,27 @@ impl Follower<'_> {
         self.replica.refresh();
     }
 
-    /// A replica is given only durable batches, so a history that annuls one has lost commits. The
-    /// cache and the sessions have seen those, and the process ends to be rid of them (R13).
-    async fn adopt_map(&mut self, map: Map) {
-        if let Some(applied) = self.replica.freshness.applied()
-            && let Some(cut) = map.history.annulled_by(applied)
-        {
+    /// A replica is given only durable batches, so a history that annuls one has lost commits. One
+    /// that forks from ours gives the same LSNs to other batches. The cache and the sessions have seen
+    /// ours, and the process ends to be rid of them (R13).
+    async fn halt_if_contradicted(&mut self, history: &History) {
+        let annulled = self.replica.freshness.applied().and_then(|it| history.annulled_by(it));
+        let forked = self.node.reader.map().and_then(|known| known.history.fork(history));
+        if let Some(cut) = forked.or(annulled) {
             self.node.host.runtime.halt(&format!(
-                "ACKNOWLEDGED COMMITS WERE LOST: this replica has applied {applied}, but epoch {} \
-                 went on from {}; see CommitsLost in the runbook",
+                "ACKNOWLEDGED COMMITS WERE LOST: epoch {} went on from {}, which leaves out some of \
+                 the log that this node has followed; see CommitsLost in the runbook",
                 cut.epoch.0, cut.at
             ));
             std::future::pending::<()>().await;
         }
-        self.node.reader.set_map(map);
     }
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
         if let Some(old) = self.old_metadata() {
             self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
         }
+        self.halt_if_contradicted(&state.history).await;
         let claim = ClaimId::of(&state);
         let VolumeState { epoch, holder, history, layout, .. } = state;
         let map = Map { epoch, history, layout };
@@ -295,7 +300,7 @@ impl Follower<'_> {
         let known = self.node.reader.map();
         if readdressed || known.is_none_or(|it| (it.epoch, it.version()) != (epoch, map.version()))
         {
-            self.adopt_map(map).await;
+            self.node.reader.set_map(map);
         }
         if self
             .leader

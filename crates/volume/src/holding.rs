@@ -35,7 +35,7 @@ pub use self::handover::DRAIN_TIMEOUT;
 use self::handover::{HandOver, HandOverReply};
 use self::news::News;
 use self::stewardship::Restoration;
-use crate::claim::{Claim, Registrations};
+use crate::claim::{Claim, ClaimId, Registrations};
 use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
@@ -168,7 +168,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         bulletin.cluster = bulletin.cluster.or(state.cluster);
     }
     *node.desk.lock() = Desk::Holding(inputs.clone());
-    host.spawn(recorder::watch(node.clone(), inputs.clone(), epoch));
+    host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
     let mut holding = Holding {
         node,
         replica,

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_log::Epoch;
 use ledgerline_meta::{self as meta, Put, Unavailable, Version, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
-use crate::claim::read_registrations;
+use crate::claim::{ClaimId, read_registrations};
 use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
@@ -39,11 +38,12 @@ pub async fn record(
                 Err(Unavailable(cause)) => error = Some(cause),
             }
         }
-        match read_current(&node).await {
+        match read_current(&node, ClaimId::of(&next)).await {
             Found::Current(stored) if stored.value == *next => {
                 break Input::Recorded(stored.version);
             }
             Found::Current(stored) if stored.version != expected => break Input::EpochLost,
+            Found::Succeeded => break Input::EpochLost,
             _ if inputs.is_closed() => return,
             Found::Current(_) => node.note_write(Write::Volume, error),
             Found::Empty | Found::Unusable => {}
@@ -56,21 +56,24 @@ pub async fn record(
 
 /// Brings the holder new registrations, and tells it of a claimant that died before fencing it, or
 /// of a store that has been emptied.
-pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
+pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     let host = &node.host;
     let mut next_list = host.now();
     while !inputs.is_closed() {
         host.sleep(WATCH_EVERY).await;
-        let stored = match read_current(&node).await {
+        let stored = match read_current(&node, ours).await {
             Found::Current(stored) => stored.value,
             Found::Empty => {
                 let _ = inputs.send(Input::StoreEmptied).await;
                 continue;
             }
+            Found::Succeeded => {
+                let _ = inputs.send(Input::EpochLost).await;
+                continue;
+            }
             Found::Unusable => continue,
         };
-        let input = if stored.epoch > epoch { Input::EpochLost } else { Input::StoreAnswered };
-        let _ = inputs.send(input).await;
+        let _ = inputs.send(Input::StoreAnswered).await;
         let began = host.now();
         if began >= next_list {
             // An empty list means that the store was emptied between the two reads.
@@ -86,19 +89,26 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, epoch: Epoch) {
 
 enum Found {
     Current(Box<Versioned<VolumeState>>),
+    /// The store names another claim than ours.
+    Succeeded,
     Empty,
     /// The store does not answer, or is an old copy of itself. Either way there can be no successor,
     /// and commits go on (R13).
     Unusable,
 }
 
-async fn read_current(node: &Node) -> Found {
+async fn read_current(node: &Node, ours: ClaimId) -> Found {
     let recorded = node.bulletin.lock().recorded;
     match meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await {
+        Ok(Some(stored)) if ours.is_overruled_by(&stored.value.history) => Found::Succeeded,
         Ok(Some(stored)) => {
             let old = OldMetadata::find(recorded, &stored.value);
             node.set_old_metadata(old);
-            if old.is_none() { Found::Current(Box::new(stored)) } else { Found::Unusable }
+            match old {
+                Some(_) => Found::Unusable,
+                None if ClaimId::of(&stored.value) != ours => Found::Succeeded,
+                None => Found::Current(Box::new(stored)),
+            }
         }
         Ok(None) => Found::Empty,
         Err(_) => Found::Unusable,

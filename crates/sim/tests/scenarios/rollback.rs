@@ -224,3 +224,57 @@ fn metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesse
         assert!(databases[0].status().unwrap().old_metadata.is_some());
     });
 }
+
+/// Epoch 2 commits without zone c. Then zone b is cut off, with that epoch's writer or with its
+/// replica, and the rest go back to epoch 1 and open another epoch 2. Gives that database node.
+async fn use_an_epoch_twice(stage: &Stage, writer_is_away: bool) -> Node {
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let restored = stage.nodes("meta a1 a2");
+    let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
+    stage.power_off(&stage.storage_in(2));
+    let first = stage.writer().unwrap();
+    first.power_off();
+    stage.commit_many(3).await;
+    stage.wait(SECOND).await;
+
+    let (writer, used) = (stage.writer().unwrap(), stage.epoch());
+    let replica = stage.replicas().into_iter().find(|node| *node != first).unwrap();
+    let (away, gone) = if writer_is_away { (writer, replica) } else { (replica, writer) };
+    stage.set_partition(&[stage.storage_in(1), vec![away.clone()]].concat(), true);
+    stage.power_off(&[&restored[..], &[gone]].concat());
+    restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_last_cut();
+    stage.restart(&[restored, stage.storage_in(2), vec![first]].concat());
+    stage.await_writer().await;
+    assert_eq!((stage.epoch(), stage.last_cut()), (used, kept));
+    away
+}
+
+#[test]
+fn a_replica_of_an_epoch_that_was_used_twice_stops() {
+    play(six_nodes, async |stage| {
+        let replica = use_an_epoch_twice(stage, false).await;
+        stage.set_partition(&[stage.storage_in(1), vec![replica.clone()]].concat(), false);
+        stage.until("the replica stops", || replica.halted().is_some()).await;
+        assert!(replica.halted().unwrap().contains("COMMITS WERE LOST"));
+    });
+}
+
+#[test]
+fn the_first_writer_of_an_epoch_that_was_used_twice_steps_down_and_upsets_nobody_meanwhile() {
+    play(six_nodes, async |stage| {
+        let stale = use_an_epoch_twice(stage, true).await;
+        let (sound, meta) = (stage.named("a1"), stage.named("meta"));
+        let boot = registration(stage, &sound).await.boot;
+        stage.sim.net().cut(stale.id(), meta.id());
+        stage.set_partition(&[stage.storage_in(1), vec![stale.clone()]].concat(), false);
+        stage.wait(10 * SECOND).await;
+        let boots = registration(stage, &sound).await.boot - boot;
+
+        stage.sim.net().mend(stale.id(), meta.id());
+        stage.until("it stops", || stale.halted().is_some()).await;
+        assert!(boots <= 1, "a sound node started again {boots} times");
+    });
+}

@@ -19,6 +19,7 @@ use intake::Intake;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use ledgerline_protocol::NodeId;
+use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
@@ -73,6 +74,9 @@ pub struct Node {
     /// Until this boot has an assignment, its journal position does not move (R9).
     admitted: bool,
     ending: Option<Ending>,
+    /// A cut that ended the last boot by contradicting the disk, and that the metadata store did not
+    /// confirm. Its sender is the one astray, and may go on sending it (R13).
+    pub(crate) refuted: Option<Cut>,
     intake: Intake,
     holes: Holes,
     holder: OwedToHolder,
@@ -122,6 +126,7 @@ impl Node {
             orders_files,
             admitted: false,
             ending: None,
+            refuted: None,
             intake: Intake::new(store.clone(), journal, headers),
             holes: Holes::new(store.clone(), door::peer_inbox(&store)),
             holder: OwedToHolder::default(),

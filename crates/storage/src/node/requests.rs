@@ -109,7 +109,8 @@ impl Node {
     fn is_contradicted_by(&mut self, history: &History) -> bool {
         let (disk, durable) = (self.store.identity.id, self.store.known().durable);
         let lost = LostCommits::find(disk, durable, &self.orders.history, history);
-        self.ending = lost.map(Ending::Contradicted).or(self.ending);
+        let is_news = |lost: &LostCommits| Some(lost.cut) != self.refuted;
+        self.ending = lost.filter(is_news).map(Ending::Contradicted).or(self.ending);
         lost.is_some()
     }
 
