@@ -155,6 +155,13 @@ impl Holder {
         holder
     }
 
+    /// What this node has applied as a replica, if anything. To be called before any reply is handled.
+    pub fn set_applied(&mut self, applied: Tails) {
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.set_applied(applied);
+        }
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

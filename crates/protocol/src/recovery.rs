@@ -33,7 +33,12 @@ pub struct Facts<'a> {
 #[derive(Clone, Debug)]
 enum Step {
     /// Waiting for three voting segments of every group (P5).
-    Fencing { reports: Reports, enough_since: Option<Instant> },
+    Fencing {
+        reports: Reports,
+        enough_since: Option<Instant>,
+        /// The groups in which the cut from these reports would be below [`Recovery::applied`].
+        lacking: Vec<GroupId>,
+    },
     /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
     Copying { cut: Tails },
     /// The cut has gone to the metadata store, and can no longer be taken back.
@@ -50,6 +55,8 @@ pub struct Recovery {
     /// When every older lease is surely over. Known once three of every group are fenced, as no
     /// lease can be renewed after that.
     leases_end: Option<Instant>,
+    /// What the claimant has applied as a replica. It was durable, so only old disks can lack it (R9).
+    applied: Tails,
 }
 
 /// Why a group holds recovery up.
@@ -59,12 +66,24 @@ pub enum Shortfall {
     Unreachable,
     /// Three have, but one of those restarted unseen, so a fourth is needed.
     Doubtful,
+    /// Enough have, but none of them has all that the claimant has applied.
+    BelowApplied,
 }
 
 impl Recovery {
     /// `no_lease` is for a new volume, and for a writer that handed over and gave its lease up.
     pub fn new(now: Instant, no_lease: bool) -> Self {
-        Self { step: Step::fencing(), attempt: 0, leases_end: no_lease.then_some(now) }
+        Self {
+            step: Step::fencing(),
+            attempt: 0,
+            leases_end: no_lease.then_some(now),
+            applied: Tails::default(),
+        }
+    }
+
+    /// No cut is made below this durable point.
+    pub fn set_applied(&mut self, applied: Tails) {
+        self.applied = applied;
     }
 
     /// The attempt number to send in a fence, if this node's report is still wanted.
@@ -95,7 +114,7 @@ impl Recovery {
     /// Makes the cut once there are reports enough, or starts over if it cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         match &mut self.step {
-            Step::Fencing { reports, enough_since } => {
+            Step::Fencing { reports, enough_since, lacking } => {
                 // A node that has started again is asked again: only its latest boot can be vouched for.
                 reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
@@ -111,6 +130,10 @@ impl Recovery {
                     return;
                 }
                 let cut = find_cut(facts.layout, facts.history, reports);
+                *lacking = groups_below(&cut, &self.applied, facts.layout);
+                if !lacking.is_empty() {
+                    return;
+                }
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
                 self.step = Step::Copying { cut };
             }
@@ -166,16 +189,17 @@ impl Recovery {
 
     /// The groups that fencing is waiting for.
     pub fn unfenced(&self, facts: Facts<'_>) -> BTreeMap<GroupId, Shortfall> {
-        let Step::Fencing { reports, .. } = &self.step else { return BTreeMap::new() };
+        let Step::Fencing { reports, lacking, .. } = &self.step else { return BTreeMap::new() };
         let judge =
             |(group, seats)| Some((group, Tally::of(seats, reports, facts.roster).shortfall()?));
-        facts.layout.iter().filter_map(judge).collect()
+        let lacking = lacking.iter().map(|&group| (group, Shortfall::BelowApplied));
+        lacking.chain(facts.layout.iter().filter_map(judge)).collect()
     }
 }
 
 impl Step {
     fn fencing() -> Self {
-        Self::Fencing { reports: Reports::new(), enough_since: None }
+        Self::Fencing { reports: Reports::new(), enough_since: None, lacking: Vec::new() }
     }
 }
 
@@ -200,6 +224,14 @@ impl Tally {
             (self.replies == READ_QUORUM && self.doubtful).then_some(Shortfall::Doubtful)
         }
     }
+}
+
+/// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the
+/// same, any group might show the way on.
+fn groups_below(cut: &Tails, point: &Tails, layout: &Layout) -> Vec<GroupId> {
+    let all = || layout.iter().map(|(group, _)| group);
+    let below: Vec<_> = all().filter(|&group| cut.of(group) < point.of(group)).collect();
+    if below.is_empty() && cut.lsn < point.lsn { all().collect() } else { below }
 }
 
 /// The groups in which fewer than four segments have reached the cut.

@@ -148,6 +148,7 @@ pub enum Reason {
     CutShortOfCopies,
     CommitShortOfCopies,
     GrowthNotRecorded,
+    AppliedCommitsMissing,
 }
 
 impl Blockage {
@@ -183,6 +184,10 @@ impl fmt::Display for Blockage {
             Reason::DoubtfulDisks => {
                 "recovery waits for a fourth copy, as one of the three restarted unseen,"
             }
+            Reason::AppliedCommitsMissing => {
+                "the disks that answer are old, and recovery waits for a copy of commits that this \
+                 node has shown,"
+            }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
             Reason::GrowthNotRecorded => {
@@ -196,6 +201,12 @@ impl fmt::Display for Blockage {
         }
         if self.reason == Reason::DoubtfulDisks {
             write!(f, "; if none can return, `ledgerline vouch` for the disks that answer")?;
+        }
+        if self.reason == Reason::AppliedCommitsMissing {
+            write!(
+                f,
+                "; restarting this node before such a copy answers would lose those commits"
+            )?;
         }
         Ok(())
     }

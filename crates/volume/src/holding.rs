@@ -199,6 +199,9 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
     };
+    if let Some(applied) = holding.replica.applied() {
+        holding.holder.set_applied(applied.clone());
+    }
     let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
     holding.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);

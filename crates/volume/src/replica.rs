@@ -31,6 +31,10 @@ impl Replica {
         }
     }
 
+    pub fn applied(&self) -> Option<&Tails> {
+        self.point.as_ref().map(|point| &*point.0)
+    }
+
     /// Applies a durable batch, whole, if it is the next one.
     pub fn follow(&mut self, batch: &Shipment) -> Result<(), Malformed> {
         let (true, Some(point)) = (self.freshness.is_next(&batch.header), &self.point) else {

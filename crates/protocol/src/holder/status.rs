@@ -125,8 +125,14 @@ impl Holder {
             );
         }
         let unfenced = recovery.unfenced(self.facts());
-        let unreachable = unfenced.values().any(|&shortfall| shortfall == Shortfall::Unreachable);
-        let reason = if unreachable { Reason::TooFewReplies } else { Reason::DoubtfulDisks };
+        let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
+        let reason = if any(Shortfall::Unreachable) {
+            Reason::TooFewReplies
+        } else if any(Shortfall::BelowApplied) {
+            Reason::AppliedCommitsMissing
+        } else {
+            Reason::DoubtfulDisks
+        };
         Blockage::new(reason, &self.state.layout, unfenced.into_keys().collect(), |_, voter| {
             recovery.wants_report(voter.node).is_some()
         })

@@ -278,3 +278,31 @@ fn the_first_writer_of_an_epoch_that_was_used_twice_steps_down_and_upsets_nobody
         assert!(boots <= 1, "a sound node started again {boots} times");
     });
 }
+
+#[test]
+fn a_replica_that_takes_over_records_no_cut_below_what_it_has_shown() {
+    play(
+        |plan| plan.databases = 2,
+        async |stage| {
+            stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let (writer, old, late) =
+                (stage.writer().unwrap(), stage.storage_in(0), stage.storage_in(1));
+            let behind = stage.nodes("meta c1 c2");
+            stage.power_off(&behind);
+            let images: Vec<_> = old.iter().map(|node| node.drive().image()).collect();
+            let shown = stage.commit().await;
+            stage.wait(SECOND).await;
+
+            stage.power_off(&[&old[..], &[writer]].concat());
+            late.iter().for_each(|node| node.pause());
+            old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+            stage.restart(&[behind, old].concat());
+            stage.always("it waits", 15 * SECOND, || stage.last_cut() == Lsn::ZERO).await;
+            assert!(stage.blockage().unwrap().nodes.contains(&"b1".to_owned()));
+            late.iter().for_each(|node| node.resume());
+            stage.commit().await;
+            assert_eq!(stage.last_cut(), shown);
+        },
+    );
+}
