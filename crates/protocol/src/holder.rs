@@ -242,6 +242,11 @@ impl Holder {
         if self.roster.get(from).is_none() {
             return;
         }
+        if let Answer::Ack(ack) = &body
+            && view == self.view()
+        {
+            self.roster.check_order(from, ack);
+        }
         // A node takes only the holder's word that its history has been abandoned, as a fence gives it.
         if view.epoch <= self.state.epoch && self.state.history.contradicts(view) {
             let (history, layout_version) = (self.state.history.clone(), self.state.layout.version);

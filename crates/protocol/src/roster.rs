@@ -24,6 +24,11 @@ const SLOW_FACTOR: u32 = 10;
 pub struct Contact {
     /// Starts as the recorded mark, and covers every acknowledgment counted since.
     pub mark: Mark,
+    /// The position in the recorded mark that the claim read. All that the node says in this epoch it
+    /// says later than that, so none of it may be from below.
+    inherited: u64,
+    /// The highest position in an acknowledgment. None of those had a round above `round`.
+    acknowledged: u64,
     pub heard: Option<Instant>,
     pub round: u64,
     pub assignment: Option<AssignmentId>,
@@ -70,8 +75,8 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(now: Instant, marks: &BTreeMap<NodeId, Mark>) -> Self {
-        let contacts =
-            marks.iter().map(|(&node, &mark)| (node, Contact { mark, ..Contact::default() }));
+        let contact = |mark: Mark| Contact { mark, inherited: mark.position, ..Contact::default() };
+        let contacts = marks.iter().map(|(&node, &mark)| (node, contact(mark)));
         Self { contacts: contacts.collect(), attentive_since: now, vouching: false }
     }
 
@@ -111,6 +116,8 @@ impl Roster {
         if boot.number < contact.mark.boot {
             return Verdict::Outdated;
         }
+        // A machine that is put back with its memory has an old disk, and has not booted.
+        contact.condemned |= position < contact.inherited;
         contact.condemned |=
             boot.number > contact.mark.boot && boot.position < contact.mark.position;
         if contact.condemned {
@@ -126,10 +133,19 @@ impl Roster {
         Verdict::Sound
     }
 
+    /// Condemns a disk that has gone backwards within one boot. Acknowledgments may overtake each
+    /// other, but one with a new round was made after all that we have had.
+    pub fn check_order(&mut self, node: NodeId, ack: &Ack) {
+        let Some(contact) = self.contacts.get_mut(&node) else { return };
+        let is_latest = ack.boot.number == contact.mark.boot && ack.round > contact.round;
+        contact.condemned |= is_latest && ack.position < contact.acknowledged;
+    }
+
     /// Takes the rest of an acknowledgment that [`Self::check`] found sound.
     pub fn note(&mut self, now: Instant, node: NodeId, ack: &Ack) {
         let Some(contact) = self.contacts.get_mut(&node) else { return };
         contact.round = contact.round.max(ack.round);
+        contact.acknowledged = contact.acknowledged.max(ack.position);
         contact.assignment = contact.assignment.max(ack.assignment);
         contact.health = ack.health;
         contact.full_since = ack.health.disk_full.then(|| contact.full_since.unwrap_or(now));
