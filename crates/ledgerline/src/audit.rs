@@ -63,7 +63,7 @@ async fn trial(args: &run::Args) -> anyhow::Result<()> {
 
 async fn record(args: RecordArgs) -> anyhow::Result<()> {
     let target = if args.cluster.is_given() {
-        let observer = crate::cli::observe(args.cluster)?;
+        let observer = crate::cli::observe(args.cluster).await?;
         own_target(&observer.cluster, &observer.observe(false).await)?
     } else {
         let dsn = args.dsn.context("say where to connect, with --dir, --config or --dsn")?;

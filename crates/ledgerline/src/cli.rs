@@ -224,32 +224,34 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Status { json, all, wait, cluster } => {
-            status(&observe(cluster)?, json, all, wait).await
+            status(&connect(cluster)?, json, all, wait).await
         }
-        Command::Psql { cluster, arguments } => clients::psql(&observe(cluster)?, &arguments).await,
+        Command::Psql { cluster, arguments } => {
+            clients::psql(&observe(cluster).await?, &arguments).await
+        }
         Command::Bench { args, cluster } => {
-            let observer = cluster.is_given().then(|| observe(cluster)).transpose()?;
+            let observer = if cluster.is_given() { Some(observe(cluster).await?) } else { None };
             clients::bench(args, observer).await
         }
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
         Command::Switchover { to, cluster } => {
-            crate::switchover::switchover(&observe(cluster)?, to).await
+            crate::switchover::switchover(&observe(cluster).await?, to).await
         }
         Command::Drain { name, cancel: true, cluster, .. } => {
-            admin::undrain(&observe(cluster)?, &name).await
+            admin::undrain(&observe(cluster).await?, &name).await
         }
         Command::Drain { name, no_wait, cluster, .. } => {
-            admin::drain(&observe(cluster)?, &name, !no_wait).await
+            admin::drain(&observe(cluster).await?, &name, !no_wait).await
         }
-        Command::Remove { name, cluster } => admin::remove(&observe(cluster)?, &name).await,
-        Command::Vouch { names, cluster } => admin::vouch(&observe(cluster)?, &names).await,
+        Command::Remove { name, cluster } => admin::remove(&observe(cluster).await?, &name).await,
+        Command::Vouch { names, cluster } => admin::vouch(&observe(cluster).await?, &names).await,
         Command::AcknowledgeLoss { names, cluster } => {
-            admin::acknowledge_loss(&observe(cluster)?, &names).await
+            admin::acknowledge_loss(&observe(cluster).await?, &names).await
         }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
         Command::RebuildMetadata { sources, lost, cluster } => {
-            offline::rebuild_metadata(&observe(cluster)?, sources, &lost).await
+            offline::rebuild_metadata(&observe(cluster).await?, sources, &lost).await
         }
         Command::Certs { out, hosts } => {
             secrets::create(&out, &hosts)?;
@@ -265,7 +267,18 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
     }
 }
 
-pub fn observe(locate: Locate) -> anyhow::Result<Observer> {
+/// For a tool that acts on the cluster. A copied folder's addresses and secrets lead to the original.
+pub async fn observe(locate: Locate) -> anyhow::Result<Observer> {
+    let observer = connect(locate)?;
+    if let Some(dir) = &observer.dir
+        && let Some(other) = observer.observe(false).await.other_home
+    {
+        anyhow::bail!("the cluster in {other} runs at the addresses of {}", dir.display());
+    }
+    Ok(observer)
+}
+
+fn connect(locate: Locate) -> anyhow::Result<Observer> {
     let dir = locate.dir.clone();
     Observer::connect(locate.cluster()?, dir.as_deref())
 }

@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 /// The cluster's database nodes, with the fresh replicas before the writer.
 async fn replicas_first(cluster: Locate) -> anyhow::Result<Target> {
-    let observer = crate::cli::observe(cluster)?;
+    let observer = crate::cli::observe(cluster).await?;
     let status = observer.observe(false).await;
     let mut target = own_target(&observer.cluster, &status)?;
 

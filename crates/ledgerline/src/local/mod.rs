@@ -2,6 +2,7 @@
 //!
 //! The folder holds `cluster.toml`, `secrets/`, `data/NAME/`, `logs/NAME.log` and `run/NAME.pid`.
 
+mod home;
 mod plan;
 mod process;
 
@@ -15,6 +16,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
+pub use home::Home;
 pub use plan::{Shape, ZONES};
 pub use process::{Process, await_record};
 use process::{State, last_words};
@@ -51,7 +53,10 @@ pub async fn up(dir: &Path, shape: &Shape) -> anyhow::Result<Cluster> {
     let cluster = shape.plan(dir)?;
     for node in &cluster.nodes {
         if !is_running(dir, node).await? {
-            check_ports(node).context("choose other ports with --port")?;
+            check_ports(node).context(
+                "choose other ports with --port; for a copy of a cluster, first see \"Copying a \
+                 cluster\" in the operations guide",
+            )?;
         }
     }
     let cluster = plan::save(&cluster, dir)?;

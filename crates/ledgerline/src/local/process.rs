@@ -9,6 +9,7 @@ use std::process::{Command, Stdio};
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::home::{self, Home};
 use crate::config::LOCAL_FILE;
 
 /// The kernel's flag for a task that has begun to exit.
@@ -56,7 +57,7 @@ fn pid_file(dir: &Path, name: &str) -> PathBuf {
     dir.join("run").join(format!("{name}.pid"))
 }
 
-/// Apart from the id, so that `kill $(cat NAME.pid)` signals nothing else.
+/// Apart from the id, so that `kill $(cat NAME.pid)` signals nothing else. Its second line is the [`Home`].
 fn start_time_file(dir: &Path, name: &str) -> PathBuf {
     dir.join("run").join(format!("{name}.started"))
 }
@@ -74,13 +75,15 @@ impl Process {
         command.args(["node", name, "--config"]).arg(std::path::absolute(dir.join(LOCAL_FILE))?);
         let (input, mut go_ahead) = std::io::pipe()?;
         command.env(AWAIT_RECORD, "1").stdin(input);
+        let home = serde_json::to_string(&Home::of(dir)?)?;
+        command.env(home::VARIABLE, &home);
         // In a group of its own, so that Ctrl-C reaches only the command that started it.
         command.stdout(Stdio::null()).stderr(log).process_group(0);
         let mut child =
             tokio::process::Command::from(command).spawn().context("cannot start a node")?;
         let pid = child.id().context("a new process has an id")?;
         let started = stat(pid).map_or(0, |stat| stat.started);
-        fs::write(start_time_file(dir, name), format!("{started}\n"))?;
+        fs::write(start_time_file(dir, name), format!("{started}\n{home}\n"))?;
         fs::write(pid_file(dir, name), format!("{pid}\n"))?;
         // This fails only if the node has ended already, which our caller watches for.
         go_ahead.write_all(b"\n").ok();
@@ -88,12 +91,15 @@ impl Process {
         Ok(Self { pid, started })
     }
 
-    /// The process last started for a node, unless it is gone.
+    /// The process last started for a node, unless it is gone, or `dir` is a copy of its folder.
     pub fn find(dir: &Path, name: &str) -> Option<Self> {
         let pid = fs::read_to_string(pid_file(dir, name)).ok()?.trim().parse().ok()?;
-        let started = fs::read_to_string(start_time_file(dir, name)).ok()?.trim().parse().ok()?;
-        let process = Self { pid, started };
-        (process.state() != State::Gone).then_some(process)
+        let text = fs::read_to_string(start_time_file(dir, name)).ok()?;
+        let (started, home) = text.split_once('\n')?;
+        let process = Self { pid, started: started.parse().ok()? };
+        // An older build wrote no home.
+        let is_ours = serde_json::from_str::<Home>(home).map_or(true, |home| home.is(dir));
+        (is_ours && process.state() != State::Gone).then_some(process)
     }
 
     pub fn running(dir: &Path, name: &str) -> Option<Self> {

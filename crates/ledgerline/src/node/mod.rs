@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::config::{Cluster, Node, Role};
 use crate::control::{Answer, Call, Controlled};
+use crate::local::Home;
 use crate::logging::{self, Recent};
 use crate::status::Report;
 use crate::{console, http, metadata};
@@ -190,6 +191,7 @@ impl Controls {
             (Call::Report { history }, db) => Answer::Report(Box::new(Report {
                 name: self.name.clone(),
                 pid: std::process::id(),
+                home: Home::of_this_process(),
                 events: if history { self.recent.events() } else { Vec::new() },
                 db: db.map(|db| db.report(history)),
             })),

@@ -69,6 +69,7 @@ pub(super) fn status(
             .cloned()
             .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
+        other_home: seen.iter().find_map(|it| it.other_home.clone()),
     };
     let blockage = match holder {
         Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),

@@ -32,6 +32,10 @@ pub(super) fn problems(
     findings: Findings<'_>,
     records: Result<&Records, &String>,
 ) -> Vec<Problem> {
+    if let Some(other) = &status.other_home {
+        let remedy = "If this folder is a copy, see \"Copying a cluster\" in the operations guide.";
+        return vec![problem(format!("The cluster in {other} runs at these addresses."), remedy)];
+    }
     let is_anything_running = status.nodes.iter().any(|node| node.pid.is_some());
     if findings.is_local && !is_anything_running {
         return vec![problem("The cluster is stopped.", "`ledgerline up` starts it.")];

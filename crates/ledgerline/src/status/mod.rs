@@ -16,6 +16,7 @@ use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::config::Address;
+use crate::local::Home;
 use crate::logging::Event;
 pub use observer::Observer;
 
@@ -29,6 +30,8 @@ const STALL: Duration = Duration::from_secs(2);
 pub struct Report {
     pub name: String,
     pub pid: u32,
+    #[serde(default)]
+    pub home: Option<Home>,
     pub events: Vec<Event>,
     pub db: Option<DbReport>,
 }
@@ -159,6 +162,9 @@ pub struct Status {
     pub traffic: Vec<Second>,
     /// The writer's stages of a commit, in order.
     pub stages: Vec<StageTime>,
+    /// Another local cluster's folder, whose nodes answer under this one's names and addresses.
+    #[serde(skip)]
+    pub other_home: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

@@ -44,6 +44,8 @@ pub(super) struct Sighting {
     pub pid: Option<u32>,
     /// If so, a node without a `pid` is surely not running.
     pub is_local: bool,
+    /// The folder of what answered in the node's place.
+    pub other_home: Option<String>,
 }
 
 pub(super) struct Records {
@@ -131,11 +133,15 @@ impl Observer {
 
     async fn sight(&self, members: Vec<Member>, history: bool) -> Vec<Sighting> {
         join_all(members.into_iter().map(|member| async move {
-            let report =
+            let mut report =
                 self.report(&member.address, history).await.filter(|it| it.name == member.name);
+            let is_foreign = |report: &mut Report| {
+                report.home.as_ref().zip(self.dir.as_ref()).is_some_and(|(home, dir)| !home.is(dir))
+            };
+            let other_home = report.take_if(is_foreign).and_then(|it| Some(it.home?.path));
             let local = || Some(Process::running(self.dir.as_ref()?, &member.name)?.pid);
             let pid = report.as_ref().map(|report| report.pid).or_else(local);
-            Sighting { member, report, pid, is_local: self.dir.is_some() }
+            Sighting { member, report, pid, is_local: self.dir.is_some(), other_home }
         }))
         .await
     }

@@ -19,6 +19,7 @@ mod repair;
 mod replicas;
 mod rollback;
 mod schema_changes;
+mod slips;
 mod small_cache;
 mod switchover;
 mod tools;

@@ -1,0 +1,19 @@
+# O8: commands on a copied folder acted on the original
+
+## How it showed
+A running local cluster's folder was copied. `up` on the copy started nothing and reported success, `DROP TABLE` in
+`psql --dir COPY` dropped the original's table, and `down` on the copy stopped the original.
+
+## Cause
+A process was known by its id and start time, and a node by its name and address. A copy has all four.
+
+## Fix
+The folder's path, device and inode are recorded beside the start time, and given to the node, which repeats them in its
+reports. A process or a report from another folder is not the cluster's own. `status --dir` says whose it is, and the
+other tools refuse. The folder counts as the same if either its path or its inode is, so that it can be renamed.
+
+## Cost
+A tool that is given `--dir` asks the nodes once more before it begins, which takes 0.8 s if one is paused.
+
+## Test
+`commands_on_a_copied_folder_leave_the_original_alone` in the cluster suite's `slips.rs`.
