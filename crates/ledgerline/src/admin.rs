@@ -86,7 +86,10 @@ pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
     }
     match &observer.dir {
         Some(dir) => local::forget(dir, name).await?,
-        None => drop(observer.caller.call(&node.address, &Call::Stop, STOP_LIMIT).await),
+        None => {
+            let stop = Call::Stop { name: name.to_owned() };
+            observer.caller.call(&node.address, &stop, STOP_LIMIT).await;
+        }
     }
     if node.role == NodeRole::Storage {
         admin::remove(&*observer.meta, name).await?;

@@ -31,8 +31,10 @@ pub enum Call {
     HandOver {
         to: Option<String>,
     },
-    /// As on SIGTERM.
-    Stop,
+    /// As on SIGTERM. Another node may have been given the address since.
+    Stop {
+        name: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -200,7 +200,10 @@ impl Controls {
                 Err(error) => Answer::Refused(error.to_string()),
             },
             (Call::HandOver { .. }, None) => Answer::Refused("this is not a database node".into()),
-            (Call::Stop, _) => {
+            (Call::Stop { name }, _) if name != self.name => {
+                Answer::Refused(format!("this is {}, not {name}", self.name))
+            }
+            (Call::Stop { .. }, _) => {
                 self.stop.notify_one();
                 Answer::Stopping
             }

@@ -33,3 +33,28 @@ async fn commands_on_a_copied_folder_leave_the_original_alone() {
     }
     assert_eq!(query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap(), "0");
 }
+
+/// Replaces the first `old` that follows `after` in the cluster's file.
+fn edit_file(cluster: &Cluster, after: &str, old: &str, new: &str) {
+    let path = cluster.dir.join("cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let (head, tail) = text.split_at(text.find(after).unwrap());
+    std::fs::write(path, head.to_owned() + &tail.replacen(old, new, 1)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_dead_node_does_not_stop_the_one_that_has_its_address() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 8").await;
+    let dead = cluster.until_healthy().await.with_role("replica")[0].name.clone();
+    cluster.kill(&[&dead]).await;
+    edit_file(&cluster, &dead, &dead, "db-new");
+    cluster.start(&["db-new"]).await;
+    cluster.until_status("it answers", |status| status.node("db-new").up).await;
+
+    let config = cluster.dir.join("cluster.toml");
+    succeed(ledgerline(&format!("remove {dead} --config")).arg(&config)).await;
+    cluster.until_healthy().await;
+    assert!(cluster.status().await.node("db-new").up, "{}", cluster.log("db-new"));
+    succeed(ledgerline("remove db-new --config").arg(&config)).await;
+    cluster.until_gone("db-new").await;
+}
