@@ -32,6 +32,7 @@ pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Resul
         match admin::segments_on(&*observer.meta, name).await {
             Ok(0) => break,
             Ok(left) => bar.set_position(total.saturating_sub(left as u64)),
+            Err(error @ admin::Error::Emptied) => bail!(error),
             Err(_) => bar.tick(),
         }
         sleep(DRAIN_POLL).await;

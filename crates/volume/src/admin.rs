@@ -24,6 +24,8 @@ pub enum Error {
     NoLoss(String),
     #[error("the metadata cannot be rebuilt safely")]
     Unsafe(#[from] rebuild::Unsafe),
+    #[error("the metadata store has been emptied; see `ledgerline status`, and then try again")]
+    Emptied,
     #[error("the metadata store already holds a volume")]
     NotEmpty,
 }
@@ -57,8 +59,16 @@ pub async fn acknowledge_loss(store: &dyn Store, name: &str) -> Result<LostCommi
 }
 
 /// How many segments, voting or being built, the recorded layout has on the node.
+///
+/// A store without a volume proves the node empty only if the cluster is new. It then has the cluster's
+/// id and the node's registration; one that is being put back gets its id after its volume.
 pub async fn segments_on(store: &dyn Store, name: &str) -> Result<usize, Error> {
-    let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else { return Ok(0) };
+    let is_known = meta::read::<u64>(store, CLUSTER_KEY).await?.is_some()
+        && meta::read::<Registration>(store, &format!("{STORAGE_PREFIX}{name}")).await?.is_some();
+    let Some(state) = meta::read::<VolumeState>(store, VOLUME_KEY).await? else {
+        let is_still_known = is_known && meta::read::<u64>(store, CLUSTER_KEY).await?.is_some();
+        return if is_still_known { Ok(0) } else { Err(Error::Emptied) };
+    };
     let layout = state.value.layout;
     let segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
     Ok(segments.filter(|segment| layout.nodes[&segment.node].name == name).count())

@@ -237,3 +237,17 @@ fn a_node_that_is_removed_and_at_once_started_again_is_used_again() {
         stage.heal_and_audit().await;
     });
 }
+
+#[test]
+fn an_emptied_store_does_not_show_a_node_to_be_empty() {
+    play(spare_nodes, async |stage| {
+        let node = stage.voters(0)[0].clone();
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        let refusal = admin::segments_on(&*stage.bystander, node.name()).await.unwrap_err();
+        assert!(refusal.to_string().contains("emptied"), "{refusal}");
+    });
+}
