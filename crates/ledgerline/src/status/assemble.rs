@@ -25,6 +25,12 @@ pub(super) fn status(
     records: Result<Records, String>,
     password: Option<&str>,
 ) -> Status {
+    // Placement goes by the zone that a node registered, whatever the file says now.
+    for Sighting { member, .. } in &mut seen {
+        if let Some(entry) = records.as_ref().ok().and_then(|it| it.storage.get(&member.name)) {
+            member.zone = Some(entry.zone.clone());
+        }
+    }
     // Shorter names first puts db-2 before db-10.
     seen.sort_by_key(|Sighting { member, .. }| {
         let zone = member.zone.clone().filter(|_| member.role == Role::Storage);
@@ -84,6 +90,10 @@ pub(super) fn status(
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
+    if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
+        status.problems.extend(records.iter().flat_map(|it| diagnose::misplaced(cluster, it)));
+    }
+    status.problems.extend(fleet.and_then(|fleet| diagnose::namesakes(&fleet.storage)));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     if status.writable {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
-use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason};
+use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
 
 use super::observer::Records;
 use super::render::count;
 use super::{DbReport, NodeRole, NodeView, Problem, Status, Trouble};
+use crate::config::Cluster;
 
 const NAMED_NODES: usize = 5;
 /// Under load even a fresh snapshot has some log after it, which is no news.
@@ -129,6 +130,45 @@ pub(super) fn read_only_store(error: &str) -> Problem {
         format!("The metadata store answers reads but takes no writes: {error}."),
         "Failover, repair and node starts wait for it. See MetadataUnreachable in the runbook.",
     )
+}
+
+/// Nodes that last started in another zone, or at another address, than the file gives them.
+pub(super) fn misplaced(cluster: &Cluster, records: &Records) -> Option<Problem> {
+    let listed = BTreeMap::from_iter(cluster.nodes.iter().map(|node| (&node.name, node)));
+    let differences = records.members().into_iter().filter_map(|registered| {
+        let (name, node) = listed.get_key_value(&registered.name)?;
+        match (&registered.zone, &node.zone) {
+            (Some(used), Some(listed)) if used != listed => {
+                Some(format!("{name} is in zone {used}, not {listed}"))
+            }
+            _ => (registered.address != *node.advertised())
+                .then(|| format!("{name} is at {}, not {}", registered.address, node.advertised())),
+        }
+    });
+    let remedy = "Correct the file, or restart the node from it. A storage node changes zone only by \
+                  being removed and added anew. If a copy of the node runs there, stop that first.";
+    let differences = name_some(differences.collect())?;
+    Some(problem(format!("Registered otherwise than the file says: {differences}."), remedy))
+}
+
+/// Names under which two disks answer the writer (R14). `disks` is sorted by name.
+pub(super) fn namesakes(disks: &[StorageStatus]) -> Option<Problem> {
+    let up = Vec::from_iter(disks.iter().filter(|disk| disk.state == StorageState::Up));
+    let pairs =
+        up.windows(2).filter(|it| it[0].name == it[1].name && it[0].address != it[1].address);
+    let pairs =
+        pairs.map(|it| format!("{} at {} and {}", it[0].name, it[0].address, it[1].address));
+    let remedy = "The later one is given no segments. Stop one, and restart the other.";
+    Some(problem(format!("Two nodes run under one name: {}.", name_some(pairs.collect())?), remedy))
+}
+
+/// The first few, unless there are none.
+fn name_some(mut all: Vec<String>) -> Option<String> {
+    if all.len() > NAMED_NODES {
+        let more = all.split_off(NAMED_NODES).len();
+        all.push(format!("and {more} more"));
+    }
+    (!all.is_empty()).then(|| all.join("; "))
 }
 
 pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {

@@ -164,7 +164,7 @@ impl Observer {
 }
 
 impl Records {
-    fn members(&self) -> Vec<Member> {
+    pub fn members(&self) -> Vec<Member> {
         let member = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
             let (name, zone, http) = (name.clone(), Some(zone.clone()), http.clone());
             Some(Member {

@@ -2,7 +2,7 @@
 
 use tokio::process::Command;
 
-use crate::harness::{Cluster, complaint, ledgerline, query, run, succeed};
+use crate::harness::{Cluster, Status, complaint, ledgerline, query, run, succeed};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -57,4 +57,15 @@ async fn removing_a_dead_node_does_not_stop_the_one_that_has_its_address() {
     assert!(cluster.status().await.node("db-new").up, "{}", cluster.log("db-new"));
     succeed(ledgerline("remove db-new --config").arg(&config)).await;
     cluster.until_gone("db-new").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_the_zone_that_placement_uses_and_says_that_the_file_differs() {
+    let cluster = Cluster::up("--storage-nodes 9 --replicas 0 --groups 8").await;
+    cluster.until_healthy().await;
+    edit_file(&cluster, "store-b3", "zone = \"b\"", "zone = \"a\"");
+    let has_records = |it: &Status| it.writable && !it.complaints().contains("metadata store");
+    let status = cluster.until_status("the store answers", has_records).await;
+    assert_eq!(status.node("store-b3").zone.as_deref(), Some("b"));
+    assert!(status.complaints().contains("store-b3 is in zone b, not a"), "{status:?}");
 }
