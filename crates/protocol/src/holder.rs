@@ -91,6 +91,8 @@ pub struct Holder {
     recent: VecDeque<Tails>,
     /// Nodes whose acknowledgments were struck out when their disks went.
     forgotten: BTreeSet<NodeId>,
+    /// The boots that have lacked nothing at some review since they were last away.
+    caught_up: BTreeMap<NodeId, u64>,
     floor: Lsn,
     /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
     working_until: Instant,
@@ -145,6 +147,7 @@ impl Holder {
             fan_out,
             recent: VecDeque::new(),
             forgotten: BTreeSet::new(),
+            caught_up: BTreeMap::new(),
             floor: Lsn::ZERO,
             working_until: now,
             due: Due { last_tick: now, ..Due::default() },

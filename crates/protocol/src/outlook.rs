@@ -73,6 +73,8 @@ mod tests {
             draining: false,
             segments,
             segments_behind: 0,
+            catching_up: false,
+            boot: None,
             newcomers: 0,
             health: Health { live_bytes, copy_bytes_per_second: rate, ..Health::default() },
         };

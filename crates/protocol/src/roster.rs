@@ -167,6 +167,11 @@ impl Roster {
         self.attentive_since = now;
     }
 
+    /// Whether we have listened for long enough that a node's silence means something.
+    pub fn has_listened(&self, now: Instant) -> bool {
+        now.since(self.attentive_since) >= UP_WITHIN
+    }
+
     pub fn start_vouching(&mut self) {
         self.vouching = true;
         for contact in self.contacts.values_mut() {

@@ -91,6 +91,9 @@ pub struct FleetStatus {
     pub durable: Lsn,
     pub floor: Lsn,
     pub relays: bool,
+    /// Recovery has only just begun, so a node that has not been heard may well be up.
+    #[serde(default)]
+    pub early: bool,
     /// Each group's reachable voting segments.
     pub copies: Vec<u8>,
     /// By name. A name appears twice while a lost disk's segments are being replaced.
@@ -117,6 +120,13 @@ pub struct StorageStatus {
     /// Voting segments, and how many of those are filling holes.
     pub segments: u32,
     pub segments_behind: u32,
+    /// It has been behind ever since it was last away or restarted. Otherwise, segments that are
+    /// behind lack only a moment's slices.
+    #[serde(default)]
+    pub catching_up: bool,
+    /// The last boot that was heard, as its registration numbers it.
+    #[serde(default)]
+    pub boot: Option<u64>,
     /// Segments being built here.
     pub newcomers: u32,
     pub health: Health,

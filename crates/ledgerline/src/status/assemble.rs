@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::layout::WRITE_QUORUM;
+use ledgerline_protocol::metadata::Registration;
 use ledgerline_protocol::outlook;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
@@ -48,7 +49,7 @@ pub(super) fn status(
         .find(|db| db.volume.role != VolumeRole::Replica && db.volume.epoch == epoch);
     let fleet = holder.and_then(|db| db.volume.fleet.as_ref());
 
-    let nodes = views(&seen, holder, password);
+    let nodes = views(&seen, holder, records.as_ref().ok(), password);
     let copies = copies(fleet, records.as_ref().ok(), &nodes);
     let mut by_copies = BTreeMap::new();
     copies.iter().for_each(|&copies| *by_copies.entry(copies).or_default() += 1);
@@ -78,7 +79,7 @@ pub(super) fn status(
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
     };
     let blockage = match holder {
-        Some(_) => fleet.and_then(|fleet| fleet.blockage.as_ref()),
+        Some(_) => fleet.filter(|fleet| !fleet.early).and_then(|fleet| fleet.blockage.as_ref()),
         None => databases.iter().find_map(|db| db.volume.blockage.as_ref()),
     };
     let registrations = records.iter().flat_map(|records| records.storage.values());
@@ -106,7 +107,12 @@ pub(super) fn status(
     status
 }
 
-fn views(seen: &[Sighting], holder: Option<&DbReport>, password: Option<&str>) -> Vec<NodeView> {
+fn views(
+    seen: &[Sighting],
+    holder: Option<&DbReport>,
+    records: Option<&Records>,
+    password: Option<&str>,
+) -> Vec<NodeView> {
     let mut disks = BTreeMap::<&str, Vec<&StorageStatus>>::new();
     for disk in holder.iter().flat_map(|db| &db.volume.fleet).flat_map(|fleet| &fleet.storage) {
         disks.entry(&disk.name).or_default().push(disk);
@@ -117,7 +123,7 @@ fn views(seen: &[Sighting], holder: Option<&DbReport>, password: Option<&str>) -
             view.describe_db(db, holder);
         }
         if let Some(disks) = disks.get(&*view.name) {
-            view.describe_storage(disks);
+            view.describe_storage(disks, records.and_then(|it| it.storage.get(&view.name)));
         }
         view
     };
@@ -147,15 +153,23 @@ fn copies(fleet: Option<&FleetStatus>, records: Option<&Records>, nodes: &[NodeV
             seats.iter().filter(|it| answering.contains(&it.voter.node)).count() as u8
         }))
     });
-    let unnoticed =
-        |disk: &StorageStatus| disk.state == StorageState::Up && !up.contains(&disk.name);
-    match (fleet, reached) {
+    let unnoticed = |disk: &StorageStatus| {
+        let registered = records.and_then(|records| records.storage.get(&disk.name));
+        disk.state == StorageState::Up
+            && (!up.contains(&disk.name) || is_replaced(disk, registered))
+    };
+    match (fleet.filter(|fleet| !fleet.early), reached) {
         (Some(fleet), Some(reached)) if fleet.storage.iter().any(unnoticed) => {
             fleet.copies.iter().zip(reached).map(|(&heard, reached)| heard.min(reached)).collect()
         }
         (Some(fleet), _) => fleet.copies.clone(),
         (None, reached) => reached.into_iter().flatten().collect(),
     }
+}
+
+/// Whether another disk has started at this one's address. One that started elsewhere may be a twin.
+fn is_replaced(disk: &StorageStatus, registered: Option<&Registration>) -> bool {
+    registered.is_some_and(|entry| entry.id != disk.id && entry.address == disk.address)
 }
 
 fn events(seen: &[Sighting]) -> Vec<Event> {
@@ -299,13 +313,18 @@ impl NodeView {
     }
 
     /// A node has two disks on record while the segments of a lost one are being replaced.
-    fn describe_storage(&mut self, disks: &[&StorageStatus]) {
+    ///
+    /// The writer takes a second to miss a process, so it may still speak of the one before `registered`.
+    fn describe_storage(&mut self, disks: &[&StorageStatus], registered: Option<&Registration>) {
         let Some(disk) = disks.iter().min_by_key(|disk| disk.state == StorageState::DiskLost)
         else {
             return;
         };
-        let lost =
-            disks.iter().any(|disk| disk.state == StorageState::DiskLost && disk.segments > 0);
+        let is_gone = |disk: &StorageStatus| {
+            disk.state == StorageState::DiskLost || is_replaced(disk, registered)
+        };
+        let lost = disks.iter().any(|disk| is_gone(disk) && disk.segments > 0);
+        let restarted = registered.zip(disk.boot).is_some_and(|(entry, heard)| entry.boot > heard);
         self.segments = Some(disk.segments);
         self.stored_bytes = Some(disk.health.stored_bytes);
         self.draining = disk.draining;
@@ -316,6 +335,7 @@ impl NodeView {
             StorageState::DiskFull => (Some(Trouble::DiskFull), "disk full, "),
             _ if lost => (Some(Trouble::DiskLost), "data lost, "),
             StorageState::Away { .. } => (Some(Trouble::CutOff), "not heard by the writer, "),
+            _ if restarted || disk.catching_up => (Some(Trouble::CatchingUp), ""),
             _ if disk.health.short_of_room => (Some(Trouble::NearlyFull), "disk nearly full, "),
             _ if disk.slow => (Some(Trouble::Slow), "slow, "),
             _ if disk.draining => (None, "draining, "),
@@ -332,5 +352,75 @@ impl NodeView {
             (0, behind) => format!("{behind} catching up"),
             (arriving, _) => format!("{arriving} arriving"),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::NodeId;
+
+    use super::super::Report;
+    use super::super::observer::Member;
+    use super::*;
+
+    fn disk() -> StorageStatus {
+        StorageStatus {
+            id: NodeId(1),
+            name: "store-a1".to_owned(),
+            zone: "a".to_owned(),
+            address: String::new(),
+            state: StorageState::Up,
+            slow: false,
+            draining: false,
+            segments: 4,
+            segments_behind: 0,
+            catching_up: false,
+            boot: Some(1),
+            newcomers: 0,
+            health: Default::default(),
+        }
+    }
+
+    /// Of a node that answers, and has registered `id` and `boot`.
+    fn trouble(disk: StorageStatus, id: u64, boot: u64) -> Option<Trouble> {
+        let (name, address) = (disk.name.clone(), Address::loopback(1));
+        let registered = serde_json::json!({
+            "id": id, "zone": "a", "address": "", "boot": boot, "condemned": [], "draining": false
+        });
+        let report = Report { name: name.clone(), pid: 1, home: None, events: vec![], db: None };
+        let role = Role::Storage;
+        let member = Member { name, role, zone: None, address, sql: None, http: None, data: None };
+        let seen =
+            Sighting { member, report: Some(report), pid: None, is_local: true, other_home: None };
+        let mut view = NodeView::new(&seen, None);
+        view.describe_storage(&[&disk], Some(&serde_json::from_value(registered).unwrap()));
+        view.trouble
+    }
+
+    #[test]
+    fn a_node_is_well_only_if_the_writer_knows_its_disk_and_boot_and_it_has_caught_up() {
+        assert!(trouble(disk(), 1, 1).is_none());
+        assert!(trouble(disk(), 2, 2) == Some(Trouble::DiskLost));
+        assert!(trouble(disk(), 1, 2) == Some(Trouble::CatchingUp));
+        let behind = StorageStatus { catching_up: true, ..disk() };
+        assert!(trouble(behind, 1, 1) == Some(Trouble::CatchingUp));
+    }
+
+    #[test]
+    fn a_holder_that_has_only_just_begun_is_not_asked_how_many_copies_there_are() {
+        let fleet = |early| FleetStatus {
+            recovery_step: Some("fencing".to_owned()),
+            durable: Default::default(),
+            floor: Default::default(),
+            relays: false,
+            early,
+            copies: vec![0],
+            storage: Vec::new(),
+            blockage: None,
+            headroom_bytes: 0,
+            short_of_room: false,
+        };
+        assert_eq!(copies(Some(&fleet(false)), None, &[]), [0]);
+        assert!(copies(Some(&fleet(true)), None, &[]).is_empty());
     }
 }

@@ -290,6 +290,9 @@ fn explain(trouble: Trouble, role: NodeRole) -> (&'static str, &'static str) {
         (Trouble::DiskLost, _) => {
             ("Disk found empty, old or damaged", "Its segments are being rebuilt from peers.")
         }
+        (Trouble::CatchingUp, _) => {
+            ("Catching up", "Some commits have fewer than six copies. Stop no other node yet.")
+        }
         (Trouble::Slow, _) => {
             ("Slow disk", "Commits do not wait for it. It is drained if it stays slow.")
         }

@@ -210,6 +210,8 @@ pub enum Trouble {
     DiskFull,
     NearlyFull,
     DiskLost,
+    /// It has restarted, or been away, and does not yet hold all that it should.
+    CatchingUp,
     Slow,
     /// A database node that should serve, and does not let a client in.
     RefusingLogins,

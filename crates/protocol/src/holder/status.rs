@@ -1,6 +1,6 @@
 //! The holder's account of the fleet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -39,6 +39,7 @@ impl Holder {
             );
         }
         let mut storage: Vec<StorageStatus> = nodes.into_values().collect();
+        storage.iter_mut().for_each(|it| it.catching_up &= it.segments_behind > 0);
         storage.sort_by(|a, b| a.name.cmp(&b.name));
         let (recovery_step, durable) = match &self.phase {
             Phase::Recovering(recovery) => {
@@ -54,11 +55,29 @@ impl Holder {
             durable,
             floor,
             relays,
+            early: !self.is_open() && !self.roster.has_listened(now),
             copies,
             storage,
             blockage,
             headroom_bytes,
             short_of_room,
+        }
+    }
+
+    pub(super) fn note_who_has_caught_up(&mut self, now: Instant) {
+        let Some(older) = self.recent.front() else { return };
+        let mut behind = BTreeSet::new();
+        for (group, seats) in self.state.layout.iter() {
+            let lacking =
+                seats.iter().filter(|it| self.quorum.complete(it.voter.id) < older.of(group));
+            behind.extend(lacking.map(|seat| seat.voter.node));
+        }
+        self.caught_up.retain(|&node, _| self.roster.answers(now, node));
+        for &node in self.state.layout.nodes.keys().filter(|node| !behind.contains(node)) {
+            if let Some(contact) = self.roster.get(node).filter(|_| self.roster.answers(now, node))
+            {
+                self.caught_up.insert(node, contact.mark.boot);
+            }
         }
     }
 
@@ -90,6 +109,8 @@ impl Holder {
             draining: self.repair.is_leaving(now, &self.roster, id),
             segments: 0,
             segments_behind: 0,
+            catching_up: self.caught_up.get(&id) != Some(&contact.mark.boot),
+            boot: Some(contact.mark.boot),
             newcomers: 0,
             health: contact.health,
         }

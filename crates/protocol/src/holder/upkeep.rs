@@ -85,6 +85,7 @@ impl Holder {
             }
             self.recent.push_back(target.clone());
             self.due.catch_up = true;
+            self.note_who_has_caught_up(now);
         }
         if self.proposed.is_none() {
             let layout = self.next_layout(now);

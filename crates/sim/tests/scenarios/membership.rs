@@ -8,7 +8,7 @@ use ledgerline_sim::plan::Plan;
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_volume::admin;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, spare_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 
 fn twelve_groups(plan: &mut Plan) {
     (plan.groups, plan.nodes_by_zone) = (12, [3; 3]);
@@ -249,5 +249,23 @@ fn an_emptied_store_does_not_show_a_node_to_be_empty() {
         stage.wait(SECOND).await;
         let refusal = admin::segments_on(&*stage.bystander, node.name()).await.unwrap_err();
         assert!(refusal.to_string().contains("emptied"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_node_that_returns_is_said_to_be_catching_up_until_it_has() {
+    play(six_nodes, async |stage| {
+        let away = stage.named("a1");
+        let catching_up = || {
+            let fleet = stage.writer().unwrap().status().unwrap().fleet.unwrap();
+            Vec::from_iter(fleet.storage.into_iter().filter(|it| it.catching_up).map(|it| it.name))
+        };
+        away.power_off();
+        stage.longest_commit(2 * SECOND).await;
+        stage.lose(|sent| sent.is_between_peers());
+        stage.boot(&away);
+        stage.always("it is behind", 5 * SECOND, || catching_up() == ["a1"]).await;
+        stage.stop_steering();
+        stage.until("it has caught up", || catching_up().is_empty()).await;
     });
 }
