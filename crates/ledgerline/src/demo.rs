@@ -78,12 +78,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         || std::env::temp_dir().join(format!("ledgerline-demo-{:08x}", rand::random::<u32>()));
     let dir = args.dir.clone().unwrap_or_else(temporary);
     let mut signals = Signals::watch()?;
+    let found_running = local::processes(&dir).unwrap_or_default();
     let outcome = tokio::select! {
         outcome = show(&args, dir.clone()) => outcome,
         _ = signals.next() => Ok(()),
     };
     // This fails only if there never was a cluster, which `outcome` explains better.
-    local::down(&dir).await.ok();
+    local::down_except(&dir, &found_running).await.ok();
     if args.dir.is_none() {
         std::fs::remove_dir_all(&dir).ok();
     }

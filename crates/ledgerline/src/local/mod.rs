@@ -179,10 +179,20 @@ pub async fn stop(processes: Vec<Process>, first: Signal) -> anyhow::Result<()> 
     bail!("some processes have not ended, even on SIGKILL; a disk may be stuck")
 }
 
-pub async fn down(dir: &Path) -> anyhow::Result<()> {
+pub fn processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
     let cluster = Cluster::read_local(dir)?;
+    Ok(cluster.nodes.iter().filter_map(|node| Process::find(dir, &node.name)).collect())
+}
+
+pub async fn down(dir: &Path) -> anyhow::Result<()> {
+    down_except(dir, &[]).await
+}
+
+pub async fn down_except(dir: &Path, spared: &[Process]) -> anyhow::Result<()> {
+    // This explains a folder that holds no cluster better than the lock would.
+    Cluster::read_local(dir)?;
     let _locked = lock(dir)?;
-    let processes = cluster.nodes.iter().filter_map(|node| Process::find(dir, &node.name));
+    let processes = processes(dir)?.into_iter().filter(|process| !spared.contains(process));
     // SIGINT rather than SIGTERM, as there is nobody to hand over to.
     stop(processes.collect(), Signal::INT).await
 }

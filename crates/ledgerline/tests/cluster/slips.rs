@@ -69,3 +69,11 @@ async fn status_shows_the_zone_that_placement_uses_and_says_that_the_file_differ
     assert_eq!(status.node("store-b3").zone.as_deref(), Some("b"));
     assert!(status.complaints().contains("store-b3 is in zone b, not a"), "{status:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_demo_that_refuses_to_run_leaves_the_cluster_in_its_folder_running() {
+    let cluster = Cluster::up(SMALL).await;
+    let demo = format!("demo --console-port {}", cluster.site.spare_port(0));
+    assert!(complaint(&mut cluster.command(&demo)).await.contains("running with other settings"));
+    assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_some()));
+}
