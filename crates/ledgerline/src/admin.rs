@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use ledgerline_meta as meta;
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
-use ledgerline_protocol::metadata::DATABASE_PREFIX;
+use ledgerline_protocol::metadata::{DATABASE_PREFIX, Registration, STORAGE_PREFIX};
 use ledgerline_volume::admin;
 use tokio::time::sleep;
 
@@ -18,8 +19,14 @@ const STOP_LIMIT: Duration = Duration::from_secs(2);
 const DRAIN_POLL: Duration = Duration::from_millis(250);
 
 pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
-    check_room(&observer.observe(false).await, name)?;
+    let status = observer.observe(false).await;
+    check_room(observer, &status, name).await?;
     admin::drain(&*observer.meta, name).await?;
+    // Another drain may have counted on this node meanwhile, and both would wait for ever.
+    if let Err(error) = check_room(observer, &status, name).await {
+        admin::undrain(&*observer.meta, name).await?;
+        return Err(error);
+    }
     if !wait {
         return Ok(());
     }
@@ -43,14 +50,21 @@ pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Resul
 }
 
 /// A segment never leaves its zone, and no node holds two of one group.
-fn check_room(status: &Status, name: &str) -> anyhow::Result<()> {
+async fn check_room(observer: &Observer, status: &Status, name: &str) -> anyhow::Result<()> {
     let node = status.node(name)?;
     ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+    if admin::segments_on(&*observer.meta, name).await? == 0 {
+        return Ok(());
+    }
+    // The writer, and so `status`, learns of a drain only a moment later.
+    let registered = meta::read_all::<Registration>(&*observer.meta, STORAGE_PREFIX).await?;
+    let is_draining = |name: &str| registered.iter().any(|it| it.0 == name && it.1.value.draining);
     let others = status.nodes.iter().filter(|other| {
         other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
     });
     ensure!(
-        others.filter(|other| other.up && !other.draining).count() >= COPIES_PER_ZONE,
+        others.filter(|other| other.up && !other.draining && !is_draining(&other.name)).count()
+            >= COPIES_PER_ZONE,
         "zone {} needs two other working storage nodes to take {name}'s segments; add one first",
         node.zone.as_deref().unwrap_or_default()
     );

@@ -1,5 +1,6 @@
 //! Starting: judge the disk against the metadata store (R9), register, and only then listen.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub enum StartError {
          cluster\" in the operations guide"
     )]
     Namesake { name: String, address: String },
+    #[error("the volume has no zone {zone}; its zones are {zones}")]
+    OtherZone { zone: String, zones: String },
     #[error("{0}; see OldMetadata in the runbook")]
     OldMetadata(OldMetadata),
     #[error(transparent)]
@@ -124,6 +127,7 @@ impl Process {
         let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
         let volume = volume.map(|it| it.value);
 
+        check_zone(&config.zone, volume.as_ref())?;
         let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
         known.refuse_namesake(host, cluster).await?;
         let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
@@ -413,6 +417,16 @@ impl Process {
         }
         unreachable!("the tries are unbounded")
     }
+}
+
+/// A node outside the volume's three zones would never be given a segment.
+fn check_zone(zone: &str, volume: Option<&VolumeState>) -> Result<(), StartError> {
+    let nodes = volume.iter().flat_map(|volume| volume.layout.nodes.values());
+    let zones = BTreeSet::from_iter(nodes.map(|node| node.zone.as_str()));
+    if zones.is_empty() || zones.contains(zone) {
+        return Ok(());
+    }
+    Err(StartError::OtherZone { zone: zone.to_owned(), zones: Vec::from_iter(zones).join(", ") })
 }
 
 fn spawn_tasks(store: &Arc<Store>, meta: &Arc<dyn meta::Store>) {

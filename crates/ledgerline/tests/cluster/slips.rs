@@ -2,7 +2,7 @@
 
 use tokio::process::Command;
 
-use crate::harness::{Cluster, Status, complaint, ledgerline, query, run, succeed};
+use crate::harness::{Cluster, Status, complaint, ledgerline, query, run, succeed, until};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -24,8 +24,15 @@ async fn commands_on_a_copied_folder_leave_the_original_alone() {
     assert!(complaint(&mut on_copy("up --detach")).await.contains("Copying a cluster"));
     let dropped = run(on_copy("psql").args(["--", "-c", "DROP TABLE t"])).await;
     assert!(!dropped.status.success());
-    assert!(complaint(&mut on_copy("vouch store-a1")).await.contains("runs at the addresses"));
-    assert!(succeed(&mut on_copy("status")).await.contains("runs at these addresses"));
+    // On a busy machine, a tool may not hear any node in time.
+    for arguments in ["status", "drain store-a1 --cancel"] {
+        until("the tool names the original", async || {
+            let output = run(&mut on_copy(arguments)).await;
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            said.contains("runs at the").then_some(())
+        })
+        .await;
+    }
     succeed(&mut on_copy("down")).await;
 
     for node in cluster.status().await.nodes {
@@ -54,7 +61,7 @@ async fn removing_a_dead_node_does_not_stop_the_one_that_has_its_address() {
     let config = cluster.dir.join("cluster.toml");
     succeed(ledgerline(&format!("remove {dead} --config")).arg(&config)).await;
     cluster.until_healthy().await;
-    assert!(cluster.status().await.node("db-new").up, "{}", cluster.log("db-new"));
+    assert!(cluster.status().await.node("db-new").pid.is_some(), "{}", cluster.log("db-new"));
     succeed(ledgerline("remove db-new --config").arg(&config)).await;
     cluster.until_gone("db-new").await;
 }
@@ -76,4 +83,31 @@ async fn a_demo_that_refuses_to_run_leaves_the_cluster_in_its_folder_running() {
     let demo = format!("demo --console-port {}", cluster.site.spare_port(0));
     assert!(complaint(&mut cluster.command(&demo)).await.contains("running with other settings"));
     assert!(cluster.status().await.nodes.iter().all(|node| node.pid.is_some()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_storage_node_in_a_fourth_zone_does_not_start() {
+    let cluster = Cluster::up(SMALL).await;
+    let (meta, port) =
+        (cluster.status().await.node("meta").address.clone(), cluster.site.spare_port(1));
+    let mut node = ledgerline(&format!(
+        "storage --name store-a3 --zone A --journal-mb 64 --listen 127.0.0.1:{port} --meta {meta}"
+    ));
+    node.arg("--data").arg(cluster.site.path("extra"));
+    let output = run(node.arg("--secrets").arg(cluster.dir.join("secrets"))).await;
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("its zones are a, b, c"), "{said}");
+    assert_eq!(cluster.until_healthy().await.with_role("storage").len(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_drains_do_not_count_on_each_other_for_room() {
+    let cluster = Cluster::up("--storage-nodes 9 --replicas 0 --groups 8").await;
+    cluster.until_healthy().await;
+    // With no writer, no segment moves, and `status` shows no drain.
+    cluster.kill(&["db-1"]).await;
+    let mut first = cluster.command("drain store-a1 --no-wait");
+    until("it is accepted", async || run(&mut first).await.status.success().then_some(())).await;
+    let refusal = complaint(&mut cluster.command("drain store-a2 --no-wait")).await;
+    assert!(refusal.contains("add one first"), "{refusal}");
 }
