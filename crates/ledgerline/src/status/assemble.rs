@@ -59,7 +59,7 @@ pub(super) fn status(
         health: Health::Unavailable,
         headline: String::new(),
         epoch: epoch.0.into(),
-        // An idle writer has no stalled commit to show that a group is short.
+        // The writer may not yet have missed a node that we found gone.
         writable: holder.is_some_and(DbReport::takes_writes)
             && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
         oldest_commit_ms: holder.map_or(0, |db| db.oldest_commit.as_millis() as u64),

@@ -11,6 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::Context;
+use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::outlook::Outlook;
 use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
@@ -64,7 +65,10 @@ pub struct StageTime {
 
 impl DbReport {
     pub fn takes_writes(&self) -> bool {
-        self.volume.role == Role::Writer && self.serves() && !self.is_stalled()
+        // An idle writer has no stalled commit to show that a group is short.
+        let mut copies = self.volume.fleet.iter().flat_map(|fleet| &fleet.copies);
+        let has_quorums = copies.all(|&copies| usize::from(copies) >= WRITE_QUORUM);
+        self.volume.role == Role::Writer && self.serves() && !self.is_stalled() && has_quorums
     }
 
     pub fn is_fresh_replica(&self) -> bool {

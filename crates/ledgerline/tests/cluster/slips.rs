@@ -2,7 +2,7 @@
 
 use tokio::process::Command;
 
-use crate::harness::{Cluster, Status, complaint, ledgerline, query, run, succeed, until};
+use crate::harness::{Cluster, Status, complaint, http, ledgerline, query, run, succeed, until};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -110,4 +110,13 @@ async fn two_drains_do_not_count_on_each_other_for_room() {
     until("it is accepted", async || run(&mut first).await.status.success().then_some(())).await;
     let refusal = complaint(&mut cluster.command("drain store-a2 --no-wait")).await;
     assert!(refusal.contains("add one first"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_writer_that_is_short_of_copies_fails_its_health_check() {
+    let cluster = Cluster::up("--storage-nodes 9 --replicas 0 --groups 32").await;
+    let url = cluster.until_healthy().await.writer().http.clone() + "writer";
+    // Without the store there is no repair. Groups that are not on store-b1 still confirm the lease.
+    cluster.kill(&["meta", "store-a1", "store-a2", "store-a3", "store-b1"]).await;
+    until("the check fails", async || (http(&url, &[]).await.0 == 503).then_some(())).await;
 }
