@@ -133,6 +133,12 @@ fn memory_mb() -> Option<u64> {
 /// Writes the cluster's secrets, unless it has some, and its file, and reads that back.
 pub fn save(cluster: &Cluster, dir: &Path) -> anyhow::Result<Cluster> {
     if let Some(folder) = cluster.secrets.as_deref().filter(|folder| !secrets::exist(folder)) {
+        if dir.join("data").exists() {
+            cluster.password().context(
+                "the volume knows only the password that it had, so `up` will not make another; \
+                 write the superuser's password to that file",
+            )?;
+        }
         secrets::create(folder, &[])?;
     }
     cluster.write(&dir.join(LOCAL_FILE))?;

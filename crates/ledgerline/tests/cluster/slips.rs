@@ -120,3 +120,18 @@ async fn an_idle_writer_that_is_short_of_copies_fails_its_health_check() {
     cluster.kill(&["meta", "store-a1", "store-a2", "store-a3", "store-b1"]).await;
     until("the check fails", async || (http(&url, &[]).await.0 == 503).then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn up_makes_new_keys_but_no_new_password_for_a_volume_that_exists() {
+    let cluster = Cluster::up(SMALL).await;
+    query(&cluster.writer().await, "CREATE TABLE t (n int)").await.unwrap();
+    cluster.run("down").await;
+    let (secrets, kept) = (cluster.dir.join("secrets"), cluster.site.path("kept"));
+    std::fs::rename(&secrets, &kept).unwrap();
+    assert!(complaint(&mut cluster.command("up --detach")).await.contains("password"));
+
+    std::fs::create_dir(&secrets).unwrap();
+    std::fs::rename(kept.join("password"), secrets.join("password")).unwrap();
+    cluster.run("up --detach").await;
+    assert_eq!(query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap(), "0");
+}
