@@ -46,6 +46,12 @@ struct Table {
     name: String,
 }
 
+#[derive(PartialEq, Eq)]
+enum Ending {
+    Checked,
+    Dropped,
+}
+
 /// What a run has done so far.
 struct Progress {
     bar: ProgressBar,
@@ -70,7 +76,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         progress.bar.reset();
         progress.bar.set_prefix(format!("[{number}/{}] {}", tables.len(), table.name));
         let checked = check_table(&mut session, table, &mut progress).await;
-        checked.with_context(|| format!("{} could not be checked", table.name))?;
+        let ending = checked.with_context(|| format!("{} could not be checked", table.name))?;
+        if ending == Ending::Dropped {
+            ensure!(
+                args.tables.is_empty(),
+                "{} was dropped before it had been checked",
+                table.name
+            );
+            progress.bar.suspend(|| eprintln!("{} was dropped meanwhile", table.name));
+        }
     }
     progress.bar.finish_and_clear();
 
@@ -107,12 +121,13 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
         names => format!("c.oid IN ({})", Vec::from_iter(names.iter().map(literal)).join(", ")),
     };
     let sql = format!(
-        "SELECT c.oid, pg_catalog.format('%I.%I'::text, n.nspname, c.relname) \
+        "SELECT c.oid, pg_catalog.format('%I.%I'::text, n.nspname, c.relname), c.relkind \
          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
          WHERE {wanted} ORDER BY 2"
     );
-    let table = |row: Vec<String>| match <[String; 2]>::try_from(row) {
-        Ok([oid, name]) => Ok(Table { oid, name }),
+    let table = |row: Vec<String>| match <[String; 3]>::try_from(row) {
+        Ok([oid, name, kind]) if kind == "r" || kind == "m" => Ok(Table { oid, name }),
+        Ok([_, name, _]) => bail!("{name} is not a table; to check an index, name its table"),
         Err(_) => Err(Error::Protocol.into()),
     };
     session.query(&sql).await?.into_iter().map(table).collect()
@@ -122,7 +137,7 @@ async fn check_table(
     session: &mut Session,
     table: &Table,
     progress: &mut Progress,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Ending> {
     let mut position = "\\x".to_owned();
     // The last step's position is null, which arrives as no text.
     while !position.is_empty() {
@@ -133,8 +148,7 @@ async fn check_table(
         );
         let rows = match session.query(&sql).await {
             Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
-                progress.bar.suspend(|| eprintln!("{} was dropped meanwhile", table.name));
-                return Ok(());
+                return Ok(Ending::Dropped);
             }
             rows => rows?,
         };
@@ -154,7 +168,7 @@ async fn check_table(
             }
         }
     }
-    Ok(())
+    Ok(Ending::Checked)
 }
 
 impl Progress {

@@ -54,6 +54,9 @@ async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
          public.things (id)=(70001): wrong_entry: by_bucket: the index has an entry that differs from the row\n"
     );
     succeed(on_writer().args(["--table", "owners"])).await;
+    let by_index = run(on_writer().args(["--table", "by_bucket"])).await;
+    let told = String::from_utf8_lossy(&by_index.stderr);
+    assert!(!by_index.status.success() && told.contains("is not a table"), "{told}");
     query(&writer, "REINDEX INDEX by_bucket").await.unwrap();
     succeed(&mut on_writer()).await;
 }
