@@ -129,7 +129,7 @@ impl Process {
 
         check_zone(&config.zone, volume.as_ref())?;
         let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
-        known.refuse_namesake(host, cluster).await?;
+        known.refuse_namesake(host, cluster, identity.is_none()).await?;
         let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
         if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
             self.moved.get_or_init(|| id);
@@ -181,7 +181,7 @@ impl Process {
             }
             second_opinion::wait(host, &*self.meta, id, reason).await;
             // That may have taken hours, and have ended because the original's cluster started.
-            known.refuse_namesake(host, cluster).await?;
+            known.refuse_namesake(host, cluster, false).await?;
             if may_sentence {
                 self.sentence(&key, id).await?;
             }

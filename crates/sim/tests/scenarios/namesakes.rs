@@ -137,3 +137,15 @@ fn nodes_move_although_their_old_addresses_never_answer() {
         assert_eq!((new.kind(), stage.counter("storage_condemned")), (Kind::Database, 0));
     });
 }
+
+#[test]
+fn an_empty_disk_replaces_a_node_that_only_it_can_still_reach() {
+    play(six_nodes, async |stage| {
+        let old = stage.named("a1");
+        stage.set_partition(std::slice::from_ref(&old), true);
+        let new = copy_of(stage, &old);
+        new.drive().wipe();
+        stage.boot(&new);
+        stage.until("it takes the seats", || is_seated(stage, &new)).await;
+    });
+}
