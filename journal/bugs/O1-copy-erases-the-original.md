@@ -37,7 +37,8 @@ writer changes while a copy that could not reach the original is registered, the
 original's files are kept. Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
 
 ## Cost
-A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later. Database
+A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later. A disk's
+identity has a new field, written only after such a disk has started afresh, which lets the node remove its old files. Database
 nodes have one more question and answer, which older builds drop. A copy with the original's keys no longer starts beside
 it, even with a store of its own; the operations guide says how to make one that does.
 

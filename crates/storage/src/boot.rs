@@ -186,9 +186,10 @@ impl Process {
                 self.sentence(&key, id).await?;
             }
         }
+        let here = condemned.as_ref().map(|it| it.0).filter(|id| self.moved.get() == Some(id));
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
-            None => self.format(cluster, NodeId(host.random()), volume.as_ref()).await?,
+            None => self.format(cluster, NodeId(host.random()), here, volume.as_ref()).await?,
         };
         let boot = self.register(&key, identity.id, volume.as_ref()).await?;
         loaded.orders.epoch =
@@ -334,11 +335,21 @@ impl Process {
         &self,
         cluster: u64,
         id: NodeId,
+        condemned_here: Option<NodeId>,
         volume: Option<&VolumeState>,
     ) -> Result<(Identity, Loaded), StartError> {
         let Config { name, zone, limits, .. } = self.config.clone();
         let Limits { journal_bytes, journal_block, stripe, .. } = limits;
-        let identity = Identity { cluster, name, zone, id, journal_bytes, journal_block, stripe };
+        let identity = Identity {
+            cluster,
+            name,
+            zone,
+            id,
+            journal_bytes,
+            journal_block,
+            stripe,
+            condemned_here,
+        };
         assert!(identity.is_sane(), "the journal must be a whole number of blocks");
         let mut warned = false;
         while let Err(error) = self.write_empty_files(&identity).await {

@@ -36,6 +36,10 @@ pub struct Identity {
     pub journal_block: u64,
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub stripe: StripeShape,
+    /// This folder's last disk, if it failed its check after a move. That verdict is on these files
+    /// alone, so it is recorded here and not in the metadata store (R14).
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub condemned_here: Option<NodeId>,
 }
 
 /// Which layers each segment has, and where the journal takes over from them.

@@ -149,3 +149,18 @@ fn an_empty_disk_replaces_a_node_that_only_it_can_still_reach() {
         stage.until("it takes the seats", || is_seated(stage, &new)).await;
     });
 }
+
+#[test]
+fn an_old_disk_that_has_moved_starts_afresh_and_gets_its_room_back() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let (old, image) = (format!("{:016x}", stage.disk_of(&node).0), node.drive().image());
+        stage.longest_commit(2 * SECOND).await;
+        node.power_off();
+        node.drive().restore(&image);
+        node.change_address();
+        stage.heal_and_audit().await;
+        let is_gone = || node.drive().files().iter().all(|(name, _)| !name.starts_with(&old));
+        stage.until("the old files are removed", is_gone).await;
+    });
+}

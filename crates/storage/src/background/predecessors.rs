@@ -1,6 +1,6 @@
 //! Removes the files of the disks that the node's folder has been before.
 //!
-//! They may be the last copy of something. So they go only if the metadata records their disk as
+//! They may be the last copy of something. So they go only if their disk is recorded as
 //! condemned, this disk needs the room, and the volume has just shown that it can do without them.
 
 use std::collections::BTreeSet;
@@ -36,7 +36,7 @@ async fn remove(store: &Store, meta: &dyn meta::Store) -> Option<()> {
     let key = format!("{STORAGE_PREFIX}{}", store.identity.name);
     for disk in others {
         let registration = meta::read::<Registration>(meta, &key).await.ok()??.value;
-        if !registration.condemned.contains(&disk) {
+        if !registration.condemned.contains(&disk) && store.identity.condemned_here != Some(disk) {
             tracing::warn!(
                 "the data folder has files of disk {:016x}, which is not recorded as condemned; \
                  they are left for an operator",

@@ -161,6 +161,7 @@ mod tests {
         let (disk, id) = (sim.machine("node").start().disk(), NodeId(1));
         let (name, zone) = Default::default();
         let identity = Identity {
+            condemned_here: None,
             cluster: 0,
             name,
             zone,
