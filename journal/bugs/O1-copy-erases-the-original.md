@@ -20,6 +20,7 @@ This is the new rule R14 of the design.
 A storage or database node that starts at another address than the metadata has for its name asks there first, and stops
 if a process of that name and cluster answers. It has then written nothing. The exception is an empty disk whose
 namesake has not heard the writer for three seconds, since that is how a cut-off machine is replaced.
+It exits with a status that the shipped unit does not restart, or it would take the name at the original's next restart.
 
 The original may be paused or cut off just then, which looks like a dead machine. So the rest does not rely on that answer:
 

@@ -42,7 +42,15 @@ pub trait Runtime: Send + Sync {
     /// Ends the process, as after a failed fsync (R1). The caller must do nothing more: in the
     /// simulator this returns, and the node's tasks are never polled again.
     fn halt(&self, reason: &str);
+    /// Like `halt`, but asks not to be started again.
+    fn halt_for_good(&self, reason: &str) {
+        self.halt(reason);
+    }
 }
+
+/// The exit status of a node that must not be restarted, as `deploy/` tells systemd. A copy that
+/// kept trying would take its original's place as soon as that was restarted.
+pub const EXIT_FOR_GOOD: u8 = 78;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {

@@ -26,6 +26,7 @@ mod verify;
 
 use std::process::ExitCode;
 
+use ledgerline_storage::StartError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 fn main() -> ExitCode {
@@ -41,7 +42,10 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(StartError::Namesake { .. }) => ledgerline_host::EXIT_FOR_GOOD.into(),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

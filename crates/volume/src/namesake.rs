@@ -23,7 +23,7 @@ pub async fn refuse(node: &Arc<Node>) {
         }
     };
     if let Some(address) = namesake {
-        node.host.runtime.halt(&format!(
+        node.host.runtime.halt_for_good(&format!(
             "{} is already running at {address}, so this is a copy of it; see \"Copying a \
              cluster\" in the operations guide",
             node.config.name

@@ -79,6 +79,11 @@ impl Runtime for TokioRuntime {
         self.cores
     }
 
+    fn halt_for_good(&self, reason: &str) {
+        tracing::error!("stopping: {reason}");
+        std::process::exit(crate::EXIT_FOR_GOOD.into());
+    }
+
     fn halt(&self, reason: &str) {
         tracing::error!("stopping: {reason}");
         std::process::exit(1);
