@@ -19,6 +19,9 @@ catalog, with the search path's schemas taken by name (`confirm_same_meaning`). 
 another object they fail with 40001, and a retry gets the new one. A write also fails if its table's schema
 has been renamed. A name that was only given up can still be read, so a long report outlives a `DROP`.
 
+A write also fails if a name has passed from one label to another in an enum among the table's columns, since it
+would store the label that has lost the name.
+
 ## Cost
 
 PostgreSQL uses the new object where Ledgerline gives 40001. That includes read-only transactions, such as a

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
 use ledgerline_value::{Result, SqlError, Type, bail, error};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::amend::Sources;
 use super::encoding::{CATALOG_VERSION, decode, encode};
 use super::{
-    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, FIRST_USER_OID, Index, Object, Oid,
-    Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, EnumType, FIRST_USER_OID, Index, Object,
+    Oid, Relation, Role, Schema, ScramVerifier,
 };
 use crate::EngineResult;
 
@@ -82,34 +83,40 @@ impl Catalog {
         if newest.relation(table) == seen.relation(table)
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
+            && !seen.relation(table).is_some_and(|it| self.has_enum(it, has_swapped_labels))
         {
             return Ok(());
         }
         Err(altered_concurrently())
     }
 
-    /// Fails with 40001 if the labels of an enum in these types have changed since the transaction's
+    /// Fails with 40001 if the labels of an enum in the table have changed since the transaction's
     /// snapshot. This catalog could then not read the newest rows.
-    pub(crate) fn confirm_same_labels<'t>(
-        &self,
-        types: impl Iterator<Item = &'t Type>,
-    ) -> Result<()> {
-        let Some(Sources { in_snapshot, newest }) = &self.sources else { return Ok(()) };
-        let mut pending: Vec<_> = types.collect();
+    pub(crate) fn confirm_same_labels(&self, table: &Relation) -> Result<()> {
+        if self.has_enum(table, |was, is| was.labels != is.labels) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
+    /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
+    fn has_enum(&self, table: &Relation, test: fn(&EnumType, &EnumType) -> bool) -> bool {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return false };
+        let mut pending: Vec<_> = table.live_columns().map(|(_, column)| &column.ty).collect();
         while let Some(ty) = pending.pop() {
             match ty {
                 Type::Array(element) => pending.push(element),
                 Type::Composite(row) => pending.extend(row.fields.iter().map(|field| &field.ty)),
                 Type::Enum(ty) => {
-                    let [was, is] = [in_snapshot, newest].map(|it| it.enum_type(ty.oid));
-                    if was.map(|it| &it.labels) != is.map(|it| &it.labels) {
-                        return Err(altered_concurrently());
+                    let versions = in_snapshot.enum_type(ty.oid).zip(newest.enum_type(ty.oid));
+                    if versions.is_some_and(|(was, is)| test(was, is)) {
+                        return true;
                     }
                 }
                 _ => {}
             }
         }
-        Ok(())
+        false
     }
 
     /// Whether the columns of any of these tables have changed since the transaction's snapshot.
@@ -189,6 +196,12 @@ impl Catalog {
         }
         read_relation(txn, &snapshot, oid).await
     }
+}
+
+/// Whether a name has passed from one label to another.
+fn has_swapped_labels(was: &EnumType, is: &EnumType) -> bool {
+    let ranks: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.name, &label.rank)).collect();
+    was.labels.iter().any(|label| ranks.get(&label.name).is_some_and(|rank| **rank != label.rank))
 }
 
 pub(crate) fn altered_concurrently() -> SqlError {

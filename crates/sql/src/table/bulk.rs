@@ -149,7 +149,7 @@ pub struct TableReader {
 
 impl TableReader {
     pub fn new(cx: &mut Context, table: &Relation) -> Result<TableReader> {
-        cx.catalog.confirm_same_labels(table.live_columns().map(|(_, column)| &column.ty))?;
+        cx.catalog.confirm_same_labels(table)?;
         let (layout, snapshot) = (Layout::of(table)?, cx.txn.latest().sql()?);
         let all = Bound::Unbounded;
         let cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
