@@ -250,3 +250,19 @@ async fn a_function_that_makes_much_of_a_small_argument_is_stopped() {
         assert!(replies.ends_with(&format!("ERROR {state}, ready I")), "{call}: {replies}");
     }
 }
+
+#[tokio::test]
+async fn the_objects_that_a_transaction_has_not_committed_are_charged() {
+    let (node, mut raw) = small_node().await;
+    let body = format!("SELECT 1 -- {}", "x".repeat(100_000));
+    raw.query("BEGIN").await;
+    for made in 0.. {
+        assert!(made < 400, "they take more than the whole budget");
+        let create = format!("CREATE FUNCTION f{made}() RETURNS int LANGUAGE sql AS '{body}'");
+        if raw.query(&create).await == "ERROR 53200, ready E" {
+            break;
+        }
+    }
+    raw.query("ROLLBACK").await;
+    assert_eq!(node.engine.memory().used(), 0);
+}

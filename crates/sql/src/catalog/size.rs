@@ -43,6 +43,15 @@ impl Growth {
 }
 
 impl Catalog {
+    /// Roughly the memory of what its transaction has added, which is kept both encoded and decoded.
+    pub(crate) fn uncommitted_bytes(&self) -> usize {
+        const BYTES_PER_OBJECT: usize = 1024;
+        self.changes.as_ref().map_or(0, |changes| {
+            let Growth { sizes, bytes, .. } = &changes.growth;
+            usize::try_from(*bytes).map_or(0, |bytes| 2 * bytes + sizes.len() * BYTES_PER_OBJECT)
+        })
+    }
+
     /// An object that an earlier build stored may be over the bound, and may stay as large as it is.
     pub(super) fn encode_object(&self, object: &Object) -> Result<Vec<u8>> {
         let limit = MAX_OBJECT_BYTES.max(self.object_bytes(object.oid()));

@@ -30,7 +30,8 @@ impl Context {
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object, self.path.role).await;
         self.resolve_path();
-        saved
+        saved?;
+        Ok(self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?)
     }
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {

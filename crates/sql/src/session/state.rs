@@ -39,6 +39,8 @@ pub struct State {
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
     pub(super) notice_memory: Charge,
+    /// For the objects that the transaction has added to the catalog.
+    pub(crate) catalog_memory: Charge,
     pub(super) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
     pub(crate) has_queried: bool,
@@ -96,6 +98,7 @@ impl State {
         let settings = Settings::new(backend.client.account().charge());
         State {
             notice_memory: backend.client.account().charge(),
+            catalog_memory: backend.client.account().charge(),
             node,
             backend,
             modes: settings.default_modes,

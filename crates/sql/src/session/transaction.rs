@@ -146,6 +146,7 @@ impl Context {
     fn end(&mut self) {
         self.exec.reset();
         self.catalog.expire();
+        self.session.catalog_memory.shrink_to(0);
         (self.session.has_savepoint, self.session.has_fresh_unnamed) = (false, false);
         self.env.holdings.forget();
         self.session.in_transaction = false;
