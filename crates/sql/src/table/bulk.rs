@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, Volatility, apply_typmod};
 
-use super::long_key::refuse_if_compressible;
+use super::long_key::{refuse_if_compressible, refuse_if_only_row_key_overflows};
 use super::target::IndexRule;
 use super::write::Entry;
 use super::{InUse, Layout, Target, Writing, foreign_key, violation};
@@ -193,7 +193,10 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
         match rule.entry(run, &reader.row, &reader.key, &mut key).await? {
             Entry::Absent => {}
             Entry::Unique => sorter.push_bytes(&key, &reader.key),
-            Entry::Plain => sorter.push_bytes(&key, &[]),
+            Entry::Plain => {
+                refuse_if_only_row_key_overflows(&key, &reader.key)?;
+                sorter.push_bytes(&key, &[])
+            }
         }
         sorter.make_room().await?;
     }

@@ -31,6 +31,20 @@ pub(super) fn refuse_if_compressible(key: &[u8]) -> Result<()> {
     Ok(())
 }
 
+/// An entry of an index that is not unique ends with the row's key. PostgreSQL's does not, so it takes
+/// values that fit only without that.
+#[inline]
+pub(super) fn refuse_if_only_row_key_overflows(entry: &[u8], row_key: &[u8]) -> Result<()> {
+    if entry.len() > MAX_KEY_BYTES && entry.len() - row_key.len() <= MAX_KEY_BYTES {
+        let feature =
+            format!("an index key that exceeds {MAX_KEY_BYTES} bytes with the row's primary key");
+        return Err(
+            SqlError::unsupported(feature).with_hint("Index a hash of the value, such as its md5.")
+        );
+    }
+    Ok(())
+}
+
 /// PostgreSQL's own method is not LZ4 and may do better, so this errs towards yes.
 #[cold]
 fn might_compress_to_fit(key: &[u8]) -> bool {

@@ -6,7 +6,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::foreign_key::{self, Obligation};
-use super::long_key::{encode_key_part, refuse_if_compressible};
+use super::long_key::{encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows};
 use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Layout, Target, violation};
 use crate::exec::{Author, Run, eval};
@@ -457,6 +457,9 @@ impl IndexRule {
     ) -> Result<Option<Blob>> {
         if !self.takes_entries {
             return Ok(None);
+        }
+        if entry == Entry::Plain {
+            refuse_if_only_row_key_overflows(key, row_key)?;
         }
         if entry != Entry::Absent {
             refuse_if_compressible(key)?;
