@@ -115,11 +115,6 @@ fn allowance(
     let depends_on_order = never_waits && waiters_in(request.sent) > 0
         || request.waited() && sql.contains(" key share");
 
-    // Under a `BEFORE` trigger PostgreSQL locks a key that is assigned, even if it does not change.
-    let has_trigger =
-        history.operations.iter().any(|it| it.action.effect == Effect::ReplacesFunction);
-    let key_locked = never_waits && sql.contains(" key share") && has_trigger;
-
     // Above READ COMMITTED, PostgreSQL refuses to add to a balance that has changed since the snapshot.
     let increments =
         request.step.command.actions().iter().any(|it| matches!(it.effect, Effect::Adds { .. }));
@@ -140,7 +135,7 @@ fn allowance(
         ),
         ("two waiters", (began..=request.answered).any(|round| waiters_in(round) > 1)),
         ("a function replaced during a wait", function_changed),
-        ("another wait", waited_elsewhere || key_locked),
+        ("another wait", waited_elsewhere),
         ("the order of rows", depends_on_order),
     ];
     allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))

@@ -35,6 +35,10 @@ pub struct Target {
     pub has_statement_triggers: bool,
     /// Whether an update may change the row's key.
     pub moves_rows: bool,
+    /// The columns of primary and unique keys that an update may change.
+    pub key_columns: Vec<ColumnId>,
+    /// Whether it assigns one of those, or an input of one that is generated.
+    pub assigns_key: bool,
     /// What to take on a row before changing it.
     pub lock: RowLock,
 }
@@ -149,6 +153,13 @@ impl Target {
                 indexes.push(IndexRule::compile(cx, relation, index)?);
             }
         }
+        let candidate_keys = table.indexes.iter().filter_map(Index::candidate_key).flatten();
+        let key_columns: Vec<ColumnId> =
+            layout.key.iter().copied().chain(candidate_keys).filter(|&id| touches(id)).collect();
+        let assigns_key = key_columns.iter().any(|id| assigned.contains(id));
+        // Other updates take the stronger lock once they find that a key changes, and may then have to
+        // start on the row again. One that has fired a trigger cannot.
+        let may_remove_key = event == Command::Delete || assigns_key && !before_row.is_empty();
         Ok(Target {
             relation: relation.clone(),
             layout,
@@ -165,8 +176,9 @@ impl Target {
             has_statement_triggers: (table.triggers.iter())
                 .any(|it| !it.for_each_row && is_for(it, event)),
             moves_rows,
-            // A change of key takes the stronger lock when it deletes the old one.
-            lock: if event == Command::Delete { RowLock::Update } else { RowLock::NoKeyUpdate },
+            key_columns,
+            assigns_key,
+            lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
         })
     }
 }
