@@ -53,11 +53,11 @@ walk of parse trees took a `DELETE`'s `USING` for a join's, and nothing acted on
 
 Its entries on error details and on pending logins retell mends that this code already had.
 
-## Found there and never mended
+## Found there and not mended there
 
 - The type of a foreign key's column cannot be changed while the key has deferred checks (`55006`). `docs/sql.md` lists it.
-- A loop without a checkpoint pays for its memory only when it ends, a result row is charged only after it has been written, and stacks
-  are not charged. Each is bounded, a row by 1 GB.
+- A loop without a checkpoint pays for its memory only when it ends, and stacks are not charged. Each is bounded. A result
+  row was charged only after it had been written, which [we have mended](bugs/U15-result-row-is-charged-too-late.md).
 - A row of 200 MB that is on its way to the client is finished before a cancel is answered.
 
 ## The two tests that failed in CI

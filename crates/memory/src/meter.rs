@@ -138,6 +138,21 @@ pub fn stop() {
     }
 }
 
+/// Pays for a buffer while it is being filled, so that it fails before it has taken its full size.
+#[derive(Default)]
+pub struct Filling(Option<Charge>);
+
+impl Filling {
+    #[inline]
+    pub fn cover(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        if bytes < STEP_BYTES {
+            return Ok(());
+        }
+        self.0 = self.0.take().or_else(charge);
+        self.0.as_mut().map_or(Ok(()), |charge| charge.cover(bytes))
+    }
+}
+
 /// The measured size of something compiled, which is charged to the session that compiled it.
 #[derive(Default)]
 pub struct Footprint {

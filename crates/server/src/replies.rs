@@ -1,5 +1,6 @@
 //! The server's messages, written straight into the buffer that is sent.
 
+use ledgerline_memory::meter::Filling;
 use ledgerline_sql::ResultColumn;
 use ledgerline_sql::session::{Block, Formats, Tag};
 use ledgerline_value::{self as value, Result, SqlError, Type, Value, error, wire};
@@ -164,7 +165,7 @@ fn put_row(
 ) -> Result<()> {
     /// As in PostgreSQL. It keeps a message's length within its 31 bits.
     const MAX_ROW_BYTES: usize = 1 << 30;
-    let row_start = body.len();
+    let (row_start, mut memory) = (body.len(), Filling::default());
     body.extend((row.len() as u16).to_be_bytes());
     for (index, (value, column)) in row.iter().zip(columns).enumerate() {
         body.extend((-1i32).to_be_bytes());
@@ -177,6 +178,8 @@ fn put_row(
         if body.len() - row_start > MAX_ROW_BYTES {
             return Err(error!(PROGRAM_LIMIT_EXCEEDED, "a result row exceeds 1 GB"));
         }
+        // Columns may share one large value, so the row can be far larger written out.
+        memory.cover(body.len() - row_start)?;
         let length = (body.len() - start) as u32;
         body[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }

@@ -87,3 +87,21 @@ async fn a_row_or_a_key_that_repeats_one_large_value_is_refused_before_it_is_wri
     let growth = peak_resident_bytes() - before;
     assert!(growth < 800 << 20, "resident memory grew by {} MB", growth >> 20);
 }
+
+#[tokio::test]
+async fn a_result_row_that_repeats_one_large_value_is_charged_as_it_is_written() {
+    let _turn = take_turn().await;
+    let node = Node::writer();
+    node.engine.memory().set_limit(64 << 20);
+    let mut raw = node.raw().await;
+    let row =
+        format!("SELECT x{} FROM (SELECT repeat('x', 10000000) x OFFSET 0) s", ", x".repeat(89));
+    let before = peak_resident_bytes();
+    for text in
+        [format!("COPY ({row}) TO STDOUT"), format!("COPY ({row}) TO STDOUT (FORMAT binary)"), row]
+    {
+        assert!(raw.query(&text).await.ends_with("ERROR 53200, ready I"));
+    }
+    let growth = peak_resident_bytes() - before;
+    assert!(growth < 500 << 20, "resident memory grew by {} MB", growth >> 20);
+}

@@ -1,5 +1,6 @@
 //! Rows into the three formats of `COPY`.
 
+use ledgerline_memory::meter::Filling;
 use ledgerline_value::{self as value, Result, Value, bail, wire};
 
 use super::options::{Format, Options};
@@ -37,6 +38,7 @@ impl Encoder {
         if self.options.format == Format::Binary {
             return binary_row(columns, row, line);
         }
+        let mut memory = Filling::default();
         for (index, value) in row.iter().enumerate() {
             line.extend((index > 0).then_some(self.options.delimiter));
             if value.is_null() {
@@ -45,7 +47,7 @@ impl Encoder {
                 self.field.clear();
                 wire::write_result(env, value, &mut self.field)?;
                 self.escape(&self.field, self.options.force_quote[index], row.len(), line);
-                check_length(line)?;
+                check_length(line, &mut memory)?;
             }
         }
         line.push(b'\n');
@@ -80,6 +82,7 @@ impl Encoder {
 }
 
 fn binary_row(columns: &[ResultColumn], row: &[Value], line: &mut Vec<u8>) -> Result<()> {
+    let mut memory = Filling::default();
     line.extend((row.len() as i16).to_be_bytes());
     for (column, value) in columns.iter().zip(row) {
         line.extend((-1i32).to_be_bytes());
@@ -88,15 +91,15 @@ fn binary_row(columns: &[ResultColumn], row: &[Value], line: &mut Vec<u8>) -> Re
             wire::write_binary(&column.ty, value, line)?;
             let length = (line.len() - start) as i32;
             line[start - 4..start].copy_from_slice(&length.to_be_bytes());
-            check_length(line)?;
+            check_length(line, &mut memory)?;
         }
     }
     Ok(())
 }
 
-fn check_length(line: &[u8]) -> Result<()> {
+fn check_length(line: &[u8], memory: &mut Filling) -> Result<()> {
     if line.len() > MAX_LINE_BYTES {
         bail!(PROGRAM_LIMIT_EXCEEDED, "a row of COPY exceeds 1 GB");
     }
-    Ok(())
+    Ok(memory.cover(line.len())?)
 }
