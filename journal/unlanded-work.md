@@ -19,6 +19,7 @@ Each test was seen to fail without its fix.
 | A handover went to the dead process of a replica that had just restarted. | [U51](bugs/U51-handover-to-a-dead-process.md) |
 | `switchover` tried each step once. | [U52](bugs/U52-switchover-tried-once.md) |
 | Logins were refused while a lease was late. | [U54](bugs/U54-login-during-a-late-lease.md) |
+| A read on a writer that was cut off was told that it had been canceled. | [U65](bugs/U65-held-read-told-of-a-cancel.md) |
 | Commands panicked on a closed pipe. | [U53](bugs/U53-closed-pipe.md) |
 | `rebuild-metadata` gave up on a store that was slow to answer. | [U57](bugs/U57-rebuild-beside-a-slow-store.md) |
 | `status --etcd` called a running cluster stopped. That work left it saying "no writer", which is mended too. | [U55](bugs/U55-status-without-etcd.md) |

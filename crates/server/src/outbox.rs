@@ -151,7 +151,10 @@ impl Outbox {
             waiting.as_mut().poll(task)
         });
         if verdict.is_ready() {
-            return verdict.map_err(engine_error);
+            return verdict.map_err(|error| match error {
+                Error::Deposed => self.unless_terminated(engine_error(error)),
+                _ => engine_error(error),
+            });
         }
         if self.backend.check_interrupt().is_err() {
             let soon = Instant::now() + CANCEL_GRACE;
@@ -160,7 +163,16 @@ impl Outbox {
         let Some(at) = first.give_up else { return Poll::Pending };
         self.timer.take_if(|timer| timer.deadline() != at);
         ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(at))).as_mut().poll(task));
-        Poll::Ready(Err(error!(QUERY_CANCELED, "canceled while waiting for storage")))
+        let canceled = error!(QUERY_CANCELED, "canceled while waiting for storage");
+        Poll::Ready(Err(self.unless_terminated(canceled)))
+    }
+
+    /// Gives the reason why the session is being ended, if it is, and otherwise `error`. A client
+    /// that is told of a cancel or a conflict would not think to connect to another node.
+    #[cold]
+    fn unless_terminated(&self, error: SqlError) -> SqlError {
+        let interrupt = self.backend.check_interrupt().err();
+        interrupt.filter(|_| self.backend.is_terminated()).unwrap_or(error)
     }
 
     fn clear_first(&mut self) {

@@ -234,6 +234,15 @@ async fn a_shutdown_does_not_acknowledge_what_is_not_durable() {
     assert_eq!((&*committer, &*idle), ("FATAL 08007, closed", "FATAL 57P01, closed"));
 }
 
+#[tokio::test]
+async fn a_read_that_waits_behind_a_commit_is_told_when_the_writer_is_cut_off() {
+    let mut stalled = Stalled::with_clients(1).await;
+    stalled.expect_held(0, &query("SELECT n FROM t WHERE id = 1")).await;
+    stalled.node.server.send_clients_away();
+    assert_eq!(stalled.committer.replies().await, "FATAL 08007, closed");
+    assert_eq!(stalled.clients[0].replies().await, "FATAL 57P01, closed");
+}
+
 /// Statements that make a cold table, before storage stops.
 const COLD: &str = "CREATE TABLE cold (id int PRIMARY KEY, n int); CREATE SEQUENCE s;
     INSERT INTO cold VALUES (1, 1), (2, 2); INSERT INTO t VALUES (5, 50), (6, 60);
