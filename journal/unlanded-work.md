@@ -40,14 +40,14 @@ The two other tests that failed are the server's, and [the other half](unlanded-
 ## Bugs that we had, whose fixes were not taken
 | Bug | Why not |
 |---|---|
-| During a failover, `status` counted sound copies as lost. | It is mended afresh, together with the other untruths of `status`. |
-| A large transaction whose values lie outside their leaves, or a new table's very long value, stalls other commits while the applier works through it. | The fix there rests on spilling transactions to disk, and on building their trees' parents aside. Both are features, of over 2,000 lines. |
-| `status` can foretell too short a wait after the loss of a zone and a node: 6 s for one of 14.9 s, when the links were the limit and not the disks. | The fix is hourly trial copies, which rest on a new way of copying. The figure is an estimate, from the disks' speed until a node has made a real copy. |
+| During a failover, `status` counted sound copies as lost. | It was [mended afresh](bugs/D5-status-believes-the-writer-too-soon.md), together with the other untruths of `status`. |
+| A large transaction whose values lie outside their leaves, or a new table's very long value, stalls other commits while the applier works through it. | The fix there rests on spilling transactions to disk, and on building their trees' parents aside. Both are features, of over 2,000 lines. It remains: beside two values of 192 MB in a new table, a small commit waited 4 s. |
+| `status` can foretell too short a wait after the loss of a zone and a node: 6 s for one of 14.9 s, when the links were the limit and not the disks. | The fix is hourly trial copies, which rest on a new way of copying. The figure is an estimate, from the disks' speed until a node has made a real copy. It remains: with links of 100 Mbit/s it foretold 4 s, and commits waited 18. |
 
 ## Bugs that it found and did not mend
 | Bug | What became of it |
 |---|---|
-| If all of a writer's connections break at once, and it then stalls for over 200 ms, a replica takes over needlessly. A replica takes a broken link for a closed port. | It remains. It costs a pause and no commit, and is the price of the quick failover after a crash. |
+| If all of a writer's connections break at once, and it then stalls for over 200 ms, a replica takes over needlessly. A replica takes a broken link for a closed port. | It remains: a stall of 0.7 s deposes the writer only if its connections are reset too. That costs a pause and no commit. The simulator cannot show it, since its links break only with their port. |
 | With 1,000 storage nodes on 75 cores, a new writer carries a quarter of the load for its first three or four seconds. | It remains. It is slowness, whose cause was not shown. |
 | In three runs on separate machines, some clients' look-ups fell seconds behind. | It is unexplained. In one, half of the connections were to a replica that was cut off, which [N8](bugs/N8-bench-waits-on-a-silent-node.md) would explain. |
 | Given only `--etcd` while that is down, `status --json` has `"writable": false`. | It remains, as the field cannot say "unknown". The headline and the problem now say so. |

@@ -26,3 +26,4 @@ could hardly keep its lease in any case.
 ## Test
 `a_writer_that_is_too_slow_for_its_own_heartbeats_still_commits`, in `crates/sim/tests/scenarios/overload.rs`, gives the
 writer one core and a price for each message, with relays and without.
+The three seeds above now pass, as did 24 more with 1,000 nodes and the slowest scheduling.
