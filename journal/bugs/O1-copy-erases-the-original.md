@@ -15,7 +15,7 @@ copy condemned its id, which was the original's too, and a node that was told so
 disk up without asking whether other copies stood. The rebuild took the nodes' addresses from the disks.
 
 ## Fix
-This is the new rule R14 of the design.
+This is the new rule R16 of the design.
 
 A storage or database node that starts at another address than the metadata has for its name asks there first, and stops
 if a process of that name and cluster answers. It has then written nothing. The exception is an empty disk whose

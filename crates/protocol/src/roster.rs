@@ -207,7 +207,7 @@ impl Roster {
         })
     }
 
-    /// Whether a boot before `boot` still answers, so that the disk has been copied, not moved (R14).
+    /// Whether a boot before `boot` still answers, so that the disk has been copied, not moved (R16).
     pub fn outlives(&self, now: Instant, node: NodeId, boot: u64) -> bool {
         self.get(node).is_some_and(|contact| {
             let silence = contact.heard.map(|heard| now.since(heard.max(self.attentive_since)));
@@ -217,7 +217,7 @@ impl Roster {
         })
     }
 
-    /// The disks that have taken the name of one which still answers at another address (R14).
+    /// The disks that have taken the name of one which still answers at another address (R16).
     pub fn usurpers(&self, now: Instant, layout: &Layout) -> BTreeSet<NodeId> {
         let is_superseded = |id| self.get(id).is_some_and(|contact| contact.superseded);
         let owners =

@@ -37,7 +37,7 @@ pub struct Identity {
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub stripe: StripeShape,
     /// This folder's last disk, if it failed its check after a move. That verdict is on these files
-    /// alone, so it is recorded here and not in the metadata store (R14).
+    /// alone, so it is recorded here and not in the metadata store (R16).
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub condemned_here: Option<NodeId>,
 }

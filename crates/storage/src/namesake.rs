@@ -1,4 +1,4 @@
-//! One name, one process (R14).
+//! One name, one process (R16).
 //!
 //! A node that starts at another address than its name last had has either moved, or is a copy of a
 //! node that still runs there. It asks. Silence proves nothing, as the original may be paused or cut

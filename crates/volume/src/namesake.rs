@@ -1,4 +1,4 @@
-//! One name, one process (R14).
+//! One name, one process (R16).
 //!
 //! A database node of a copied cluster would otherwise follow the original's writer, and might take
 //! over from it. Its clients would then change the original's data.

@@ -151,7 +151,7 @@ pub(super) fn misplaced(cluster: &Cluster, records: &Records) -> Option<Problem>
     Some(problem(format!("Registered otherwise than the file says: {differences}."), remedy))
 }
 
-/// Names under which two disks answer the writer (R14). `disks` is sorted by name.
+/// Names under which two disks answer the writer (R16). `disks` is sorted by name.
 pub(super) fn namesakes(disks: &[StorageStatus]) -> Option<Problem> {
     let up = Vec::from_iter(disks.iter().filter(|disk| disk.state == StorageState::Up));
     let pairs =

@@ -1,4 +1,4 @@
-//! A second process under a node's name, on a copy of its disk or on an empty one (R14).
+//! A second process under a node's name, on a copy of its disk or on an empty one (R16).
 
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Kind, Node};
