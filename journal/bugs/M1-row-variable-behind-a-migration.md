@@ -21,8 +21,11 @@ so `*` had the new columns, and they were poured by position into the old shape.
   catalog, since its rows can outlast a `COMMIT` and a migration after it.
 - A row that a variable already holds keeps its fields, as in PostgreSQL, and readers of its fields are compiled
   for those. Before it is used whole, as in `a.*`, it follows columns that were dropped, added or renamed.
-- What cannot be followed fails: a held row that is used whole after a column was retyped, or when a rename
-  cannot be told from a drop and an addition; a row
+  Each field carries its column's id for that. Matching by name was tried first, and took "drop `x`, rename `y`
+  to `x`" for "drop `y`", so it stored the dropped column's value.
+- What cannot be followed fails: a held row that is used whole after a column was retyped, or after one was added
+  that may stand in for an old one; an assignment to a held row's field whose name now means another column or
+  type, which would round `1000.37` to the old `int`; a row
   variable whose table has given its name to one with other columns; and a function whose result's columns have
   changed, because the statement that called it cannot be planned again. That last error is raised outside the
   function, so none of its handlers can catch it. The code is 40001, or 0A000 if the transaction has changed the

@@ -292,11 +292,15 @@ pub struct Field {
     pub name: String,
     pub ty: Type,
     pub typmod: i32,
+    /// In a table's row type, the id of its column, which outlasts a change of name. Like the
+    /// modifier it takes no part in equality. It is not stored, as row types come from the catalog.
+    #[serde(skip)]
+    pub column: Option<usize>,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, ty: Type) -> Field {
-        Field { name: name.into(), ty, typmod: crate::NO_TYPMOD }
+        Field { name: name.into(), ty, typmod: crate::NO_TYPMOD, column: None }
     }
 }
 

@@ -25,6 +25,7 @@ pub(super) fn row_of(values: Vec<Expr>) -> Expr {
         name: format!("f{}", at + 1),
         ty: if value.ty == Type::Unknown { Type::Text } else { value.ty.clone() },
         typmod: value.typmod,
+        column: None,
     });
     let fields: std::sync::Arc<[Field]> = fields.collect();
     Expr::new(Kind::Row(fields.clone()), values, Type::record_of(fields))

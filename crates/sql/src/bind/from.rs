@@ -298,7 +298,7 @@ impl Binder<'_> {
                 .unwrap_or(name);
             let scalar = [Field::new(name, call.ty.clone())];
             let mut columns = Vec::new();
-            for Field { name, ty, typmod } in fields.as_deref().unwrap_or(&scalar) {
+            for Field { name, ty, typmod, .. } in fields.as_deref().unwrap_or(&scalar) {
                 columns.push(self.new_column(name));
                 self.note_field(&call.ty, name, columns.last().copied().filter(|_| !is_renamed));
                 item.columns.push((
@@ -340,7 +340,7 @@ impl Binder<'_> {
                 let fields = each!(definitions, ColumnDef).map(|column| {
                     let (ty, typmod) =
                         self.cx.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
-                    Ok(Field { name: column.colname.clone(), ty, typmod })
+                    Ok(Field { name: column.colname.clone(), ty, typmod, column: None })
                 });
                 let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;
                 call.ty = Type::record_of(fields.clone());

@@ -93,6 +93,7 @@ impl Item {
             name: name.clone(),
             ty: expr.ty.clone(),
             typmod: expr.typmod,
+            column: None,
         };
         let anonymous = || Type::record_of(self.columns.iter().map(field).collect::<Vec<_>>());
         let ty = self.row_type.clone().unwrap_or_else(anonymous);

@@ -132,6 +132,7 @@ impl Function {
             },
             ty: parameter.ty.clone(),
             typmod: NO_TYPMOD,
+            column: None,
         });
         Type::record_of(fields.collect::<Vec<_>>())
     }

@@ -56,10 +56,11 @@ impl Relation {
 
     /// The type of a whole row: the columns that have not been dropped.
     pub fn row_type(&self) -> Type {
-        let field = |(_, column): (_, &super::Column)| Field {
+        let field = |(id, column): (_, &super::Column)| Field {
             name: column.name.clone(),
             ty: column.ty.clone(),
             typmod: column.typmod,
+            column: Some(id),
         };
         let fields: Arc<[Field]> = self.live_columns().map(field).collect();
         if self.oid < FIRST_USER_OID {

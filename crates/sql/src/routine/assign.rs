@@ -74,6 +74,7 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
         name: column.name.clone(),
         ty: column.ty.clone(),
         typmod: column.typmod,
+        column: None,
     };
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
@@ -171,6 +172,7 @@ impl<'a> Frame<'a> {
             let Some(at) = fields.iter().position(|field| field.name == *name) else {
                 bail!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", variable.name);
             };
+            row_types::confirm_field(&cx.catalog, ty, &fields[at])?;
             (place, ty, typmod) = (&mut values[at], &fields[at].ty, fields[at].typmod);
         }
         if subscripts.is_empty() {

@@ -32,9 +32,23 @@ pub fn fields_of(value: &Value) -> Option<&Arc<[Field]>> {
     }
 }
 
-/// Unlike `==`, this compares modifiers too.
+/// Unlike `==`, this compares modifiers too, and tells a column from one that has taken its name.
+fn same_field(a: &Field, b: &Field) -> bool {
+    a == b && a.typmod == b.typmod && a.column.zip(b.column).is_none_or(|(a, b)| a == b)
+}
+
 pub fn same_fields(a: &Arc<[Field]>, b: &Arc<[Field]>) -> bool {
-    Arc::ptr_eq(a, b) || a == b && a.iter().zip(&**b).all(|(a, b)| a.typmod == b.typmod)
+    Arc::ptr_eq(a, b) || a.len() == b.len() && a.iter().zip(&**b).all(|(a, b)| same_field(a, b))
+}
+
+/// Fails if the name of a held row's field now means another column or type, since a value that is
+/// meant for that would be rounded or misplaced.
+pub fn confirm_field(catalog: &Catalog, ty: &Type, held: &Field) -> Result<()> {
+    let Some(shape) = shape_of(ty) else { return Ok(()) };
+    match shape.fields.iter().find(|field| field.name == held.name) {
+        Some(field) if !same_field(field, held) => Err(changed(catalog, shape)),
+        _ => Ok(()),
+    }
 }
 
 /// The type that `value` has, if that is another version of `ty`.
@@ -53,11 +67,11 @@ pub fn conform(catalog: &Catalog, value: Value, ty: &Type) -> Result<Value> {
     if same_fields(old, &shape.fields) {
         return Ok(value);
     }
-    let kept = kept_fields(catalog, old, shape).ok_or_else(|| changed(catalog, shape))?;
+    let kept = kept_fields(old, &shape.fields).ok_or_else(|| changed(catalog, shape))?;
     let conform_row = |row: &Value| {
         let Value::Record(row) = row else { return Ok(Value::Null) };
-        let values = shape.fields.iter().enumerate().map(|(position, field)| {
-            let value = kept.get(position).and_then(|&at| row.values.get(at));
+        let values = shape.fields.iter().zip(&kept).map(|(field, at)| {
+            let value = at.and_then(|at| row.values.get(at));
             apply_typmod(value.cloned().unwrap_or_default(), &field.ty, field.typmod, false)
         });
         Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
@@ -68,23 +82,18 @@ pub fn conform(catalog: &Catalog, value: Value, ty: &Type) -> Result<Value> {
     }
 }
 
-/// For each of the first fields of `new`, where it is in `old`. The others were added, which is only
-/// ever done at the end.
-fn kept_fields(catalog: &Catalog, old: &[Field], new: &CompositeType) -> Option<Vec<usize>> {
-    let has_lost_none = matches!(
-        catalog.type_definition(new.oid),
-        Some(Object::Relation(table)) if table.columns.len() == old.len()
-    );
-    let kept: Vec<usize> = if has_lost_none && new.fields.len() == old.len() {
-        (0..old.len()).collect()
-    } else {
-        let is_kept = |field: &Field| new.fields.iter().any(|it| it.name == field.name);
-        let kept: Vec<_> = (0..old.len()).filter(|&at| is_kept(&old[at])).collect();
-        let may_be_renamed = kept.len() < old.len() && kept.len() < new.fields.len();
-        let is_in_order = kept.iter().zip(&*new.fields).all(|(&at, it)| old[at].name == it.name);
-        (is_in_order && !may_be_renamed).then_some(kept)?
+/// For each field of `new`, where its column is in `old`, or `None` if it was added.
+fn kept_fields(old: &[Field], new: &[Field]) -> Option<Vec<Option<usize>>> {
+    let ids: Vec<_> = old.iter().map(|field| field.column).collect::<Option<_>>()?;
+    let kept: Vec<_> =
+        new.iter().map(|field| ids.iter().position(|&id| Some(id) == field.column)).collect();
+    let has_lost_any = kept.iter().flatten().count() < old.len();
+    let is_plain = |(field, at): (&Field, &Option<usize>)| match *at {
+        Some(at) => old[at].ty == field.ty,
+        // A column that may stand in for an old one must not be left null.
+        None => !has_lost_any && old.iter().all(|it| it.name != field.name),
     };
-    kept.iter().zip(&*new.fields).all(|(&at, it)| old[at].ty == it.ty).then_some(kept)
+    new.iter().zip(&kept).all(is_plain).then_some(kept)
 }
 
 /// Fails if a table whose rows `function` returns has other columns than its caller expects.
@@ -107,7 +116,7 @@ pub fn changed(catalog: &Catalog, shape: &CompositeType) -> SqlError {
     let (name, table) = (&shape.name, shape.oid - 1);
     if catalog.has_changed(table) {
         return SqlError::unsupported(format_args!(
-            "using a whole row of \"{name}\" across this change to its table"
+            "using a row of \"{name}\" across this change to its table"
         ));
     }
     altered_concurrently().with_detail(format!("The row type \"{name}\" changed during the call."))
