@@ -21,6 +21,9 @@ After `COMMIT` or `ROLLBACK` a routine reads the clock, and only glances at the 
 a query. A routine may commit anywhere in a pipeline outside a block. It still gets 2D000 if an earlier portal of
 that pipeline has rows left to compute, since that cannot outlive its transaction.
 
+A routine's statements are already planned, so nothing else counted them as queries, and at first a routine could
+change its isolation level after it had read and written. `Plan::admit` now counts the first one.
+
 ## Test
 
 `scripts/routine_commits.sql`, the last schedule of `schedules/old_snapshots.txt`, and

@@ -103,6 +103,10 @@ impl Plan {
         if self.reads_views && cx.session.settings.restricts_views {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "access to non-system views is restricted");
         }
+        // After a routine's `COMMIT`, this may be the first query, which fixes the transaction's modes.
+        if !cx.session.has_queried {
+            Box::pin(cx.refresh_catalog()).await?;
+        }
         self.lock_tables(cx).await?;
         if self.needs_snapshot {
             state.open = Some(cx.exec.open_statement());
