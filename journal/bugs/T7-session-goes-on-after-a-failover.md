@@ -21,6 +21,10 @@ noticed only when a query met a new catalog, and those three statements took in 
 at `AND CHAIN`, and after a routine's `COMMIT` or `ROLLBACK`. No handler can be open there, so a routine cannot
 catch the error.
 
+The session also keeps the ticket of the last commit whose reply it has handed to the connection. The connection
+ends when that ticket fails, but it runs a pipeline's next request before it looks, so one that had no turn during
+two failovers would have committed the credit without the debit.
+
 ## Cost
 
 A session with temporary objects is now ended at its first statement after its node has stopped being the writer,
@@ -30,4 +34,4 @@ as `docs/sql.md` says, and not only once the catalog changes.
 
 `a_procedure_does_not_go_on_after_its_commit_was_lost` and
 `a_session_with_temporary_tables_is_ended_whatever_it_sends_after_a_failover`, in
-`crates/server/tests/server/roles.rs`.
+`crates/server/tests/server/roles.rs`, and the test in `starved.rs` beside it.

@@ -54,6 +54,12 @@ impl Ticket {
         Some(writer.host.now().since(writer.progress.durable_time(self.seen.commit)?))
     }
 
+    /// The same without the lease, so that it stays ready once it is.
+    #[inline]
+    pub fn for_durability(&self) -> Ticket {
+        Ticket { reads: false, ..self.clone() }
+    }
+
     /// Makes this ticket cover `other` too.
     pub fn merge(&mut self, mut other: Ticket) {
         let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);

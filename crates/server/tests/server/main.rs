@@ -26,6 +26,7 @@ mod security;
 mod short_of_room;
 mod spills;
 mod stale_catalogs;
+mod starved;
 mod verify;
 
 use ledgerline_memory::meter::Metered;

@@ -19,6 +19,9 @@ impl Session {
     #[inline]
     pub fn take_clearance(&mut self) -> Clearance {
         let mut clearance = std::mem::take(&mut self.cx.session.owed);
+        if clearance.has_commit {
+            self.cx.session.handed_over = clearance.ticket.for_durability();
+        }
         match std::mem::replace(&mut self.reveals, Reveals::Nothing) {
             _ if !self.cx.session.in_transaction => {}
             Reveals::Nothing => {}

@@ -50,6 +50,8 @@ pub struct State {
     pub(super) has_fresh_unnamed: bool,
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
+    /// For the last commit whose reply the connection has taken, and may not have looked at yet.
+    pub(super) handed_over: ledgerline_engine::Ticket,
     /// Whether the client's present statement may have changed more than rows, locks and sequences.
     pub(super) had_side_effects: bool,
     pub(super) applied_settings: u64,
@@ -114,6 +116,7 @@ impl State {
             has_savepoint: false,
             has_fresh_unnamed: false,
             owed: Clearance::default(),
+            handed_over: Default::default(),
             had_side_effects: false,
             applied_settings: 0,
             naming: 0,
@@ -136,6 +139,7 @@ impl State {
         self.notice_memory = old.notice_memory;
         (self.prepared, self.portals) = (old.prepared, old.portals);
         (self.owed, self.temporaries) = (old.owed, old.temporaries);
+        self.handed_over = old.handed_over;
     }
 
     /// `current_user`.

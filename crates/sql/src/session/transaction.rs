@@ -82,8 +82,11 @@ impl Context {
     /// Call once a transaction has begun for the client. It may be in a later term than the last one,
     /// and must not build on anything that a failover has taken from the session since.
     #[inline]
-    pub(crate) fn confirm_nothing_lost(&self) -> Result<()> {
-        // A routine or a query string goes on without waiting for its commits to be durable (R2).
+    pub(crate) fn confirm_nothing_lost(&mut self) -> Result<()> {
+        // A routine, a query string or a pipeline does not wait for its commits to be durable (R2).
+        if self.session.handed_over.check().transpose().sql()?.is_some() {
+            self.session.handed_over = Default::default();
+        }
         self.session.owed.ticket.check().transpose().sql()?;
         if self.txn.client().has_lost_session_lock() {
             self.session.backend.interrupt(Interrupt::Terminate);
