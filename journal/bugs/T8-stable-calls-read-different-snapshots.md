@@ -17,10 +17,18 @@ A `Scalar` that calls a stable or immutable routine takes one snapshot before it
 a `CALL` or an `EXECUTE` share one. A trigger's function is pinned as any other is, to the snapshot of the
 statement that fires it. A deferred trigger, and one of `TRUNCATE`, takes one snapshot for each call.
 
+The arguments of a cursor are one query, and the stable defaults and checks of a `COPY` read one snapshot. An
+expression that holds a snapshot counts as an open statement, or rows that one of its functions loaded and spilled
+would show in it.
+
+Two rare places still take more snapshots than PostgreSQL does: a subscript on the left of `:=` is evaluated apart
+from the value, and `ALTER TABLE` evaluates a default or a `USING` anew for each row.
+
 ## Cost
 
 A trigger function that is declared `STABLE` and writes now fails with 0A000, as in PostgreSQL.
 
 ## Test
 
-`crates/server/tests/scripts/stable_snapshots.sql`, whose answers are PostgreSQL's.
+`crates/server/tests/scripts/stable_snapshots.sql`, whose answers are PostgreSQL's, and
+`a_stable_function_does_not_see_what_its_expression_loads` in `crates/server/tests/server/spills.rs`.

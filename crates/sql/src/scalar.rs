@@ -147,6 +147,7 @@ impl Scalar {
         let mut state = RunState::default();
         if needs_snapshot && cx.exec.pinned.is_none() {
             state.snapshot = Some(cx.txn.statement().sql()?);
+            state.open = Some(cx.exec.open_statement());
         }
         Ok(state)
     }

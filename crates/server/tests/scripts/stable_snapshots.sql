@@ -43,3 +43,33 @@ CREATE TRIGGER writes AFTER DELETE OR TRUNCATE ON entry EXECUTE FUNCTION write_a
 DELETE FROM entry;
 TRUNCATE entry;
 TABLE account;
+-- The arguments of a cursor are one query.
+CREATE TABLE meter AS SELECT 0 AS reading;
+CREATE FUNCTION tick() RETURNS int LANGUAGE sql AS 'UPDATE meter SET reading = reading + 1 RETURNING 0';
+CREATE FUNCTION read_meter() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE meter); END';
+CREATE FUNCTION opened() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    both_of CURSOR (a int, b int) FOR SELECT a + b AS total;
+    total int;
+BEGIN
+    OPEN both_of(tick(), read_meter());
+    FETCH both_of INTO total;
+    CLOSE both_of;
+    FOR given IN both_of(b := '10', a := total) LOOP
+        RETURN given.total;
+    END LOOP;
+END $$;
+SELECT opened();
+-- The defaults and checks of a COPY read its snapshot.
+CREATE TABLE stamped (id int, reading int DEFAULT tick() + read_meter());
+CREATE TABLE checked (id int DEFAULT tick(), note text CHECK (read_meter() = 3));
+COPY stamped (id) FROM STDIN;
+1
+2
+\.
+COPY checked (note) FROM STDIN;
+a
+b
+\.
+TABLE stamped;
+TABLE checked;

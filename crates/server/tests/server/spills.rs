@@ -43,6 +43,14 @@ async fn a_stable_function_does_not_see_what_a_function_that_it_calls_loads() {
 }
 
 #[tokio::test]
+async fn a_stable_function_does_not_see_what_its_expression_loads() {
+    let node = Node::writer();
+    let client = with_new_table(&node, LOAD).await;
+    let check = "DO 'DECLARE n bigint := f() * count_rows(); BEGIN ASSERT n = 1, n::text; END'";
+    client.batch_execute(check).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_check_does_not_see_the_rows_that_its_statement_has_loaded() {
     let node = Node::writer();
     let client = with_new_table(&node, "NULL").await;

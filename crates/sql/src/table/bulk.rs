@@ -12,7 +12,7 @@ use super::write::Entry;
 use super::{InUse, Layout, Target, Writing, foreign_key, violation};
 use crate::catalog::{ColumnId, ForeignKey, Function, Index, Relation};
 use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
-use crate::expr::Expr;
+use crate::expr::{Expr, Kind};
 use crate::plan::lower_over_table;
 use crate::{Command, Context, EngineResult, Rows, bind};
 
@@ -45,11 +45,15 @@ impl TableWriter {
             .parents
             .iter()
             .try_for_each(|key| cx.catalog.confirm_unaltered(key.parent))?;
-        // Only a stable trigger function reads with it, and a long load should keep none needlessly.
+        // Only stable functions read with it, and a long load should keep none needlessly.
+        let is_stable_call = |expr: &Expr| matches!(&expr.kind, Kind::Routine(it) if it.volatility == Volatility::Stable);
+        let checks = writer.target.checks.iter().map(|(_, check)| check);
+        let mut expressions = writer.defaults.iter().map(|(_, default)| default).chain(checks);
         let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
         let is_stable = |function: &Arc<Function>| function.volatility != Volatility::Volatile;
-        if triggers
-            .any(|it| it.on_insert && cx.catalog.function(it.function).is_some_and(is_stable))
+        if expressions.any(|expr| expr.find(&is_stable_call).is_some())
+            || triggers
+                .any(|it| it.on_insert && cx.catalog.function(it.function).is_some_and(is_stable))
         {
             writer.state.snapshot = Some(cx.txn.statement().sql()?);
         }

@@ -331,7 +331,7 @@ impl Compiler<'_> {
         let Some((text, visible)) = &cursor.query else {
             bail!(SYNTAX_ERROR, "cursor \"{}\" is not bound to a query", cursor.name);
         };
-        let mut unset = cursor.parameters.clone();
+        let (mut unset, mut targets, mut values) = (cursor.parameters.clone(), vec![], vec![]);
         for index in 0..cursor.parameters.len() {
             self.tokens.expect(if index == 0 { "(" } else { "," })?;
             let at = match self.tokens.peek(1) {
@@ -344,8 +344,19 @@ impl Compiler<'_> {
                 _ => unset.iter().position(|&slot| slot == cursor.parameters[index]),
             };
             let slot = unset.remove(at.ok_or_else(|| self.tokens.unexpected())?);
-            let value = self.expression(&[",", ")"])?;
-            self.emit(Op::Assign(Target::whole(slot), Some(value)));
+            if cursor.parameters.len() == 1 {
+                let value = self.expression(&[",", ")"])?;
+                self.emit(Op::Assign(Target::whole(slot), Some(value)));
+            } else {
+                targets.push(Target::whole(slot));
+                values.push(format!("({})", self.tokens.text_until(&[",", ")"])?));
+            }
+        }
+        // Several are one query, as in PostgreSQL, so that they read one snapshot.
+        if !targets.is_empty() {
+            let query = Query::Static(self.fragment(&format!("SELECT {}", values.join(", ")))?);
+            let into = Some(Into { targets, strict: false });
+            self.emit(Op::Run { query, into, discard: false });
         }
         if !cursor.parameters.is_empty() {
             self.tokens.expect(")")?;
