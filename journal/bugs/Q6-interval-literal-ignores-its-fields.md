@@ -15,7 +15,8 @@ read 30 seconds, and then cut that down to whole days.
 `Binder::try_coerce_to_fit` reads a literal with the modifier of its place, for columns, fields of rows, generated
 columns and `USING`. Such a literal is never made a parameter of a shared plan. Defaults, `COPY`, the text of a
 record and PL/pgSQL's `:=` pass the modifier too. As in PostgreSQL, a client's parameter, an array literal and a
-variable's initial value do not.
+variable's initial value do not. The items of `ARRAY[…]::interval day[]` do, and so do the members that
+`json_populate_record` and its kin read.
 
 ## Cost
 

@@ -31,3 +31,8 @@ END $$;
 SELECT assigned();
 DO $$ DECLARE days interval day := '49'; BEGIN INSERT INTO pair VALUES (1, days); END $$;
 TABLE pair;
+-- So are the items of an ARRAY that is cast, and the members of JSON.
+SELECT ARRAY['3', NULL]::interval day[], ARRAY[['1:02']]::interval minute to second[];
+SELECT * FROM json_to_record('{"days": "5", "list": ["4"], "text": "{3}"}')
+    AS given (days interval day, list interval day[], text interval day[]);
+SELECT * FROM jsonb_populate_record(NULL::pair, '{"days": 30}');

@@ -212,21 +212,13 @@ impl Binder<'_> {
             self.note_use(ty.element().unwrap_or(&ty).oid());
         }
         let arg = required(&cast.arg)?;
-        let mut arg = match (inner(arg)?, &ty) {
+        let arg = match (inner(arg)?, &ty) {
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
-                self.array(array, Some(element))?
+                self.array(array, Some((element, typmod)))?
             }
-            // Its modifier decides how a literal is read.
-            (_, Type::Interval) => self.without_hoisting(|binder| binder.expr(arg))?,
+            (_, Type::Interval) => self.as_interval(arg, typmod)?,
             _ => self.expr(arg)?,
         };
-        if let (Kind::Const(Value::Text(text)), Type::Unknown, Type::Interval) =
-            (&arg.kind, &arg.ty, &ty)
-        {
-            let interval = wire::parse_literal(&self.cx.env, &ty, typmod, text)
-                .map_err(|error| error.at(arg.location))?;
-            arg = Expr::constant(interval, Type::Interval).at(arg.location);
-        }
         let from = arg.ty.clone();
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {
             bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
@@ -235,6 +227,17 @@ impl Binder<'_> {
             converted.typmod = typmod;
         }
         Ok(Binder::fit(converted, typmod, true))
+    }
+
+    /// Binds what is cast to an interval, whose modifier decides how a literal is read.
+    fn as_interval(&mut self, node: &Node, typmod: i32) -> Result<Expr> {
+        let arg = self.without_hoisting(|binder| binder.expr(node))?;
+        let (Kind::Const(Value::Text(text)), Type::Unknown) = (&arg.kind, &arg.ty) else {
+            return Ok(arg);
+        };
+        let interval = wire::parse_literal(&self.cx.env, &Type::Interval, typmod, text)
+            .map_err(|error| error.at(arg.location))?;
+        Ok(Expr::constant(interval, Type::Interval).at(arg.location))
     }
 
     fn case(&mut self, case: &CaseExpr) -> Result<Expr> {
@@ -279,13 +282,17 @@ impl Binder<'_> {
     }
 
     /// `element` is set if the constructor is cast to an array of that.
-    fn array(&mut self, array: &AArrayExpr, element: Option<&Type>) -> Result<Expr> {
+    /// `element` is the type and modifier that a cast gives the items.
+    fn array(&mut self, array: &AArrayExpr, element: Option<(&Type, i32)>) -> Result<Expr> {
         let items = array.elements.iter().map(|item| match inner(item)? {
             NodeEnum::AArrayExpr(nested) => self.descend(|binder| binder.array(nested, element)),
-            _ => self.expr(item),
+            _ => match element {
+                Some((Type::Interval, typmod)) if typmod >= 0 => self.as_interval(item, typmod),
+                _ => self.expr(item),
+            },
         });
         let items = items.collect::<Result<Vec<_>>>()?;
-        let Some(element) = element else {
+        let Some((element, _)) = element else {
             if items.is_empty() {
                 return Err(error!(INDETERMINATE_DATATYPE, "cannot determine type of empty array")
                     .with_hint(

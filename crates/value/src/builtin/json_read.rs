@@ -244,12 +244,13 @@ fn to_record(
         let Some((_, node)) = members.iter().rfind(|(key, _)| *key == field.name) else {
             return Ok(base.as_record().and_then(|base| base.values.get(index)).cloned().into());
         };
-        apply_typmod(to_type(context, *node, &field.ty)?, &field.ty, field.typmod, false)
+        let value = to_type(context, *node, &field.ty, field.typmod)?;
+        apply_typmod(value, &field.ty, field.typmod, false)
     });
     Ok(Value::record(shape.fields.clone(), values.collect::<Result<_>>()?))
 }
 
-fn to_type(context: &Context, node: Node, ty: &Type) -> Result<Value> {
+fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32) -> Result<Value> {
     let text = match (node.kind(), ty) {
         ("null", _) => return Ok(Value::Null),
         ("object", Type::Composite(_)) => {
@@ -258,14 +259,14 @@ fn to_type(context: &Context, node: Node, ty: &Type) -> Result<Value> {
         ("array", Type::Array(element)) => {
             let items = node.members("array")?.into_iter().map(|(_, item)| match item.kind() {
                 "array" => Err(SqlError::unsupported("a multidimensional array from JSON")),
-                _ => to_type(context, item, element),
+                _ => to_type(context, item, element, typmod),
             });
             return items.collect::<Result<Vec<_>>>().map(Value::array);
         }
         (_, Type::Json | Type::Jsonb) => output::<false>(Some(node))?,
         _ => output::<true>(Some(node))?,
     };
-    wire::parse_text(context, ty, &wire::to_text(context, &text))
+    wire::parse_field(context, ty, typmod, &wire::to_text(context, &text))
 }
 
 fn presence(args: &[Value]) -> Result<impl Iterator<Item = bool>> {
