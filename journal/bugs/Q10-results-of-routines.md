@@ -16,7 +16,8 @@ checked against the types of a column definition list but not its modifiers, whi
 ## Fix
 
 A dynamic statement runs to its end, and its rows are counted. The list's modifiers are applied to the values.
-`RETURN` leaves the blocks before it converts.
+`RETURN` leaves the blocks before it converts, unless a row is wanted and the value is none, which PostgreSQL lets
+a handler catch.
 
 ## Test
 

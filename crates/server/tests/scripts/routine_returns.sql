@@ -27,3 +27,11 @@ SELECT too_wide();
 CREATE TABLE price (amount numeric(10, 2));
 CREATE FUNCTION priced() RETURNS record LANGUAGE sql AS 'SELECT 1, 1.2345';
 INSERT INTO price SELECT amount FROM priced() AS given (id int, amount numeric(10, 2)) RETURNING *;
+-- A handler does catch the return of something that is no row at all.
+CREATE FUNCTION no_row() RETURNS price LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN 1;
+EXCEPTION WHEN datatype_mismatch THEN
+    RETURN ROW(2::numeric(10, 2));
+END $$;
+SELECT no_row();

@@ -202,8 +202,12 @@ impl<'a> Frame<'a> {
             }
             Op::Return(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
-                // No handler of the routine's own may catch a value that does not fit.
-                self.leave_blocks(cx);
+                // The routine's own handlers catch no value that does not fit, but for one that
+                // should be a row and is none, as in PostgreSQL.
+                let wants_row = matches!(self.routine.result, Type::Composite(_));
+                if !wants_row || matches!(value, Value::Record(_) | Value::Null) {
+                    self.leave_blocks(cx);
+                }
                 return self.result(cx, value, &ty).map(Flow::Return);
             }
             Op::End if !self.routine.may_fall_off => {
