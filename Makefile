@@ -1,8 +1,9 @@
 DIR ?= data
 LEDGERLINE := target/release/ledgerline
+PYTHON := target/python/bin/python
 PROMTOOL := $(shell command -v promtool || echo target/promtool/usr/bin/promtool)
 
-.PHONY: run demo stop build test lint fuzz pin-formats
+.PHONY: run demo stop build test known-bugs check-promises lint fuzz pin-formats
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -21,6 +22,15 @@ test: ## Every test, optimised because many run whole clusters
 	@scripts/setup.sh test
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
+
+known-bugs: ## The tests of the known issues, which are expected to fail
+	@scripts/setup.sh test
+	cargo build --workspace --locked --profile quick --bins
+	$(PYTHON) checks/known-bugs/run --binary target/quick/ledgerline
+
+check-promises: build ## Twenty minutes of faults under load, judged from outside. Needs root
+	@scripts/setup.sh test
+	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 
 fuzz: ## Ten minutes of bad bytes at every door
 	@scripts/setup.sh test

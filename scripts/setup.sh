@@ -9,6 +9,8 @@ packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libpro
 if [[ ${1:-run} == test ]]; then
     # PostgreSQL is the reference for answers and brings pgbench; Chromium opens the console.
     packages+=(postgresql etcd-server chromium curl openssl python3 python3-venv libpq5)
+    # What checks/ cuts links and makes disks with.
+    packages+=(nftables iproute2 e2fsprogs)
     # Stock clients, and what examples/ runs on.
     packages+=(sysbench libpostgresql-jdbc-java ruby ruby-activerecord ruby-pg)
     command -v javac >/dev/null || packages+=(default-jdk-headless)

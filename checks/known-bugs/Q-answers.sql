@@ -1,0 +1,90 @@
+-- Cases for Q-answers.py, the likeliest in real use first.
+--
+-- Each case runs in a new session on an empty database, one statement to a line, and stops at its first error.
+-- "> " gives a line of data to the COPY before it. "\restore" dumps the database with pg_dump, empties it and loads the dump.
+-- "expect" is PostgreSQL 15.18's answer to the last statement. "also" is another answer that a fair mend could give;
+-- "also: ERROR 0A000" marks something that no application would send.
+
+-- case Q12a: A subquery that is repeated in GROUP BY is not recognised
+create table customer (id int primary key); insert into customer values (1), (2), (3);
+create table payment (customer int); insert into payment values (1);
+select exists (select from payment where customer = c.id), count(*) from customer c group by exists (select from payment where customer = c.id) order by 2;
+-- expect: t|1 / f|2
+
+-- case Q12b: Nor in the ORDER BY of a SELECT DISTINCT
+create table customer (id int primary key); insert into customer values (1), (2), (3);
+create table payment (customer int); insert into payment values (1);
+select distinct (select count(*) from payment where customer = c.id) from customer c order by (select count(*) from payment where customer = c.id);
+-- expect: 0 / 1
+
+-- case Q13a: A subquery's column is computed for the rows that a CASE keeps it from
+create table line (amount numeric, qty int); insert into line values (10, 2), (5, 0);
+with l as (select qty, amount / qty as price from line) select round(sum(case when qty > 0 then price end)) from l;
+-- expect: 5
+
+-- case Q13b: And for the rows that join nothing, once there are some hundreds of look-ups
+create table item (id int primary key, amount numeric, qty int); insert into item select n, n, n % 100 from generate_series(1, 1000) n;
+create table sale (id int primary key, item int); insert into sale select n, 1 + n % 50 from generate_series(1, 1000) n;
+create view priced as select id, amount / qty as price from item;
+select round(sum(price)) from sale join priced on priced.id = sale.item;
+-- expect: 1000
+
+-- case Q14a: Two columns that change type in one statement are checked when only one has
+create table stay (starts timestamp, ends timestamp, check (starts < ends)); insert into stay values ('2024-01-01 10:00', '2024-01-01 11:00');
+alter table stay alter starts type timestamptz using starts at time zone 'America/New_York', alter ends type timestamptz using ends at time zone 'America/New_York';
+select (ends - starts)::text from stay;
+-- expect: 01:00:00
+
+-- case Q14b: And their check is bound when only one has
+create table transfer (src text, dst text, check (src <> dst)); insert into transfer values ('1', '2');
+alter table transfer alter src type int using src::int, alter dst type int using dst::int;
+select * from transfer;
+-- expect: 1|2
+
+-- case Q14c: Adding a serial column tests the old rows against a check that reads the clock
+create table offer (expires timestamptz check (expires > now())); insert into offer values (now() + interval '0.5 s');
+select pg_sleep(0.6);
+alter table offer add id bigserial;
+-- expect: ok
+
+-- case Q16: pg_catalog's place in the search path is ignored for functions, as when tests fix the clock
+create function public.now() returns timestamptz language sql as $$ select timestamptz '2001-01-01 00:00+00' $$;
+set search_path = public, pg_catalog;
+select extract(year from now()) = 2001;
+-- expect: t
+
+-- case Q23a: A parameter BETWEEN two columns of different types
+create table rate (starts date, ends timestamp); insert into rate values ('2024-01-01', '2024-02-01');
+prepare on_day as select count(*) from rate where $1 between starts and ends;
+execute on_day('2024-01-15');
+-- expect: 1
+
+-- case Q23b: A named argument for an output parameter, in PL/pgSQL's CALL
+create procedure bump(inout total int) language plpgsql as $$ begin total := total + 1; end $$;
+create function f() returns int language plpgsql as $$ declare n int := 1; begin call bump(total => n); return n; end $$;
+select f();
+-- expect: 2
+
+-- case Q23c: The subject of a CASE statement keeps its table in use
+create table queue (id int);
+do $$ begin case (select count(*) from queue) when 0 then truncate queue; end case; end $$;
+-- expect: ok
+
+-- case Q23d: A function with a default, and its namesake later in the search path
+create schema one; create schema two;
+create function one.g(a int, b int default 1) returns text language sql as $$ select 'one' $$;
+create function two.g(a int) returns text language sql as $$ select 'two' $$;
+set search_path = one, two;
+select g(1);
+-- expect: one
+
+-- case Q23e: Assigning to a slice in PL/pgSQL
+create function f() returns int[] language plpgsql as $$ declare a int[] := '{1,2,3}'; begin a[2:3] := '{8,9}'; return a; end $$;
+select f();
+-- expect: {1,8,9}
+-- also: ERROR 0A000
+
+-- case Q25: The parser, a later version's, reads \v as a vertical tab
+select ascii(E'\v');
+-- expect: 118
+-- also: ERROR 0A000
