@@ -13,15 +13,20 @@ Spilled rows lose their stamps, so a load may spill only while no other snapshot
 statements of one row, which run in place, did not count themselves as open. Nor did a stable function that took a
 snapshot of its own. And the planner looked for functions in the statement, but not in the table's rules.
 
+The same held for an expression that is evaluated outside any query (a PL/pgSQL assignment, the arguments of `CALL` or
+`EXECUTE`), and for a stable trigger function, which reads with the snapshot of the `INSERT` or `COPY` that fires it.
+
 ## Fix
 
-A statement now counts as open from the place where it takes its snapshot, however it then runs, and so does a stable
-function. `SELECT load()` needs no snapshot, and its load still spills. An insert does not spill if a check, an index, a
-generated column or a trigger's condition calls a user's function that is not volatile.
+A statement now counts as open from the place where it takes its snapshot, however it then runs, and so do a stable
+function, an expression that calls one, and a `COPY` that fires one. `SELECT load()` needs no snapshot, and its load still
+spills. An insert does not spill if a check, an index, a generated column, a trigger or a trigger's condition calls a
+user's function that is not volatile.
 
 ## Cost
 
-Loads of those shapes are now buffered, so the bound of 1 GB on a transaction applies to them. `COPY` is not affected.
+Loads of those shapes are now buffered, so the bound of 1 GB on a transaction applies to them. `COPY` is affected only
+if the table has a trigger whose function is not volatile.
 
 ## Test
 

@@ -3,6 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::node::{Node, code};
+use crate::raw::{message, query};
 
 const LOAD: &str = "INSERT INTO t SELECT generate_series(1, 20000)";
 
@@ -48,6 +49,42 @@ async fn a_stable_function_does_not_see_what_its_expression_loads() {
     let client = with_new_table(&node, LOAD).await;
     let check = "DO 'DECLARE n bigint := f() * count_rows(); BEGIN ASSERT n = 1, n::text; END'";
     client.batch_execute(check).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_expression_outside_a_query_does_not_see_what_its_function_loads() {
+    for statement in [
+        "DO 'DECLARE n bigint; BEGIN n := f() * count_rows(); ASSERT n = 1, n::text; END'",
+        "CREATE PROCEDURE p(a int, n bigint) LANGUAGE plpgsql AS 'BEGIN ASSERT n = 1, n::text; END';
+         CALL p(f(), count_rows())",
+        "PREPARE q(int, bigint) AS SELECT 1 / ($2 = 1)::int; EXECUTE q(f(), count_rows())",
+    ] {
+        let node = Node::writer();
+        with_new_table(&node, LOAD).await.batch_execute(statement).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_stable_trigger_does_not_see_the_rows_that_its_statement_has_loaded() {
+    let mut copy = vec![query("COPY t FROM STDIN")];
+    copy.extend((1..=20_000).map(|id| message(b'd', format!("{id}\n").as_bytes())));
+    copy.push(message(b'c', &[]));
+    let loads = [(vec![query(LOAD)], "INSERT 0 20000"), (copy, "G, COPY 20000")];
+    for (when, each) in [("BEFORE", "ROW"), ("AFTER", "ROW"), ("AFTER", "STATEMENT")] {
+        for (load, reply) in &loads {
+            let node = Node::writer();
+            let mut raw = node.raw().await;
+            let setup = format!(
+                "BEGIN;
+                 CREATE TABLE t (id int PRIMARY KEY);
+                 CREATE FUNCTION sees_none() RETURNS trigger STABLE LANGUAGE plpgsql
+                     AS 'BEGIN ASSERT NOT EXISTS (SELECT FROM t WHERE id = 1); RETURN NEW; END';
+                 CREATE TRIGGER g {when} INSERT ON t FOR EACH {each} EXECUTE FUNCTION sees_none()"
+            );
+            assert!(!raw.query(&setup).await.contains("ERROR"));
+            assert_eq!(raw.exchange(load).await, format!("{reply}, ready T"), "{when} {each}");
+        }
+    }
 }
 
 #[tokio::test]

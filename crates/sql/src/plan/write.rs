@@ -104,8 +104,8 @@ pub struct Company {
 }
 
 impl Planner<'_> {
-    /// Whether a check, an index, a generated column or a trigger's condition calls a function that would
-    /// read with the statement's snapshot. A volatile one takes its own.
+    /// Whether a check, an index, a generated column, a trigger or its condition calls a function that
+    /// would read with the statement's snapshot. A volatile one takes its own.
     fn rules_may_read(&self, relation: &Relation) -> bool {
         let Some(table) = relation.table() else { return false };
         let generated = relation.columns.iter().filter(|column| column.generated);
@@ -113,8 +113,10 @@ impl Planner<'_> {
             .chain(relation.indexes().flat_map(|index| index.expressions()))
             .chain(generated.flat_map(|column| &column.default))
             .chain(table.triggers.iter().flat_map(|trigger| &trigger.when));
-        let mut functions =
-            rules.flat_map(|rule| &rule.uses).filter_map(|&oid| self.cx.catalog.function(oid));
+        let triggers = table.triggers.iter().filter(|trigger| trigger.on_insert);
+        let mut functions = (rules.flat_map(|rule| &rule.uses))
+            .chain(triggers.map(|trigger| &trigger.function))
+            .filter_map(|&oid| self.cx.catalog.function(oid));
         functions.any(|it| it.oid >= FIRST_USER_OID && it.volatility != Volatility::Volatile)
     }
 

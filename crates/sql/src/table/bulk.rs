@@ -56,6 +56,7 @@ impl TableWriter {
                 .any(|it| it.on_insert && cx.catalog.function(it.function).is_some_and(is_stable))
         {
             writer.state.snapshot = Some(cx.txn.statement().sql()?);
+            writer.state.open = Some(cx.exec.open_statement());
         }
         let run = &mut Run::new(cx, &[], &mut writer.state);
         writer.target.begin(run, &mut writer.writing.after).await?;
