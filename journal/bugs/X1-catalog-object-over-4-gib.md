@@ -19,8 +19,9 @@ built, so they stop long before memory runs out.
 
 The whole catalog is bounded at 256 MB (`catalog/size.rs`). A transaction's growth is checked at each change, and again
 at its commit under the header's lock, so transactions cannot pass the bound together. A transaction that adds nothing
-is never refused, so `DROP` works at the bound. One that adds a few bytes, as `DROP COLUMN` or `REVOKE` may, can use a
-reserve of 16 MB. A superuser is exempt, so that no other role can keep one from acting.
+is never refused, so `DROP` works at the bound. One that adds a few bytes, as `DROP COLUMN` may, can use a
+reserve of 16 MB. A superuser is exempt, so that no other role can keep one from acting. So is `REVOKE` on an object:
+the first one writes out the object's default grants, and over a whole schema that is more than a few bytes.
 
 All mentions of a type now share one copy.
 

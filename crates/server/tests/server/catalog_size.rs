@@ -49,6 +49,10 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
     let (eve, rival) = (as_ordinary_role(&node).await, as_ordinary_role(&node).await);
     eve.batch_execute("CREATE TABLE small (a int, b int); CREATE TABLE t0 (a int)").await.unwrap();
     eve.batch_execute(&comment("COLUMN t0.a", 30 << 20)).await.unwrap();
+    for number in 0..20 {
+        let create = format!("CREATE FUNCTION f{number}() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+        eve.batch_execute(&create).await.unwrap();
+    }
     let copy = |table: usize| format!("CREATE TABLE t{table} (LIKE t0 INCLUDING COMMENTS)");
     for table in 1..7 {
         eve.batch_execute(&copy(table)).await.unwrap();
@@ -64,6 +68,10 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
     // Only a superuser can take it past the bound. Even then, whatever makes it smaller works.
     admin.batch_execute(&copy(8)).await.unwrap();
     assert_eq!(code(eve.batch_execute(&comment("TABLE small", 1000)).await), "54000");
+    // This gives each function a list of grants, where it had none.
+    eve.batch_execute("REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC").await.unwrap();
+    let grant = "GRANT ALL ON ALL FUNCTIONS IN SCHEMA public TO PUBLIC";
+    assert_eq!(code(eve.batch_execute(grant).await), "54000");
     for statement in
         ["ALTER TABLE small DROP COLUMN b", "TRUNCATE small", "DROP TABLE small", "DROP TABLE t1"]
     {

@@ -72,15 +72,16 @@ impl Catalog {
         self.change(None).withheld.push(index.tree);
     }
 
-    /// Adds or replaces an object, here and in the volume. The caller holds its claims.
+    /// Adds or replaces an object, here and in the volume. The caller holds its claims. A change that
+    /// `is_exempt` may take the catalog past its bound.
     pub(crate) async fn put(
         self: &mut Arc<Self>,
         txn: &mut Transaction,
         object: Object,
-        role: Oid,
+        is_exempt: bool,
     ) -> Result<()> {
         let (oid, value) = (object.oid(), self.encode_object(&object)?);
-        let growth = self.growth_with(oid, plain_bytes(&value), self.is_superuser(role))?;
+        let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
         let must_link = needs_linking(self.object(oid), Some(&object));
         let catalog = self.change(Some((oid, growth)));
         catalog.insert(object);

@@ -9,7 +9,7 @@ use super::{Catalog, Object, Oid};
 const MAX_OBJECT_BYTES: usize = 32 << 20;
 /// Beyond this only a superuser adds to the catalog, so nobody else can keep one from acting.
 const MAX_CATALOG_BYTES: usize = 256 << 20;
-/// Dropping a column or revoking a right may add a few bytes, and should work in a full catalog. So a
+/// Dropping a column may add a few bytes, and should work in a full catalog. So a
 /// transaction that adds no more than this may use the reserve.
 const SMALL_GROWTH_BYTES: usize = 256;
 const RESERVE_BYTES: usize = 16 << 20;
@@ -21,7 +21,7 @@ pub(super) struct Growth {
     sizes: imbl::OrdMap<Oid, usize>,
     /// It has the claims on those, so this is the same over any later catalog.
     bytes: isize,
-    /// Whether a role other than a superuser has made an object larger.
+    /// Whether a change that is not exempt from the bound has made an object larger.
     is_bounded: bool,
 }
 
@@ -59,12 +59,12 @@ impl Catalog {
     }
 
     /// The transaction's growth once the object has `bytes`, which is zero if it is erased.
-    pub(super) fn growth_with(&self, oid: Oid, bytes: usize, by_superuser: bool) -> Result<Growth> {
+    pub(super) fn growth_with(&self, oid: Oid, bytes: usize, is_exempt: bool) -> Result<Growth> {
         let mut growth = self.changes.as_ref().map(|it| it.growth.clone()).unwrap_or_default();
         let added = bytes.cast_signed() - self.object_bytes(oid).cast_signed();
         growth.sizes.insert(oid, bytes);
         growth.bytes += added;
-        if added > 0 && !by_superuser {
+        if added > 0 && !is_exempt {
             growth.is_bounded = true;
             growth.check(self.unchanged())?;
         }

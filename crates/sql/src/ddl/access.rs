@@ -21,14 +21,23 @@ const NOT_A_RELATION: &str = "making this object temporary";
 
 impl Context {
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
-        let object = object.into();
+        self.save_object(object.into(), self.catalog.is_superuser(self.path.role)).await
+    }
+
+    /// An object's first `REVOKE` writes out the grants that it had by default. A full catalog must not
+    /// keep its owner from that, and each object can grow in this way only once.
+    pub(super) async fn save_revoked(&mut self, object: Object) -> Result<()> {
+        self.save_object(object, true).await
+    }
+
+    async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
-        let saved = self.catalog.put(&mut self.txn, object, self.path.role).await;
+        let saved = self.catalog.put(&mut self.txn, object, is_exempt).await;
         self.resolve_path();
         saved?;
         Ok(self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?)

@@ -100,7 +100,10 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()>
         if let Some((_, acl)) = object.owner_and_acl_mut() {
             *acl = Some(grants);
         }
-        cx.save(object).await?;
+        match change.is_grant {
+            true => cx.save(object).await?,
+            false => cx.save_revoked(object).await?,
+        }
     }
     Ok(())
 }
