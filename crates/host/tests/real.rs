@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::real::{self, Folder, NODE_NAME, Tls};
-use ledgerline_host::{Disk, Host, Inbox, Link, Priority};
+use ledgerline_host::{Disk, Host, Inbox, Link, MAX_MESSAGE_BYTES, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 
@@ -62,6 +62,18 @@ async fn messages_of_every_size_arrive_whole_with_and_without_tls() {
             until(&host, || link.queued_bytes() == 0).await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_is_too_large_is_refused_and_the_link_goes_on() {
+    let (host, address) = (real::host(None), free_address());
+    let (inbox, mut received) = collector();
+    host.network.listen(&address, inbox).unwrap();
+    let link = host.network.dial(&address, collector().0);
+    let too_large = Bytes::from(vec![0; MAX_MESSAGE_BYTES + 1]);
+    assert!(!link.send(too_large.clone()));
+    assert!(link.send(too_large.slice(1..)));
+    assert_eq!(received.recv().await.unwrap().len(), MAX_MESSAGE_BYTES);
 }
 
 #[tokio::test(flavor = "multi_thread")]
