@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Bounds the memory of one transaction's buffered writes.
-const MAX_WRITE_BYTES: usize = 1 << 30;
+pub(super) const MAX_WRITE_BYTES: usize = 1 << 30;
 /// The cache keeps the leaves of so many writes for the applier. A longer transaction would push other
 /// clients' pages out, and lose its own before it commits all the same.
 const MAX_HELD_LEAVES: usize = 1024;

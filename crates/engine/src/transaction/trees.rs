@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
+use super::rows::MAX_WRITE_BYTES;
 use crate::commit::{Commit, RowKey, Task, Writes};
 use crate::tree::{Hint, check_stretch, estimate_size};
 use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
@@ -53,10 +54,12 @@ impl Trees {
     }
 
     /// Among many trees of one size none would ever have [`SPILL_SHARE`], so less is asked of them. The
-    /// largest qualifies whenever those that are waiting hold half of `all_bytes` between them.
+    /// largest qualifies whenever those that are waiting hold half of `all_bytes` between them. Near the
+    /// bound on a transaction, the share is of the room that is left.
     #[inline]
     fn should_spill(&self, tree: TreeId, all_bytes: usize) -> bool {
-        let least = SPILL_BYTES.max(all_bytes / SPILL_SHARE.max(2 * self.waiting_to_spill));
+        let whole = all_bytes.min(MAX_WRITE_BYTES.saturating_sub(all_bytes));
+        let least = SPILL_BYTES.max(whole / SPILL_SHARE.max(2 * self.waiting_to_spill));
         matches!(self.own.get(&tree), Some(&Some(bytes)) if bytes >= least)
     }
 
@@ -155,5 +158,28 @@ impl Transaction {
         trees.own.insert(tree, Some(0));
         trees.waiting_to_spill -= 1;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trees_spill_before_they_fill_what_other_writes_have_left_of_the_bound() {
+        const STEP_BYTES: usize = 64 << 10;
+        for count in [1, 4, 30] {
+            let ids = (1..=count).map(TreeId);
+            let own = ids.clone().map(|tree| (tree, Some(0))).collect();
+            let (mut trees, mut all_bytes) = (Trees { own, ..Trees::default() }, 900 << 20);
+            for tree in ids.cycle() {
+                trees.count_write(tree, STEP_BYTES);
+                all_bytes += STEP_BYTES;
+                assert!(all_bytes < MAX_WRITE_BYTES, "none of {count} trees spilled");
+                if trees.should_spill(tree, all_bytes) {
+                    break;
+                }
+            }
+        }
     }
 }

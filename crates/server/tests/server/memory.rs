@@ -146,6 +146,20 @@ async fn a_copy_into_an_existing_table_may_be_larger_than_the_budget() {
 }
 
 #[tokio::test]
+async fn a_copy_moves_its_table_once_it_has_outgrown_it() {
+    const ROWS: usize = 60_000;
+    let (_node, mut raw) = small_node().await;
+    // It is twice what a load has buffered at its first try, and its size is guessed far too high.
+    raw.query("INSERT INTO t SELECT -n, repeat('x', 1000) FROM generate_series(1, 4000) n").await;
+    let mut copy = vec![query("COPY t FROM STDIN")];
+    copy.extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+    copy.push(message(b'c', &[]));
+    assert_eq!(raw.exchange(&copy).await, format!("G, COPY {ROWS}, ready I"));
+    assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (64000), SELECT 1, ready I");
+    assert_eq!(raw.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
+}
+
+#[tokio::test]
 async fn a_large_copy_leaves_the_generated_values_of_old_rows_alone() {
     const ROWS: usize = 4000;
     let (_node, mut raw) = small_node().await;

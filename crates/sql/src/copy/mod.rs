@@ -171,7 +171,7 @@ async fn from_client(
     out: &mut impl Output,
 ) -> Result<u64> {
     let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
-    let mut may_move = true;
+    let mut moves_at = Some(large_load::first_try(&session.cx));
     let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
     let options = Options::parse(copy, &names)?;
     let (format, header) = (options.format, options.header);
@@ -197,13 +197,15 @@ async fn from_client(
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
             cx.breathe().await?;
-            if large_load::is_due(cx)
-                && std::mem::take(&mut may_move)
-                && large_load::prepare(cx, &table).await?
-            {
+            if moves_at.take_if(|bytes| cx.txn.buffered_bytes() >= *bytes).is_none() {
+                continue;
+            }
+            if large_load::prepare(cx, &table).await? {
                 writer.finish(cx).await?;
                 let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
                 writer = TableWriter::new(cx, &moved, &ids).await?;
+            } else {
+                moves_at = large_load::next_try(cx);
             }
         }
     }

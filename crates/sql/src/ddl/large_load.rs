@@ -21,11 +21,20 @@ use crate::{Context, EngineResult};
 const BUDGET_SHARE: usize = 16;
 /// ...or this much, which leaves room below the bound on one transaction.
 const MOST_BUFFERED_BYTES: usize = 256 << 20;
+/// One that could not move then keeps trying until it has buffered so many times as much. The rest of
+/// the bound is for the rewrite, which buffers beside it.
+const LAST_TRY_FACTOR: usize = 3;
 
-#[inline]
-pub(crate) fn is_due(cx: &Context) -> bool {
-    let share = cx.session.node.engine.memory().limit() / BUDGET_SHARE;
-    cx.txn.buffered_bytes() >= share.min(MOST_BUFFERED_BYTES)
+/// How much a load has buffered when it first tries to move its table.
+pub(crate) fn first_try(cx: &Context) -> usize {
+    (cx.session.node.engine.memory().limit() / BUDGET_SHARE).min(MOST_BUFFERED_BYTES)
+}
+
+/// The same for the try after this one, if there is to be any. By then the load may have outgrown its
+/// table, or another writer may have finished.
+pub(crate) fn next_try(cx: &Context) -> Option<usize> {
+    let (buffered, last) = (cx.txn.buffered_bytes(), LAST_TRY_FACTOR * first_try(cx));
+    (buffered < last).then(|| last.min(buffered + buffered / 4))
 }
 
 /// Takes the locks for [`move_table`], if the table can be moved and they are free.
@@ -44,7 +53,9 @@ pub(crate) async fn prepare(cx: &mut Context, table: &Relation) -> Result<bool> 
         return Ok(false);
     }
     let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;
-    if pages as usize * PAGE_SIZE > cx.txn.buffered_bytes() {
+    // That guess may be twice too large, which the last try allows for.
+    let margin = if next_try(cx).is_some() { 1 } else { 2 };
+    if pages as usize * PAGE_SIZE > margin * cx.txn.buffered_bytes() {
         return Ok(false);
     }
 
