@@ -26,8 +26,9 @@ user's function that is not volatile.
 ## Cost
 
 Loads of those shapes are now buffered, so the bound of 1 GB on a transaction applies to them. `COPY` is affected only
-if the table has a trigger whose function is not volatile.
+if a default or a check calls a stable function, or a trigger's function is not volatile. It then does not move its table either,
+as that would renew its snapshot.
 
 ## Test
 
-The tests in `crates/server/tests/server/spills.rs`.
+The tests in `crates/server/tests/server/spills.rs`, and `a_large_copy_keeps_one_snapshot_for_its_stable_functions` in `memory.rs` beside it.

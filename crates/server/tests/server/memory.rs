@@ -160,6 +160,22 @@ async fn a_copy_moves_its_table_once_it_has_outgrown_it() {
 }
 
 #[tokio::test]
+async fn a_large_copy_keeps_one_snapshot_for_its_stable_functions() {
+    const ROWS: usize = 4000;
+    let (_node, mut raw) = small_node().await;
+    let setup = "
+        CREATE FUNCTION seen() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM t WHERE id = 0); END';
+        ALTER TABLE t ADD seen bigint DEFAULT seen()";
+    assert!(!raw.query(setup).await.contains("ERROR"));
+    let mut copy = vec![query("COPY t (id, pad) FROM STDIN")];
+    copy.extend((0..ROWS).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+    copy.push(message(b'c', &[]));
+    assert_eq!(raw.exchange(&copy).await, format!("G, COPY {ROWS}, ready I"));
+    assert_eq!(raw.query("SELECT max(seen) FROM t").await, "T, (0), SELECT 1, ready I");
+}
+
+#[tokio::test]
 async fn a_large_copy_leaves_the_generated_values_of_old_rows_alone() {
     const ROWS: usize = 4000;
     let (_node, mut raw) = small_node().await;

@@ -171,11 +171,12 @@ async fn from_client(
     out: &mut impl Output,
 ) -> Result<u64> {
     let (table, ids) = lock_target(&mut session.cx, copy, name).await?;
-    let mut moves_at = Some(large_load::first_try(&session.cx));
     let names: Vec<_> = ids.iter().map(|&id| table.columns[id].name.as_str()).collect();
     let options = Options::parse(copy, &names)?;
     let (format, header) = (options.format, options.header);
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
+    // A move would give the stable functions a new snapshot, which has the rows loaded so far.
+    let mut moves_at = (!writer.has_snapshot()).then(|| large_load::first_try(&session.cx));
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 

@@ -97,6 +97,10 @@ impl TableWriter {
         })
     }
 
+    pub fn has_snapshot(&self) -> bool {
+        self.state.snapshot.is_some()
+    }
+
     /// Takes values of the columns' types, and applies their modifiers. False if a trigger
     /// skipped the row.
     pub async fn insert(&mut self, cx: &mut Context, values: &[Value]) -> Result<bool> {
