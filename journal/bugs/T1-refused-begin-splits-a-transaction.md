@@ -28,6 +28,13 @@ A refusal also drops the unnamed statement that it would have replaced. If it ke
 a name, the connection ends, since every later transaction would miss that statement. Overload no longer refuses a
 request that begins with `SET`, `RESET` or `DISCARD`.
 
+Three more roads to the same end were found afterwards. A skipped Parse of `COMMIT` counted as the block's end, though
+nothing had asked to run it: now only its Bind counts. A Parse or a Close that a refusal had skipped made a later request
+fail with `26000`, `42P05` or `25P02`, which looked like the client's own mistake, and a `BEGIN` behind that was lost: on a
+connection that has had a refusal these count as refusals, and a skipped Parse drops any other statement of its name. And
+`COMMIT AND CHAIN` in the failed block began a transaction at the previous one's isolation level, not at the level that the
+refused `BEGIN` had asked for: it now fails, and the block stays failed.
+
 Two simpler cures were rejected. Ending the connection at each refusal would turn an overload into a storm of logins.
 Letting `BEGIN` through and refusing the next statement would leave a client that sends whole transactions under one
 Sync in a failed block for good.
@@ -37,5 +44,5 @@ A `COMMIT AND CHAIN` that fails with `40001` now leaves a failed block, where Po
 says so. Each Bind and Execute of a transaction command scans its few words.
 
 ## Test
-`crates/server/tests/server/refusals.rs`. It makes a real overload by holding two connections behind locks. Six of its
-eight tests fail on the old code, and the other two guard what must not change.
+`crates/server/tests/server/refusals.rs`. It makes a real overload by holding two connections behind locks. All but two
+of its tests fail without the fix, and those two guard what must not change.

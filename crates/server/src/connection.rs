@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_host::real::Place;
 use ledgerline_sql::panics::{self, Panic};
-use ledgerline_sql::session::{Formats, Interrupt, Session, is_refusal};
+use ledgerline_sql::session::{Formats, Interrupt, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -151,7 +151,7 @@ impl Connection<'_> {
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
-                self.is_refused = is_refusal(&error);
+                self.is_refused = self.session.note_error(&error);
                 if self.fail(error, self.client.is_broken) || self.pass_over(&frame) {
                     return;
                 }

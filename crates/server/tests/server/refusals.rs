@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::node::{Node, until};
-use crate::raw::{Raw, bind, execute, parse, query, run, sync};
+use crate::raw::{Raw, bind, execute, message, parse, query, run, sync};
 
 /// Refused with 54001 while it is parsed, so before anything else in its string has run.
 fn too_deep() -> String {
@@ -144,4 +144,54 @@ async fn a_mistake_of_the_clients_own_leaves_no_block_as_in_postgresql() {
     let (_node, mut raw) = ledger().await;
     assert_eq!(raw.query("BEGIN; SELCT").await, "ERROR 42601, ready I");
     assert_eq!(raw.query("SELECT 1 / 0; BEGIN").await, "ERROR 22012, ready I");
+}
+
+#[tokio::test]
+async fn a_commit_that_is_only_prepared_does_not_count_as_the_end_of_a_refused_block() {
+    let (_node, mut raw) = ledger().await;
+    let request = [run(&too_deep()), run("BEGIN"), parse("commit", "COMMIT"), sync()];
+    assert_eq!(raw.exchange(&request).await, "ERROR 54001, ready E");
+    assert_the_rest_is_not_applied(&mut raw).await;
+}
+
+#[tokio::test]
+async fn a_begin_that_is_skipped_for_what_an_earlier_refusal_left_undone_leaves_a_failed_block() {
+    let close = message(b'C', b"Sold\0");
+    let cases = [
+        (parse("new", "SELECT 1"), bind("", "new", &[]), "ERROR 26000, ready E"),
+        (close, parse("old", "SELECT 2"), "ERROR 42P05, ready E"),
+    ];
+    for (skipped, relies_on_it, expected) in cases {
+        let (_node, mut raw) = ledger().await;
+        raw.exchange(&[parse("old", "SELECT 1"), sync()]).await;
+        raw.exchange(&[run(&too_deep()), skipped, sync()]).await;
+        assert_eq!(raw.exchange(&[relies_on_it, run("BEGIN"), sync()]).await, expected);
+        assert_the_rest_is_not_applied(&mut raw).await;
+    }
+}
+
+#[tokio::test]
+async fn a_connection_ends_if_a_refused_block_keeps_its_begin_from_being_prepared() {
+    let (_node, mut raw) = ledger().await;
+    raw.query(&format!("BEGIN; {}", too_deep())).await;
+    let request = [parse("begin", "BEGIN"), sync()];
+    assert_eq!(raw.exchange(&request).await, "ERROR 25P02, FATAL 53000, closed");
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_leave_a_named_statement_to_be_run_in_place_of_its_successor() {
+    let (_node, mut raw) = ledger().await;
+    raw.exchange(&[parse("s", "INSERT INTO entries VALUES (1)"), sync()]).await;
+    raw.exchange(&[run(&too_deep()), message(b'C', b"Ss\0"), parse("s", "SELECT 1"), sync()]).await;
+    let later = [bind("", "s", &[]), execute("", 0), sync()];
+    assert_eq!(raw.exchange(&later).await, "ERROR 26000, ready I");
+}
+
+#[tokio::test]
+async fn no_transaction_is_chained_to_one_whose_modes_were_never_set() {
+    let (_node, mut raw) = ledger().await;
+    raw.query(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {}", too_deep())).await;
+    assert_eq!(raw.query("COMMIT AND CHAIN").await, "ERROR 25P02, ready E");
+    assert_the_rest_is_not_applied(&mut raw).await;
+    assert_eq!(raw.query("BEGIN; COMMIT AND CHAIN").await, "BEGIN, COMMIT, ready T");
 }

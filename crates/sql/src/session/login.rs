@@ -26,7 +26,7 @@ impl Session {
         Session {
             cx: Context::new(txn, State::new(node.clone(), backend)),
             block: Block::None,
-            wants_block: false,
+            refusals: Default::default(),
             savepoints: Vec::new(),
             statements_run: 0,
             reveals: super::Reveals::Nothing,

@@ -39,7 +39,8 @@ use ledgerline_value::{SqlError, datetime, state as code};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
-pub use refusal::{Message, is_refusal};
+pub use refusal::Message;
+pub(crate) use refusal::is_refusal;
 pub(crate) use run::run_utility;
 pub(crate) use set::{node_text, option_text};
 pub use state::{Scope, State};
@@ -61,8 +62,7 @@ const MAX_PREFETCHED_STATEMENTS: usize = 4;
 pub struct Session {
     pub(crate) cx: Context,
     block: Block,
-    /// Whether this request's latest transaction command, run or not, leaves a block open.
-    wants_block: bool,
+    refusals: refusal::Refusals,
     savepoints: Vec<transaction::NamedSavepoint>,
     /// In this transaction.
     statements_run: u64,
@@ -250,7 +250,7 @@ impl Session {
     /// Call before each ReadyForQuery. `report` is given the settings that the client must be told.
     #[inline]
     pub fn become_idle(&mut self, mut report: impl FnMut(&str, &str)) {
-        (self.is_active, self.wants_block) = (false, false);
+        (self.is_active, self.refusals.wants_block) = (false, false);
         self.reported.update(&self.cx, |name, value| {
             // A write may have made the setting from a row, by `set_config`.
             self.reveals = self.reveals.max(Reveals::Rows);

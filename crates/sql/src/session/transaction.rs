@@ -293,7 +293,13 @@ impl Session {
 
     async fn end_block(&mut self, commit: bool, chain: bool) -> Result<Tag> {
         let word = if commit { "COMMIT" } else { "ROLLBACK" };
-        if chain {
+        if chain && self.refusals.is_stand_in {
+            return Err(error!(
+                IN_FAILED_SQL_TRANSACTION,
+                "cannot chain to a transaction whose start was refused"
+            )
+            .with_hint("Send ROLLBACK, and begin again."));
+        } else if chain {
             self.require_block(&format!("{word} AND CHAIN"))?;
         } else if self.block == Block::None {
             self.warn(error!(NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
@@ -348,7 +354,7 @@ impl Session {
     }
 
     pub(super) fn set_block(&mut self, block: Block) {
-        self.block = block;
+        (self.block, self.refusals.is_stand_in) = (block, false);
         self.cx.session.in_block = block != Block::None;
     }
 
