@@ -14,6 +14,13 @@ windows, of named arguments or of a join's `USING` alias, and nothing checked wh
 with `0A000` unless that is one statement with the same tree. So any other fault of the library is a refusal too, and
 never another meaning.
 
+The library writes `'t'::boolean` as `true`, `pg_catalog.bpchar` as `char`, and `pg_catalog.overlay(…)` in SQL's own syntax.
+The comparison refused these at first, so they are now given forms that the library keeps.
+
+A function's settings were another road, into `pg_get_functiondef`, whose text `psql`'s `\ef` runs. It wrote a custom setting's
+name and a search path as they were, and both could hold a semicolon. Both are now quoted as PostgreSQL quotes them, and a name
+that PostgreSQL would not take for a function's or a role's setting is refused with `42602`.
+
 A view that was made with such a name before this fix keeps its text. Read a dump of an older volume before restoring it
 if roles that you do not trust could create views.
 

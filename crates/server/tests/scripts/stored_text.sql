@@ -19,3 +19,16 @@ CREATE VIEW joined AS WITH c AS (SELECT "J k".a FROM t JOIN t u USING (a) AS "J 
 SELECT * FROM joined;
 CREATE FUNCTION bump() RETURNS int BEGIN ATOMIC UPDATE t SET a = twice("userId" => a) RETURNING twice("userId" => a); END;
 SELECT bump();
+-- What the parser's library writes in other words is not refused for that.
+CREATE FUNCTION flip(boolean) RETURNS boolean IMMUTABLE RETURN NOT $1;
+CREATE TABLE flags (a boolean DEFAULT 'f'::boolean, b boolean DEFAULT flip('f') CHECK (b = CAST('t' AS boolean)), c text DEFAULT pg_catalog.overlay('abc', 'x', 2, 1));
+INSERT INTO flags DEFAULT VALUES RETURNING *;
+CREATE VIEW padded AS SELECT c::pg_catalog.bpchar, '{abc}'::pg_catalog.bpchar[] AS list, char 'abc' FROM flags;
+SELECT * FROM padded;
+-- Nor can a function's settings carry statements into its definition.
+CREATE FUNCTION named_setting() RETURNS int LANGUAGE sql SET "a.b TO 1 AS 'SELECT 1'; SELECT 2; SET a.b" = 1 AS 'SELECT 1';
+SELECT set_config('search_path', 'public,x;select(2);', false);
+CREATE FUNCTION with_path() RETURNS int LANGUAGE sql SET search_path FROM CURRENT SET app.note = '"n"' AS 'SELECT 1';
+RESET search_path;
+CREATE FUNCTION no_path() RETURNS int LANGUAGE sql SET search_path = '' AS 'SELECT 1';
+SELECT pg_get_functiondef('with_path'::regproc), pg_get_functiondef('no_path'::regproc);

@@ -6,22 +6,27 @@
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{LimitOption, Node, ResTarget, SelectStmt, SetOperation};
+use pg_query::protobuf::{
+    CoercionForm, LimitOption, Node, ResTarget, SelectStmt, SetOperation, a_const,
+};
 use serde_json::Value as Json;
 
+use super::syntax::strings;
 use crate::catalog::mentions::{tokens_of, with_walk_stack};
 use crate::parse::{parse, visit_nodes};
 
 pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
     let refusal = |why: String| SqlError::unsupported("storing this SQL").with_detail(why);
     with_walk_stack(statement.encoded_len(), || {
+        let mut statement = statement.clone();
+        visit_nodes(&mut statement, &mut use_synonyms);
         let mut quoted = statement.clone();
         visit_nodes(&mut quoted, &mut quote_names);
         let sql = quoted.deparse(Default::default()).map_err(|cause| refusal(cause.to_string()))?;
         // This bounds the descriptions below.
         tokens_of(&sql)?;
         match parse(&sql).as_deref() {
-            Ok([again]) if is_same(&describe(&again.node)?, &describe(statement)?) => Ok(sql),
+            Ok([again]) if is_same(&describe(&again.node)?, &describe(&statement)?) => Ok(sql),
             Err(error) if crate::session::is_refusal(error) => Err(error.clone()),
             _ => Err(refusal("It cannot be written back with the same meaning.".into())),
         }
@@ -37,6 +42,37 @@ pub(super) fn deparse_expression(node: &Node) -> Result<String> {
         ..Default::default()
     };
     Ok(deparse(&NodeEnum::SelectStmt(Box::new(select)))?.split_off("SELECT ".len()))
+}
+
+/// The library writes these in ways that parse to other trees, so they are given forms that mean the same
+/// and that it keeps.
+fn use_synonyms(node: &mut NodeEnum) {
+    match node {
+        NodeEnum::TypeCast(cast) => {
+            // With its schema it would be written as `char`, which is `char(1)`.
+            if let Some(ty) = &mut cast.type_name
+                && ty.typmods.is_empty()
+                && strings(&ty.names) == ["pg_catalog", "bpchar"]
+            {
+                ty.names.remove(0);
+            }
+            let ty = cast.type_name.as_ref().map(|ty| strings(&ty.names));
+            if ty.is_some_and(|ty| ty == ["pg_catalog", "bool"])
+                && let Some(NodeEnum::AConst(constant)) =
+                    cast.arg.as_mut().and_then(|it| it.node.as_mut())
+                && let Some(a_const::Val::Sval(string)) = &mut constant.val
+                && matches!(&*string.sval, "t" | "f")
+            {
+                string.sval = (string.sval == "t").to_string();
+            }
+        }
+        NodeEnum::FuncCall(call)
+            if call.args.len() == 4 && strings(&call.funcname) == ["pg_catalog", "overlay"] =>
+        {
+            call.funcformat = CoercionForm::CoerceSqlSyntax.into();
+        }
+        _ => {}
+    }
 }
 
 /// The library writes these names as they are, and quotes all others.

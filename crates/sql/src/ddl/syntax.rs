@@ -168,6 +168,7 @@ pub(super) fn apply_setting(
     match (settings::table::find(name), &value) {
         (Some(known), Some(value)) => name = known.normalize(value).map(|_| known.name)?,
         (None, Some(_)) if !name.contains('.') => return Err(settings::table::unrecognized(name)),
+        (None, Some(_)) => settings::table::check_custom_name(name)?,
         _ => {}
     }
     // RESET ALL leaves the settings that the current role could not reset one by one.

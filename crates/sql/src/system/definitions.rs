@@ -16,6 +16,7 @@ use crate::catalog::{
     Parameter, ParameterMode, ReferentialAction, Relation, Trigger,
 };
 use crate::parse::{Mode, parse_expression};
+use crate::session::settings::table::split_names;
 
 pub(super) fn functions() -> Vec<Builtin> {
     fn pretty(args: &[Value]) -> bool {
@@ -318,12 +319,10 @@ fn function(namer: &Namer, function: &Function) -> String {
     .concat();
     sql += &format!("{attributes}{}", when(!attributes.is_empty(), "\n"));
     for (name, value) in &function.settings {
-        let value = if name == "search_path" && value != "\"\"" {
-            value.clone()
-        } else {
-            quote_literal(value.trim_matches('"'))
-        };
-        sql += &format!(" SET {name} TO {value}\n");
+        let schemas = split_names(value).filter(|all| name == "search_path" && !all.is_empty());
+        let values = schemas.unwrap_or_else(|| vec![value.clone()]);
+        let values: Vec<_> = values.iter().map(|value| quote_literal(value)).collect();
+        sql += &format!(" SET {} TO {}\n", quote_ident(name), values.join(", "));
     }
     if let Some(body) = bound_body(function) {
         return sql + &body + "\n";

@@ -171,6 +171,19 @@ pub fn find(name: &str) -> Option<&'static Definition> {
     BY_NAME.get(name).copied().or_else(in_other_case)
 }
 
+/// A function's or a role's setting is written back as SQL, where its name must be nothing but a name.
+pub fn check_custom_name(name: &str) -> Result<()> {
+    let starts = |it: char| it.is_ascii_alphabetic() || it == '_' || !it.is_ascii();
+    let continues = |it: char| starts(it) || it.is_ascii_digit() || it == '$';
+    if !name.split('.').all(|part| part.starts_with(starts) && part.chars().all(continues)) {
+        return Err(error!(INVALID_NAME, "invalid configuration parameter name \"{name}\"")
+            .with_detail(
+                "Custom parameter names must be two or more simple identifiers separated by dots.",
+            ));
+    }
+    Ok(())
+}
+
 pub fn unrecognized(name: &str) -> SqlError {
     /// Every name in PostgreSQL 15's `pg_settings`.
     const THEIRS: &str = include_str!("postgresql_settings.txt");
