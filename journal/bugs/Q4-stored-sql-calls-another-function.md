@@ -21,13 +21,16 @@ tree before it becomes text. A call of a user's function gets that function's sc
 gets its cast, as in PostgreSQL's own definitions. A string that was read as a relation gets `::regclass`. Local times are
 respelled by location too, which ends the refusal of one spelling that is a time in one place and a string in another.
 
+A cast that is added in this way needs no right to its type's schema.
+
 The result is bound again, and refused with `0A000` unless it means the same. `ALTER COLUMN … TYPE` now writes its casts into
-a check under the stored path, and not the session's.
+a check under the stored path, and not the session's. It also binds the table's checks and indexes again under the stored path:
+with the session's, a later overload could fail the statement, or give an index's key another type.
 
 A rename still goes by the text, which cannot tell two overloads of one schema apart. So renaming or moving one of two that a
 single definition calls is refused. Definitions that were stored earlier keep their text, and must be made again if they
 call two functions of one name.
 
 ## Test
-`crates/server/tests/scripts/stored_meaning.sql`, whose answers are PostgreSQL's, and the last schedule of
+`crates/server/tests/scripts/stored_meaning.sql`, whose answers are PostgreSQL's, and the schedules about calls and overloads in
 `crates/server/tests/schedules/stored_sql.txt`.

@@ -10,10 +10,10 @@ Such a rename is meant to be refused, but the search looked only for the label a
 only a label did not count as using its enum, so the two transactions claimed nothing in common.
 
 ## Fix
-The search also looks inside the strings that are arrays or rows. The binder records each enum whose label it reads, and the
+The search also looks inside the strings that are arrays or rows, though not JSON objects. The binder records each enum whose label it reads, and the
 stored SQL then uses that type, so a rename waits for such a definition, or the definition for the rename.
 
 PostgreSQL allows the rename, since it stores labels by number. Here it stays a refusal with `0A000`, as `docs/sql.md` says.
 
 ## Test
-The first three schedules of `crates/server/tests/schedules/stored_sql.txt`.
+The schedules about labels in `crates/server/tests/schedules/stored_sql.txt`.

@@ -291,34 +291,32 @@ fn keeps_its_bytes(old: &Column, new: &Column) -> bool {
 fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Result<()> {
     let retyped = table.clone();
     let column = &retyped.columns[id];
-    if let Some(default) = column.default.as_ref().filter(|_| column.identity.is_none()) {
-        let node = parse_expression(&default.sql)?;
-        let scalar = Scalar::compile_for_table(cx, &node, Some(&retyped), "DEFAULT expression")?;
-        if scalar.cast(cx, &column.ty, -1, Coercion::Assignment)?.is_none() {
-            let Column { name, ty, .. } = column;
-            bail!(
-                DATATYPE_MISMATCH,
-                "default for column \"{name}\" cannot be cast automatically to type {ty}"
-            );
-        }
+    let rebind = |stored: &StoredSql| stored::rebind(cx, stored, (Some(&retyped), None));
+    if let Some(default) = column.default.as_ref().filter(|_| column.identity.is_none())
+        && rebind(default)?.cast(cx, &column.ty, -1, Coercion::Assignment)?.is_none()
+    {
+        let Column { name, ty, .. } = column;
+        bail!(
+            DATATYPE_MISMATCH,
+            "default for column \"{name}\" cannot be cast automatically to type {ty}"
+        );
     }
     let table = table_mut(table)?;
     let predicates = table.all_indexes().filter_map(|index| index.predicate.as_ref());
     for condition in table.checks.iter().map(|check| &check.expression).chain(predicates) {
-        let node = parse_expression(&condition.sql)?;
-        stored::condition(cx, &node, &retyped, "check constraint", "CHECK")?;
+        stored::boolean(cx, rebind(condition)?, "CHECK")?;
     }
     for index in table.all_indexes_mut() {
         if let Some(predicate) = index.predicate.as_ref().filter(|it| it.columns.contains(&id)) {
-            let node = parse_expression(&predicate.sql)?;
-            let (scalar, _) = stored::condition(cx, &node, &retyped, "index predicate", "WHERE")?;
-            index::require_immutable(&scalar, "predicate")?;
+            index::require_immutable(&rebind(predicate)?, "predicate")?;
         }
         for key in &mut index.keys {
             key.ty = match &key.source {
                 KeySource::Column(id) => retyped.columns[*id].ty.clone(),
                 KeySource::Expression(expression) => {
-                    index::expression_key(cx, &retyped, &parse_expression(&expression.sql)?)?.ty
+                    let scalar = rebind(expression)?;
+                    index::require_immutable(&scalar, "expression")?;
+                    scalar.ty
                 }
             };
         }

@@ -170,8 +170,12 @@ fn may_spell(sql: &str, label: &str) -> bool {
             string[at..].strip_prefix(&label).is_some_and(|after| is_edge(after.chars().next()))
                 && is_edge(string[..at].chars().next_back())
         };
+        // It begins as an array does, but no array's text is one.
+        let is_json_object =
+            || serde_json::from_str::<serde_json::Map<_, _>>(written.trim_matches('\'')).is_ok();
         string == label
             || string.trim_start().starts_with(['{', '(', '['])
                 && string.char_indices().any(|(at, _)| is_element(at))
+                && !is_json_object()
     })
 }

@@ -30,6 +30,9 @@ pub(super) fn freeze(
     column_parts: usize,
 ) -> Result<StoredSql> {
     let (from, to) = (cx.namer(), Namer::qualifying(&cx.catalog));
+    // The binder has checked the right to each name that was written. A pinned call's casts add others.
+    let mut unchecked = cx.namer();
+    unchecked.path.role = to.path.role;
     let mut uses = Vec::new();
     let sql = mentions::rewrite(sql, mode, |mention| {
         // A whole row has no name but its table's.
@@ -39,7 +42,8 @@ pub(super) fn freeze(
         } else if mention.kind == Kind::Function {
             return Ok(None);
         }
-        let found = mentions::translate(mention, bound, &from, &to)?;
+        let from = if mention.kind == Kind::Type { &unchecked } else { &from };
+        let found = mentions::translate(mention, bound, from, &to)?;
         uses.extend(found.as_ref().map(|(oid, _)| *oid));
         Ok(found.map(|(_, name)| name))
     })?;
@@ -97,11 +101,18 @@ fn store(
     let pinned = Node { node: Some(pin(cx, required(&node.node)?, choices)?) };
     let uses = all_uses(&scalar.uses, choices);
     let stored = freeze(cx, &deparse_expression(&pinned)?, Mode::Expression, &uses, column_parts)?;
-    let binder = Binder::new(cx, &[], variables).storing().for_stored_sql(&stored.uses);
-    let again = parse_expression(&stored.sql)
-        .and_then(|node| Scalar::compile_over(cx, binder, &node, table, "a stored expression"));
-    confirm_same(choices, again.map(|again| again.choices))?;
+    confirm_same(choices, rebind(cx, &stored, (table, variables)).map(|again| again.choices))?;
     Ok(stored)
+}
+
+/// Binds a stored expression as its readers will, whatever the session's search path holds.
+pub(super) fn rebind(
+    cx: &Context,
+    stored: &StoredSql,
+    (table, variables): (Option<&Relation>, Option<&dyn Variables>),
+) -> Result<Scalar> {
+    let binder = Binder::new(cx, &[], variables).storing().for_stored_sql(&stored.uses);
+    Scalar::compile_over(cx, binder, &parse_expression(&stored.sql)?, table, "a stored expression")
 }
 
 /// A CHECK or an index's predicate.
