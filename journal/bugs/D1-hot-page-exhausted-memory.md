@@ -23,3 +23,8 @@ The format is the same.
 ## Test
 `a_long_history_is_merged_and_folded_in_little_memory` and `a_read_anywhere_in_a_long_history_takes_little_of_it`, in
 `crates/storage/tests/node/hot_pages.rs`.
+
+A merge that cannot read the page, as a layer below is damaged, starts it from one of its inputs' images and drops the records
+before that. It must then raise the fold point, or a read before the image gets an earlier page:
+`a_read_before_the_image_that_a_merge_kept_above_a_damaged_layer_is_too_old` shows this. In `chaos.rs`,
+`the_same_holds_at_every_old_point_while_snapshots_keep_long_histories` puts most pages through this code, under random faults.

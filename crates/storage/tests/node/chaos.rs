@@ -46,6 +46,83 @@ fn the_same_holds_while_long_merges_overlap_and_the_cache_holds_almost_nothing()
     }
 }
 
+/// With these limits most pages go through merges in pieces, and each node cuts them elsewhere.
+#[test]
+fn the_same_holds_at_every_old_point_while_snapshots_keep_long_histories() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            for node in 0..NODES {
+                fleet.limits.step_bytes = *rng.pick(&[64, 128, 512]);
+                fleet.limits.block_bytes = *rng.pick(&[16, 64, 256]);
+                fleet.limits.fold_bytes = *rng.pick(&[8, 32, 1024]);
+                fleet.limits.flush_bytes = *rng.pick(&[2 << 10, 16 << 10]);
+                fleet.limits.cache_bytes = *rng.pick(&[16 << 10, 1 << 20]);
+                fleet.machines[node].kill();
+                fleet.start_and_admit(node).await;
+            }
+            for _ in 0..25 {
+                write(fleet, &mut rng, true).await;
+                if rng.chance(0.2) {
+                    let points = durable_points(fleet).filter(|&lsn| lsn >= fleet.floor);
+                    fleet.floor = points.take(1 + rng.below(400)).last().unwrap_or(fleet.floor);
+                }
+                if rng.chance(0.3) {
+                    // Too much for parity to mend.
+                    let drive = fleet.machines[1 + rng.below(NODES - 1)].drive();
+                    let files = drive.files().into_iter();
+                    let layers = files.filter(|(name, _)| name.contains("layers"));
+                    if let Some((name, size)) = layers.max_by_key(|&(_, size)| size) {
+                        (0..size).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 3));
+                    }
+                }
+                fault(fleet, &mut rng).await;
+                let points: Vec<_> = durable_points(fleet).collect();
+                for _ in 0..points.len().min(40) {
+                    let at = *rng.pick(&points);
+                    read_at(fleet, &mut rng, at).await;
+                }
+            }
+            recover(fleet).await;
+        });
+    }
+}
+
+/// A node that is short of room rewrites files without their dead layers, and rations its copies.
+#[test]
+fn the_same_holds_on_disks_that_are_short_of_room() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let (mut rng, below_the_reserve) =
+                (fleet.sim.rng(), 2 * fleet.limits.journal_bytes - 1);
+            for _ in 0..25 {
+                leave_free(fleet, rng.range(0..fleet.limits.journal_bytes / 4));
+                write(fleet, &mut rng, false).await;
+                fleet.sim.sleep(rng.below(1000) as u32 * TICK).await;
+                read(fleet, &mut rng).await;
+                leave_free(fleet, below_the_reserve);
+                fault(fleet, &mut rng).await;
+            }
+            // A disk that has just been emptied may be smaller than what it has to hold.
+            leave_free(fleet, below_the_reserve);
+            recover(fleet).await;
+        });
+    }
+}
+
+fn leave_free(fleet: &Fleet, bytes: u64) {
+    for machine in &fleet.machines {
+        let used: u64 = machine.drive().files().iter().map(|(_, size)| size).sum();
+        machine.drive().change_conditions(|disk| disk.capacity = Some(used + bytes));
+    }
+}
+
+fn durable_points(fleet: &Fleet) -> impl DoubleEndedIterator<Item = Lsn> {
+    fleet.model.batches.iter().map(|it| it.lsn()).filter(|&lsn| lsn <= fleet.durable)
+}
+
 async fn suffer_random_faults(fleet: &mut Fleet) {
     let mut rng = fleet.sim.rng();
     fleet.sim.net().set_conditions(NetConditions {
@@ -56,10 +133,14 @@ async fn suffer_random_faults(fleet: &mut Fleet) {
         ..NetConditions::default()
     });
     for _ in 0..25 {
-        write(fleet, &mut rng).await;
+        write(fleet, &mut rng, false).await;
         fault(fleet, &mut rng).await;
         read(fleet, &mut rng).await;
     }
+    recover(fleet).await;
+}
+
+async fn recover(fleet: &mut Fleet) {
     for node in 0..NODES {
         fleet.assign(node).await;
     }
@@ -73,7 +154,7 @@ async fn suffer_random_faults(fleet: &mut Fleet) {
 }
 
 /// Ships batches without waiting for them, while one node may be left out or have a full disk.
-async fn write(fleet: &mut Fleet, rng: &mut Rng) {
+async fn write(fleet: &mut Fleet, rng: &mut Rng, has_snapshot: bool) {
     let (absent, full, floor_held) = (rng.below(2 * NODES), rng.below(3 * NODES), rng.chance(0.3));
     let set_full = |fleet: &Fleet, value| {
         if let Some(machine) = fleet.machines.get(full) {
@@ -87,7 +168,7 @@ async fn write(fleet: &mut Fleet, rng: &mut Rng) {
         let kept =
             waiting.iter().copied().take_while(held_by_two).take_while(|&it| fleet.has(0, it));
         fleet.durable = kept.last().unwrap_or(fleet.durable);
-        if !floor_held {
+        if !floor_held && !has_snapshot {
             fleet.floor = fleet.durable;
         }
         let mut batches = Vec::new();
@@ -169,11 +250,13 @@ async fn restart(fleet: &mut Fleet, node: usize, power: bool) {
 
 async fn read(fleet: &mut Fleet, rng: &mut Rng) {
     for _ in 0..12 {
-        let durable =
-            fleet.model.batches.iter().map(|it| it.lsn()).filter(|&it| it <= fleet.durable);
-        let Some(at) = durable.rev().nth(rng.below(4).pow(4)) else { continue };
-        let pages = *rng.pick(&[1, PAGES, PAGES]);
-        let read = fleet.read(rng.below(NODES), PageId(rng.range(0..pages)), at).await;
-        assert!(read != Err(Refusal::TooOld) || at < fleet.floor, "folded above the floor");
+        let Some(at) = durable_points(fleet).rev().nth(rng.below(4).pow(4)) else { continue };
+        read_at(fleet, rng, at).await;
     }
+}
+
+async fn read_at(fleet: &mut Fleet, rng: &mut Rng, at: Lsn) {
+    let pages = *rng.pick(&[1, PAGES, PAGES]);
+    let read = fleet.read(rng.below(NODES), PageId(rng.range(0..pages)), at).await;
+    assert!(read != Err(Refusal::TooOld) || at < fleet.floor, "folded above the floor");
 }

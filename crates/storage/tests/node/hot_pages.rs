@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ledgerline_log::Lsn;
+use ledgerline_log::{Lsn, PageId};
+use ledgerline_protocol::message::Refusal;
 
 use crate::fleet::{Fleet, simulate};
 use crate::largest_allocation;
-use crate::model::HOT_PAGE;
+use crate::model::{GROUPS, HOT_PAGE};
 
 /// They make 4 MB of log, which does not compress.
 const REWRITES: usize = 2500;
@@ -100,6 +101,52 @@ fn a_long_history_above_a_damaged_layer_is_merged_and_is_right_after_the_repair(
             .until("a repair", || {}, || (fleet.metric(0, "storage_holes") == 0).then_some(()))
             .await;
         for point in points.into_iter().rev() {
+            assert_eq!(fleet.read(0, HOT_PAGE, point).await, Ok(()));
+        }
+    });
+}
+
+/// The merge cannot read the page at the floor, and starts it from an image that a flush made.
+#[test]
+fn a_read_before_the_image_that_a_merge_kept_above_a_damaged_layer_is_too_old() {
+    simulate(5, 2, async |fleet| {
+        // Only their number has layers merged, so the repair leaves the merge's layer as it is.
+        fleet.limits.merge_bytes = 1 << 30;
+        fleet.machines[0].kill();
+        fleet.start_and_admit(0).await;
+        rewrite_once(fleet, &[0, 1]).await;
+        for node in [0, 1] {
+            fleet.until_flushed(node).await;
+        }
+        let bottom = fleet.files(0, "layers").pop().unwrap();
+
+        // This layer ends after its image, so a read at the image looks at the layer below too.
+        let mut batches: Vec<_> = (0..5).map(|_| fleet.model.rewrite_hot_page()).collect();
+        let (old_point, image) = (batches[3].header.lsn, fleet.model.head());
+        batches.push(fleet.model.free([PageId(GROUPS.into())].into_iter()));
+        fleet.send(0, fleet.append(batches));
+        fleet.until_it_has(0, fleet.model.head()).await;
+        fleet.durable = fleet.model.head();
+        fleet.until_flushed(0).await;
+
+        fleet.machines[1].pause();
+        let drive = fleet.machines[0].drive();
+        let (_, size) = drive.files().into_iter().find(|(name, _)| *name == bottom).unwrap();
+        (0..size).step_by(64).for_each(|offset| drive.flip_bit(&bottom, offset, 3));
+        let found = || (fleet.metric(0, "storage_bad_layers") > 0).then_some(());
+        fleet.until("the scrubber", || {}, found).await;
+        fleet.floor = image;
+        while fleet.metric(0, r#"storage_written_bytes_total{by="merge"}"#) == 0 {
+            rewrite_once(fleet, &[0]).await;
+            fleet.until_flushed(0).await;
+            fleet.sim.sleep(Duration::from_secs(2)).await;
+        }
+
+        fleet.machines[1].resume();
+        let repaired = || (fleet.metric(0, "storage_holes") == 0).then_some(());
+        fleet.until("a repair", || {}, repaired).await;
+        assert_eq!(fleet.read(0, HOT_PAGE, old_point).await, Err(Refusal::TooOld));
+        for point in [image, fleet.durable] {
             assert_eq!(fleet.read(0, HOT_PAGE, point).await, Ok(()));
         }
     });
