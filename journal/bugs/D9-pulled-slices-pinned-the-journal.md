@@ -13,8 +13,14 @@ nothing was ever released.
 Durable slices may fill only half of the ring behind the first frame that is pinned. The holes that are left are filled by
 copies of layers, which take no room in the journal. A source that is asked for layers which it does not have yet flushes at once.
 
+A source flushes only what it knows to be durable, and during a recovery no writer tells it more. With the rule above alone,
+a node that had heard a later durable point than its sources refused the last slices, no source could put them in a layer, and
+the recovery waited for ever. So a request for layers carries the asker's durable point.
+
 ## Cost
 Such a node copies layers where it could have pulled slices, and may cause its sources some early flushes.
+The request for layers has a new field, which an earlier build skips; no version is raised.
 
 ## Test
-`a_node_catches_up_past_its_journal_s_size_while_a_commit_waits_for_it`, in `crates/storage/tests/node/holes.rs`.
+`a_node_catches_up_past_its_journal_s_size_while_a_commit_waits_for_it` and
+`a_node_with_a_pinned_journal_catches_up_from_a_peer_that_knows_less_to_be_durable`, in `crates/storage/tests/node/holes.rs`.

@@ -27,7 +27,8 @@ impl Node {
                 peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
             }
             Ok(PeerAsk::Copy { call, step }) => {
-                if let CopyStep::Open { group, after, until, .. } = step {
+                if let CopyStep::Open { group, after, until, durable, .. } = step {
+                    self.raise_durable(durable, Lsn::ZERO);
                     self.hasten_flush(group, after, until);
                 }
                 store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();

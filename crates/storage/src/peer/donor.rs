@@ -52,7 +52,7 @@ pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
         pins.release(|_, pin| now.since(pin.used) >= PIN_LIFE);
         let Some(Donation { link, call, step }) = next else { continue };
         let given = match step {
-            CopyStep::Open { pin, group, after, until } => {
+            CopyStep::Open { pin, group, after, until, .. } => {
                 let offer = pins.open(&store, pin, group, (after, until));
                 let durable = store.known().durable;
                 offer.map(|(layers, serving)| PeerAnswer::Offer { call, durable, layers, serving })

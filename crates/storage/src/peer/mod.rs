@@ -32,7 +32,16 @@ pub enum PeerAsk {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CopyStep {
     /// Pin the layers that hold any of `after < lsn <= until`.
-    Open { pin: u64, group: GroupId, after: Lsn, until: Lsn },
+    Open {
+        pin: u64,
+        group: GroupId,
+        after: Lsn,
+        until: Lsn,
+        /// The asker's durable point. It may have no room for slices up to there, and during a
+        /// recovery nobody else tells the source that it may put them in a layer.
+        #[serde(default, skip_serializing_if = "codec::is_default")]
+        durable: Lsn,
+    },
     /// Bytes of one pinned layer, by their place in the source's file.
     Read { pin: u64, file: u64, offset: u64, length: u32 },
     /// Has no answer.

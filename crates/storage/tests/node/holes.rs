@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_log::Lsn;
 
-use crate::fleet::simulate;
+use crate::fleet::{Fleet, simulate};
 
 #[test]
 fn slices_out_of_order_are_acknowledged_only_once_the_hole_is_filled() {
@@ -110,21 +110,43 @@ fn only_an_urgent_copy_ignores_the_budget() {
     });
 }
 
+/// Gives node 0 a far larger journal than node 1 has, so that it does not flush by itself.
+async fn keep_all_in_memory(fleet: &mut Fleet) {
+    fleet.limits.journal_bytes = 64 << 20;
+    (fleet.limits.flush_bytes, fleet.limits.flush_age) = (32 << 20, Duration::from_secs(3600));
+    fleet.machines[0].power_off();
+    fleet.machines[0].drive().wipe();
+    fleet.start_and_admit(0).await;
+    fleet.assign(1).await;
+}
+
 #[test]
 fn a_node_catches_up_past_its_journal_s_size_while_a_commit_waits_for_it() {
     simulate(7, 2, async |fleet| {
-        // The peer has a far larger journal, and so still has all the slices in memory.
-        fleet.limits.journal_bytes = 64 << 20;
-        (fleet.limits.flush_bytes, fleet.limits.flush_age) = (32 << 20, Duration::from_secs(3600));
-        fleet.machines[0].power_off();
-        fleet.machines[0].drive().wipe();
-        fleet.start_and_admit(0).await;
-        fleet.assign(1).await;
+        keep_all_in_memory(fleet).await;
         fleet.commit(12_000, &[0]).await;
         fleet.ship(1, &[0]).await;
 
         fleet.until_caught_up(1, true).await;
         let head = fleet.model.head();
         fleet.check_pages(1, head).await;
+    });
+}
+
+/// The writer's last word reached only the node that is behind, and a recovery waits for that node.
+#[test]
+fn a_node_with_a_pinned_journal_catches_up_from_a_peer_that_knows_less_to_be_durable() {
+    simulate(8, 2, async |fleet| {
+        keep_all_in_memory(fleet).await;
+        fleet.commit(3000, &[0]).await;
+        fleet.ship(20, &[0]).await;
+        let durable = fleet.model.head();
+        fleet.ship(20, &[0]).await;
+        fleet.durable = durable;
+        fleet.fresh_ack(1).await;
+
+        let head = fleet.model.head();
+        let has_all = || fleet.has(1, head).then_some(());
+        fleet.until("catching up", || fleet.catch_up(1, head, true), has_all).await;
     });
 }

@@ -224,7 +224,8 @@ impl Copier {
     ) -> Result<(Offer, Drawing<'_>), CopyError> {
         let store = &*self.store;
         let (after, until) = job.damaged.unwrap_or((job.segment.stack().upto(), Lsn::MAX));
-        let open = CopyStep::Open { pin, group: job.segment.group, after, until };
+        let (group, durable) = (job.segment.group, store.known().durable);
+        let open = CopyStep::Open { pin, group, after, until, durable };
         let first = sources::ask_for_offer(store, &job.source, open).await?;
         if !self.is_of_use(job, &first.layers) {
             return Err(CopyError::Failed);

@@ -104,7 +104,8 @@ impl Transfer<'_> {
         let Some(next) = self.plan.layers.get(whole) else { return Ok(()) };
         let (pin, group) = (self.plan.pin, self.job.segment.group);
         let until = self.job.damaged.map_or(Lsn::MAX, |(_, until)| until);
-        let open = CopyStep::Open { pin, group, after: next.info.after, until };
+        let durable = self.copier.store.known().durable;
+        let open = CopyStep::Open { pin, group, after: next.info.after, until, durable };
         let offer = sources::ask_for_offer(&self.copier.store, source, open).await;
         let offered = offer.map_err(Stop::Source)?.layers;
         let kept = self.plan.layers[whole..].iter().take_while(|it| offered.contains(it)).count();
