@@ -17,12 +17,13 @@ A `Scalar` that calls a stable or immutable routine takes one snapshot before it
 a `CALL` or an `EXECUTE` share one. A trigger's function is pinned as any other is, to the snapshot of the
 statement that fires it. A deferred trigger, and one of `TRUNCATE`, takes one snapshot for each call.
 
-The arguments of a cursor are one query, and the stable defaults and checks of a `COPY` read one snapshot. An
+The arguments of a cursor are one query, and the stable defaults and checks of a `COPY` read one snapshot. So does
+a rewrite's `USING` or default, which could convert half a table at one rate and half at another. An
 expression that holds a snapshot counts as an open statement, or rows that one of its functions loaded and spilled
 would show in it.
 
-Two rare places still take more snapshots than PostgreSQL does: a subscript on the left of `:=` is evaluated apart
-from the value, and `ALTER TABLE` evaluates a default or a `USING` anew for each row.
+One rare place still takes more snapshots than PostgreSQL does: a subscript on the left of `:=` is evaluated apart
+from the value.
 
 ## Cost
 

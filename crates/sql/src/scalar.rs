@@ -126,6 +126,20 @@ impl Scalar {
         Run::new(cx, inputs, &mut state).eval(&self.expr, inputs).await
     }
 
+    /// For [`Scalar::eval_row`], so that all the rows of one statement share its snapshot.
+    pub(crate) fn start_rows(&self, cx: &mut Context) -> Result<RunState> {
+        Scalar::start(cx, self.needs_snapshot)
+    }
+
+    pub(crate) async fn eval_row(
+        &self,
+        cx: &mut Context,
+        state: &mut RunState,
+        row: &[Value],
+    ) -> Result<Value> {
+        Run::new(cx, row, state).eval(&self.expr, row).await
+    }
+
     /// Evaluates the arguments of one statement, which share its snapshot.
     pub(crate) async fn eval_all(
         cx: &mut Context,

@@ -73,3 +73,7 @@ b
 \.
 TABLE stamped;
 TABLE checked;
+-- So do all the rows of a rewrite.
+ALTER TABLE stamped ALTER reading TYPE bigint USING tick() + read_meter();
+ALTER TABLE stamped ADD later int DEFAULT tick() + read_meter();
+TABLE stamped;

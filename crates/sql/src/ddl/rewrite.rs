@@ -113,12 +113,15 @@ pub(super) async fn rewrite(
     let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;
     let mut writer = cx.as_owner(old.owner, open).await?;
     let mut reader = TableReader::new(cx, old)?;
+    let mut state = computed.map(|(_, it)| it.start_rows(cx)).transpose()?.unwrap_or_default();
     let (mut old_rows, mut new_rows) = (Rows::default(), Rows::default());
     while reader.next(cx, &mut old_rows).await? {
         for row in 0..old_rows.len() {
             let row = old_rows.row_mut(row);
             let mut computed = match computed {
-                Some((id, expression)) => Some((id, expression.eval(cx, row).await?)),
+                Some((id, expression)) => {
+                    Some((id, expression.eval_row(cx, &mut state, row).await?))
+                }
                 None => None,
             };
             new_rows.push(copied.iter().map(|id| match &mut computed {
