@@ -25,7 +25,8 @@ It exits with a status that the shipped unit does not restart, or it would take 
 The original may be paused or cut off just then, which looks like a dead machine. So the rest does not rely on that answer:
 
 - A disk that has moved and fails its check starts afresh without condemning its id. The id is only superseded, as by an
-  empty disk, and is held against its mark if it returns. The holder's own verdict likewise lapses when the id changes address.
+  empty disk, and is held against its mark if it returns. The holder's own verdict likewise lapses when the id changes address,
+  unless the disk went backwards within one boot: such a disk can grow past its mark, so no later check would catch it.
 - Every condemned disk waits for three other copies of each of its groups, and copies that are condemned themselves do not
   count. Before, only a disk that had failed its own check waited.
 - The holder does not follow an id to a new address while an earlier boot answers at the old one.
@@ -45,4 +46,5 @@ it, even with a store of its own; the operations guide says how to make one that
 
 ## Test
 `crates/sim/tests/scenarios/namesakes.rs`; `rebuilt_metadata_leads_nobody_to_the_addresses_on_the_disks` in `recovery.rs` beside it;
-and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` in the protocol's rules.
+and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` and
+`a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving` in the protocol's rules.

@@ -40,6 +40,9 @@ pub struct Contact {
     pub address: String,
     /// For good if it is registered. Our own verdict is on whatever answered at `address`.
     pub condemned: bool,
+    /// It went backwards without a boot. It may since have grown past its mark, so this verdict stands
+    /// at any address.
+    regressed: bool,
     /// Another disk has started under this node's name. This one may yet be put back.
     pub superseded: bool,
     pub vouched_boot: Option<u64>,
@@ -86,7 +89,7 @@ impl Roster {
             let contact = self.contacts.entry(id).or_default();
             if contact.address != node.address {
                 // What failed its check may have been a copy. This one is held against the mark anew.
-                contact.condemned = false;
+                contact.condemned = contact.regressed;
                 contact.address.clone_from(&node.address);
             }
         }
@@ -117,6 +120,7 @@ impl Roster {
             return Verdict::Outdated;
         }
         // A machine that is put back with its memory has an old disk, and has not booted.
+        contact.regressed |= boot.number == contact.mark.boot && position < contact.inherited;
         contact.condemned |= position < contact.inherited;
         contact.condemned |=
             boot.number > contact.mark.boot && boot.position < contact.mark.position;
@@ -138,7 +142,8 @@ impl Roster {
     pub fn check_order(&mut self, node: NodeId, ack: &Ack) {
         let Some(contact) = self.contacts.get_mut(&node) else { return };
         let is_latest = ack.boot.number == contact.mark.boot && ack.round > contact.round;
-        contact.condemned |= is_latest && ack.position < contact.acknowledged;
+        contact.regressed |= is_latest && ack.position < contact.acknowledged;
+        contact.condemned |= contact.regressed;
     }
 
     /// Takes the rest of an acknowledgment that [`Self::check`] found sound.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn};
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
+use ledgerline_protocol::message::{Ack, Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
@@ -186,4 +186,20 @@ fn the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address() {
         roster.set_layout(&layout);
         assert_eq!(roster.check(at(1), node, Boot { number, position }, position), verdict);
     }
+}
+
+/// A machine that was put back with its memory goes on writing, and can grow past its mark.
+#[test]
+fn a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving() {
+    let (Script { mut roster, mut layout, .. }, node) = (Script::new(), NodeId(0));
+    let ack = |round, position| Ack { boot: CHECKED, round, position, ..Ack::default() };
+    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
+    roster.note(at(0), node, &ack(1, 20));
+    roster.check_order(node, &ack(2, 19));
+    assert_eq!(roster.check(at(1), node, CHECKED, 19), Verdict::Condemned);
+
+    layout.nodes.get_mut(&node).unwrap().address = "elsewhere".to_owned();
+    roster.set_layout(&layout);
+    let grown = Boot { number: 2, position: 21 };
+    assert_eq!(roster.check(at(2), node, grown, 21), Verdict::Condemned);
 }
