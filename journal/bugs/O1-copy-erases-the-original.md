@@ -29,17 +29,23 @@ The original may be paused or cut off just then, which looks like a dead machine
   unless the disk went backwards within one boot: such a disk can grow past its mark, so no later check would catch it.
 - Every condemned disk waits for three other copies of each of its groups, and copies that are condemned themselves do not
   count. Before, only a disk that had failed its own check waited.
-- The holder does not follow an id to a new address while an earlier boot answers at the old one.
+- The holder does not follow an id to a new address while an earlier boot answers at the old one. A claim used to
+  follow at once, so a failover handed the seats to the copy. Now the new holder listens for a second first.
 - A new disk gets no segments while the last disk of its name answers at another address.
 
 `rebuild-metadata` takes addresses from the configuration. A node that is not listed there has none until it registers.
 
-One case remains, since it cannot be told from a move. If the original is silent to both the copy and the writer, or the
-writer changes while a copy that could not reach the original is registered, the copy takes the original's place. The
-original's files are kept. Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
+One case remains. If the original is silent to both the copy and the writer, the copy takes its place. Moving a disk to
+another machine is copying it and never starting the original again, so until the original speaks, every running process
+sees the same in both cases. Whatever refuses the one refuses the other: only an operator's word on each change of address
+could decide, and then no node could come back by itself at a new one. No commit is lost while the copy's disks are kept. An
+original that restarts gives its disk up only once three other copies answer. The operations guide says how to go back, and
+`a_copy_does_not_take_the_place_of_an_original_that_is_switched_off` is expected to fail.
+
+Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
 
 ## Cost
-A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later. A disk's
+A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later, and a recovery that needs a node which has just moved takes a second more. A disk's
 identity has a new field, written only after such a disk has started afresh, which lets the node remove its old files. Database
 nodes have one more question and answer, which older builds drop. A copy with the original's keys no longer starts beside
 it, even with a store of its own; the operations guide says how to make one that does.

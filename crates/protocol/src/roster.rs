@@ -213,12 +213,11 @@ impl Roster {
     }
 
     /// Whether a boot before `boot` still answers, so that the disk has been copied, not moved (R16).
+    /// A new holder assumes so until it has had time to hear it.
     pub fn outlives(&self, now: Instant, node: NodeId, boot: u64) -> bool {
         self.get(node).is_some_and(|contact| {
-            let silence = contact.heard.map(|heard| now.since(heard.max(self.attentive_since)));
-            !contact.condemned
-                && contact.mark.boot < boot
-                && silence.is_some_and(|it| it < UP_WITHIN)
+            let silence = now.since(contact.heard.unwrap_or_default().max(self.attentive_since));
+            !contact.condemned && contact.mark.boot < boot && silence < UP_WITHIN
         })
     }
 

@@ -51,17 +51,14 @@ pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta
     Ok(entries.into_iter().map(|(name, entry)| (name, entry.value)).collect())
 }
 
-/// Follows nodes that have started at a new address since the layout was recorded, and says
-/// whether there are any.
-pub fn readdress(layout: &mut Layout, registrations: &Registrations) -> bool {
-    let mut moved = false;
+/// Follows nodes that have started at a new address since the layout was recorded. The result is
+/// not for the record: only the holder can tell whether the old address still answers (R16).
+pub fn readdress(layout: &mut Layout, registrations: &Registrations) {
     for (id, node) in &mut layout.nodes {
         if let Some(entry) = registrations.get(&node.name).filter(|entry| entry.id == *id) {
-            moved |= node.address != entry.address;
             node.address.clone_from(&entry.address);
         }
     }
-    moved
 }
 
 /// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
@@ -102,19 +99,12 @@ pub async fn claim(
                     handed_over: false,
                 }));
             }
-            Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
-                let mut state = VolumeState {
-                    epoch: current.value.epoch.next(),
-                    holder: holder.clone(),
-                    cluster: current.value.cluster.or(cluster),
-                    ..current.value
-                };
-                // Only then, or claims on an old copy of the metadata would catch up with the disks.
-                if readdress(&mut state.layout, &registrations) {
-                    state.layout.version += 1;
-                }
-                state
-            }
+            Some(current) if Some(ClaimId::of(&current.value)) == suspected => VolumeState {
+                epoch: current.value.epoch.next(),
+                holder: holder.clone(),
+                cluster: current.value.cluster.or(cluster),
+                ..current.value
+            },
             None if is_new => {
                 let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
                 let (history, marks) = (History::default(), BTreeMap::new());

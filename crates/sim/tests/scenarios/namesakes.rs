@@ -3,7 +3,7 @@
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Kind, Node};
 
-use crate::stage::{SECOND, Stage, play, six_nodes, spare_nodes};
+use crate::stage::{SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 
 /// Another machine, with what `original` has now. It is not started.
 fn copy_of(stage: &Stage, original: &Node) -> Node {
@@ -162,5 +162,90 @@ fn an_old_disk_that_has_moved_starts_afresh_and_gets_its_room_back() {
         stage.heal_and_audit().await;
         let is_gone = || node.drive().files().iter().all(|(name, _)| !name.starts_with(&old));
         stage.until("the old files are removed", is_gone).await;
+    });
+}
+
+#[test]
+fn a_new_writer_stays_with_an_original_that_answers() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        let copy = copy_of(stage, &original);
+        set_cut(stage, &copy, &original);
+        stage.boot(&copy);
+        stage.wait(5 * SECOND).await;
+        let epoch = stage.epoch();
+        stage.writer().unwrap().kill();
+        stage.always("the original is seated", 15 * SECOND, || is_seated(stage, &original)).await;
+        stage.commit().await;
+        assert!(stage.epoch() > epoch);
+    });
+}
+
+#[test]
+fn a_stopped_cluster_opens_with_every_node_at_a_new_address() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        let nodes = [stage.of_kind(Kind::Storage), stage.of_kind(Kind::Database)].concat();
+        stage.power_off(&nodes);
+        nodes.iter().for_each(Node::change_address);
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
+    });
+}
+
+/// A disk stops answering before it asks, so the last to be given up has heard three that were not.
+#[test]
+fn disks_that_are_all_accused_at_once_do_not_vouch_for_each_other() {
+    play_times(30, six_nodes, async |stage| {
+        let nodes = stage.of_kind(Kind::Storage);
+        // Taken first, as the writer replaces the disks that go.
+        for (node, disk) in Vec::from_iter(nodes.iter().map(|node| (node, stage.disk_of(node)))) {
+            let condemn = |entry: Option<Registration>| {
+                Some(Registration { condemned: vec![disk], ..entry.unwrap() })
+            };
+            let key = format!("{STORAGE_PREFIX}{}", node.name());
+            ledgerline_meta::update(&*stage.bystander, &key, condemn).await.unwrap();
+        }
+        let three_are_left = || stage.counter("storage_condemned") <= 3;
+        stage.always("three disks are left", 10 * SECOND, three_are_left).await;
+    });
+}
+
+/// Switches the storage nodes off, and commits on copies of them, which are then switched off too.
+async fn commit_on_copies(stage: &Stage, originals: &[Node]) -> Vec<Node> {
+    stage.power_off(originals);
+    let copies = Vec::from_iter(originals.iter().map(|node| copy_of(stage, node)));
+    stage.restart(&copies);
+    stage.longest_commit(5 * SECOND).await;
+    stage.power_off(&copies);
+    copies
+}
+
+#[test]
+fn originals_keep_their_files_when_copies_have_replaced_them_all() {
+    play(six_nodes, async |stage| {
+        let originals = stage.of_kind(Kind::Storage);
+        let copies = commit_on_copies(stage, &originals).await;
+        stage.restart(&originals);
+        let spared = || stage.counter("storage_condemned") == 0;
+        stage.always("no disk is given up", 10 * SECOND, spared).await;
+
+        stage.power_off(&originals);
+        stage.restart(&copies);
+        stage.commit().await;
+    });
+}
+
+/// A known limit: to all that is running, this is a move, and after a move the cluster must go on.
+#[test]
+#[should_panic(expected = "a copy has taken the original's place")]
+fn a_copy_does_not_take_the_place_of_an_original_that_is_switched_off() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        original.power_off();
+        let copy = copy_of(stage, &original);
+        stage.boot(&copy);
+        stage.longest_commit(5 * SECOND).await;
+        assert!(!is_seated(stage, &copy), "a copy has taken the original's place");
     });
 }
