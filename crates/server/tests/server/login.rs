@@ -1,5 +1,6 @@
 //! Who gets in, tried with libpq itself.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,5 +91,45 @@ async fn a_client_that_does_not_log_in_is_dropped() {
     for start in [&b""[..], b"\0\0\0\x14\0\x03"] {
         let mut raw = Raw::connect(node.server.local_addr()).await;
         assert_eq!(raw.exchange(&[start.to_vec()]).await, "closed");
+    }
+}
+
+#[tokio::test]
+async fn the_last_superuser_who_can_log_in_keeps_that_right() {
+    let node = Node::writer();
+    let admin = node.client().await;
+    let run = async |sql: &str| admin.batch_execute(sql).await;
+    run("CREATE ROLE locked SUPERUSER PASSWORD 'x'; CREATE ROLE bare SUPERUSER LOGIN")
+        .await
+        .unwrap();
+    for change in ["NOLOGIN", "PASSWORD NULL", "PASSWORD ''", "NOSUPERUSER"] {
+        assert_eq!(code(run(&format!("ALTER ROLE admin {change}")).await), "0A000", "{change}");
+    }
+
+    run("CREATE ROLE deputy SUPERUSER LOGIN PASSWORD 'x'; ALTER ROLE admin NOLOGIN").await.unwrap();
+    for sql in ["ALTER ROLE deputy NOSUPERUSER", "ALTER ROLE deputy NOLOGIN", "DROP ROLE deputy"] {
+        assert_eq!(code(run(sql).await), "0A000", "{sql}");
+    }
+    run("ALTER ROLE deputy PASSWORD 'y'; ALTER ROLE admin LOGIN; DROP ROLE deputy").await.unwrap();
+    node.client().await;
+}
+
+#[tokio::test]
+async fn two_superusers_cannot_be_locked_out_side_by_side() {
+    for level in ["READ COMMITTED", "REPEATABLE READ"] {
+        let node = Node::writer();
+        let (first, second) = (node.client().await, node.client().await);
+        first.batch_execute("CREATE ROLE deputy SUPERUSER LOGIN PASSWORD 'x'").await.unwrap();
+        second.batch_execute(&format!("BEGIN ISOLATION LEVEL {level}; SELECT 1")).await.unwrap();
+        first.batch_execute("BEGIN; ALTER ROLE deputy NOLOGIN").await.unwrap();
+        let mut late = pin!(second.batch_execute("ALTER ROLE admin NOLOGIN"));
+        let waiting = "SELECT FROM pg_locks WHERE NOT granted";
+        tokio::select! {
+            outcome = &mut late => panic!("it did not wait: {outcome:?}"),
+            () = until(async || !first.query(waiting, &[]).await.unwrap().is_empty()) => {}
+        }
+        first.batch_execute("COMMIT").await.unwrap();
+        assert_eq!(code(late.await), if level == "READ COMMITTED" { "0A000" } else { "40001" });
+        node.client().await;
     }
 }

@@ -40,6 +40,8 @@ enum Name<'a> {
     Function(Oid, &'a str),
     /// A cycle of roles can be closed by two grants that share no role, so grants take turns.
     Memberships,
+    /// Two changes that each lock a superuser out could count on each other's, so they take turns.
+    Administrators,
 }
 
 impl Claim {
@@ -73,6 +75,11 @@ impl Catalog {
         claims.extend(taken.chain(freed).map(|name| Claim::on_name(*name)));
         if joins_a_role(old, new) {
             claims.push(Claim::on_name(Name::Memberships));
+        }
+        let administers =
+            |it: Option<&Object>| matches!(it, Some(Object::Role(role)) if role.can_administer());
+        if administers(old) && !administers(new) {
+            claims.push(Claim::on_name(Name::Administrators));
         }
 
         let mut referred = new.map(|new| self.references(new)).unwrap_or_default();

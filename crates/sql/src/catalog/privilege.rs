@@ -28,6 +28,11 @@ pub struct Role {
 }
 
 impl Role {
+    /// Whether it is a superuser that can log in. With none of those, nobody could ever make another.
+    pub(crate) fn can_administer(&self) -> bool {
+        self.superuser && self.login && self.verifier.is_some()
+    }
+
     /// With the defaults of `CREATE ROLE`.
     pub fn new(oid: Oid, name: &str) -> Role {
         Role {

@@ -114,7 +114,11 @@ async fn configure(
         bail!(FEATURE_NOT_SUPPORTED, "the bootstrap user must remain a superuser");
     }
     let oid = role.oid;
+    let administered = cx.catalog.role(oid).is_some_and(|old| old.can_administer());
     cx.save(role).await?;
+    if administered {
+        require_an_administrator(cx)?;
+    }
     for option in lists {
         let Some(NodeEnum::List(list)) = argument(option) else { continue };
         for spec in each!(list.items, RoleSpec) {
@@ -127,6 +131,15 @@ async fn configure(
         }
     }
     Ok(())
+}
+
+/// PostgreSQL has a single-user mode to get back in by. Here the lock-out would be for good.
+fn require_an_administrator(cx: &Context) -> Result<()> {
+    if cx.catalog.roles().any(|role| role.can_administer()) {
+        return Ok(());
+    }
+    Err(error!(FEATURE_NOT_SUPPORTED, "this would leave no superuser who can log in")
+        .with_hint("First make another, with CREATE ROLE name SUPERUSER LOGIN PASSWORD '…'."))
 }
 
 /// Other roles may only spell out the default, `NOSUPERUSER`, for a role that they are creating.
@@ -214,7 +227,11 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<(
                 cx.save(other).await?;
             }
         }
+        let administered = cx.catalog.role(oid).is_some_and(|old| old.can_administer());
         cx.erase(oid).await?;
+        if administered {
+            require_an_administrator(cx)?;
+        }
     }
     Ok(())
 }
