@@ -15,6 +15,10 @@ It frees the weaker lock before it waits, unless it had that from before, and st
 changed meanwhile. An upsert or an update with a `BEFORE` trigger cannot start again, so there the lock goes by the
 assigned columns, as in PostgreSQL. The generated schedules lose their allowance for that difference.
 
+The first version could free the wrong lock. A large transaction locks rising keys as a run, which is cut back by stamp.
+If the row was already the last in its run, and the assignment called a function that inserted one row, the cut freed
+that row's key, and another transaction could insert it too. The mark now says whether the run had the row before.
+
 ## Cost
 An upsert that assigns a key now waits for open transactions that have added children to the row, as in PostgreSQL. An
 update that starts again evaluates its assignments again.

@@ -23,12 +23,14 @@ pub enum Followed {
 pub struct LockMark {
     row_locks: usize,
     stamp: u32,
+    newest_in_run: Option<u64>,
 }
 
 impl Transaction {
     #[inline]
     pub fn lock_mark(&self) -> LockMark {
-        LockMark { row_locks: self.row_locks.len(), stamp: self.writes.stamp() }
+        let (row_locks, stamp) = (self.row_locks.len(), self.writes.stamp());
+        LockMark { row_locks, stamp, newest_in_run: self.newest_in_run }
     }
 
     /// Strengthens the `NoKeyUpdate` on a row to `Update`, if that needs no wait. Otherwise it frees
@@ -46,10 +48,14 @@ impl Transaction {
             other => return other,
         }
         let weaker = HeldRow { key: row.hash ^ self.term(), lock: RowLock::NoKeyUpdate };
+        // A run is cut by stamp, so the only one since the mark must be this lock's, and not a write's.
+        let ends_a_run = self.newest_in_run == Some(row.hash)
+            && mark.newest_in_run != Some(row.hash)
+            && self.writes.stamp() == mark.stamp + 1;
         if self.row_locks.get(mark.row_locks) == Some(&weaker) {
             self.row_locks.remove(mark.row_locks);
             self.client.engine().locks.unlock_row(self.client.owner(), weaker);
-        } else if self.newest_in_run == Some(row.hash) && self.writes.stamp() == mark.stamp + 1 {
+        } else if ends_a_run {
             self.truncate_runs(mark.stamp);
         }
         Ok(false)
