@@ -14,6 +14,10 @@ its measured size. The parser is in C and has no checkpoints, so it is charged b
 caches outlive sessions, so they are bounded in bytes instead, and an entry's charge ends as it enters one. Estimating
 in each place was rejected, since a short text can reach a large plan through views.
 
+At first even `COMMIT`, `ROLLBACK` and `DEALLOCATE ALL` failed with `53200` once the budget was spent, since their trees
+were charged too. What compiles to at most 64 KB may now overdraw the budget, by 16 MB in all. A prepared statement or a
+cursor has a further charge that may not, so those cannot use the overdraft up.
+
 A loop without a checkpoint still pays only when it ends, so one call can overshoot by a few times the largest value.
 Stacks are not charged.
 
@@ -23,4 +27,5 @@ can now fail with `53200`, and a plan of over 2 MB is not shared.
 
 ## Test
 `many_sessions_that_compile_huge_statements_at_once_fail_and_the_node_lives` in `resident_memory.rs`, and in `memory.rs`
-`whatever_compiling_takes_fails_its_statement_and_is_given_back` and the two after it.
+`whatever_compiling_takes_fails_its_statement_and_is_given_back` and the two after it, and
+`a_session_can_give_its_memory_back_when_the_budget_is_spent`.

@@ -14,6 +14,8 @@ pub const DEFAULT_LIMIT_BYTES: usize = 4 << 30;
 const ALLOWANCE_BYTES: usize = 1 << 20;
 /// A charge that keeps growing asks for this fraction more than it needs, so that it seldom asks.
 const GROWTH_SHARE: usize = 16;
+/// How far [`Charge::set_with_overdraft`] may take the budget past its limit.
+const OVERDRAFT_BYTES: usize = 16 << 20;
 
 /// The budget has too little left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +104,11 @@ impl Charge {
     /// Makes it exactly `bytes`.
     pub fn set(&mut self, bytes: usize) -> Result<(), Exhausted> {
         self.resize(bytes, self.account.budget.limit())
+    }
+
+    /// The same for the little that it takes to ask for memory to be given back, as by `COMMIT`.
+    fn set_with_overdraft(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.resize(bytes, self.account.budget.limit().saturating_add(OVERDRAFT_BYTES))
     }
 
     /// The same whatever is left, for memory that the node cannot do without.

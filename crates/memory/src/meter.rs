@@ -16,6 +16,8 @@ use crate::{Account, Charge, Exhausted};
 
 /// A computation pays each time that it has grown by this much, so most never do.
 pub const STEP_BYTES: usize = 256 << 10;
+/// A short statement compiles to less than this.
+const SMALL_FOOTPRINT_BYTES: usize = 64 << 10;
 const NEVER: isize = isize::MAX;
 
 thread_local! {
@@ -168,8 +170,14 @@ impl fmt::Debug for Footprint {
 }
 
 impl Footprint {
+    /// A small one may overdraw the budget, or whoever had spent that could not say `ROLLBACK`.
     pub fn new(bytes: usize) -> Result<Footprint, Exhausted> {
-        let charge = charge().map(|mut charge| charge.set(bytes).map(|()| charge)).transpose()?;
+        let mut charge = charge();
+        match &mut charge {
+            Some(charge) if bytes <= SMALL_FOOTPRINT_BYTES => charge.set_with_overdraft(bytes)?,
+            Some(charge) => charge.set(bytes)?,
+            None => {}
+        }
         Ok(Footprint { bytes, charge: Mutex::new(charge) })
     }
 

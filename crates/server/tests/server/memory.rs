@@ -296,3 +296,26 @@ async fn the_objects_that_a_transaction_has_not_committed_are_charged() {
     raw.query("ROLLBACK").await;
     assert_eq!(node.engine.memory().used(), 0);
 }
+
+#[tokio::test]
+async fn a_session_can_give_its_memory_back_when_the_budget_is_spent() {
+    let insert = "INSERT INTO t SELECT i, repeat('x', 1000) FROM generate_series(1, 5000) i";
+    for (hoard, release) in [
+        (format!("BEGIN; {insert}"), "COMMIT"),
+        (format!("BEGIN; {insert}"), "ROLLBACK"),
+        (format!("PREPARE p AS SELECT '{}'", "x".repeat(1_000_000)), "DEALLOCATE ALL"),
+        (
+            "SELECT count(pg_advisory_lock(i)) FROM generate_series(1, 20000) i".to_owned(),
+            "DISCARD ALL",
+        ),
+    ] {
+        let (node, mut raw) = small_node().await;
+        assert!(!raw.query(&hoard).await.contains("ERROR"));
+        // The request before has now been dropped whole, so what is charged will stay so.
+        raw.query("SELECT 1").await;
+        let memory = node.engine.memory();
+        assert!(memory.used() > 0);
+        memory.set_limit(memory.used().saturating_sub(64 << 10));
+        assert_eq!(raw.query(release).await, format!("{release}, ready I"));
+    }
+}
