@@ -148,6 +148,11 @@ impl IndexKey {
 }
 
 impl Index {
+    /// Call once the index has an entry for every row, at whichever step its concurrent build stood.
+    pub fn mark_valid(&mut self) {
+        (self.valid, self.deletes_only) = (true, false);
+    }
+
     /// Its columns, if a foreign key could refer to them.
     pub fn candidate_key(&self) -> Option<Vec<ColumnId>> {
         if !self.unique || self.predicate.is_some() {

@@ -126,7 +126,7 @@ async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) 
     let mut spare = required(&indexes.extract_if(.., |it| it.oid == twin).next())?.tree;
     if let Some(index) = indexes.iter_mut().find(|it| it.oid == original) {
         spare = std::mem::replace(&mut index.tree, spare);
-        index.valid = true;
+        index.mark_valid();
     }
     cx.txn.drop_tree(spare).await.sql()?;
     cx.save(draft).await

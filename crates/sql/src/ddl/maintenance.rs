@@ -137,10 +137,11 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     let indexes = &mut table_mut(&mut new)?.indexes;
     if let Some(index) = indexes.iter_mut().find(|it| item == Item::Index(old.oid, it.oid)) {
         cx.txn.drop_tree(index.tree).await.sql()?;
-        (index.tree, index.valid) = (cx.txn.create_tree().await.sql()?, true);
+        index.tree = cx.txn.create_tree().await.sql()?;
+        index.mark_valid();
         cx.as_owner(old.owner, async |cx| build_index(cx, &old, index).await).await?;
     } else {
-        indexes.iter_mut().for_each(|index| index.valid = true);
+        indexes.iter_mut().for_each(|index| index.mark_valid());
         rewrite::rewrite(cx, &old, &mut new, None).await?;
     }
     cx.save(new).await

@@ -376,7 +376,8 @@ async fn copy_constraints(
         table_mut(table)?.checks.push(check);
     }
     for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {
-        let mut copy = Index { name: String::new(), valid: true, ..original.clone() };
+        let mut copy = Index { name: String::new(), ..original.clone() };
+        copy.mark_valid();
         copy.include.iter_mut().for_each(|id| *id = ids[*id]);
         for key in &mut copy.keys {
             if let Some(id) = key.column() {
