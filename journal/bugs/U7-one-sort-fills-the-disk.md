@@ -15,5 +15,5 @@ than leave less than a twentieth of the disk, or 4 GB if that is less.
 A large sort cannot use the reserve.
 
 ## Test
-`disk_reserve::tests::the_reserve_is_a_share_of_a_small_disk_and_fixed_on_a_large_one` checks the rule. No test fills a
-disk.
+`disk_reserve::tests::the_reserve_is_a_share_of_a_small_disk_and_fixed_on_a_large_one` checks the rule, and
+`only_a_small_file_may_use_the_reserve` writes a real file with the whole disk as the reserve. No test fills a disk.

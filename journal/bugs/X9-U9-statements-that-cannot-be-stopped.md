@@ -17,5 +17,5 @@ its size grows with the square of their number. The wait for a sort ends at a ca
 The two limits.
 
 ## Test
-`large_inputs::searches_of_one_long_list_in_another_end_or_can_be_stopped`. The sort has none, as only the time that a
-cancel takes has changed.
+`large_inputs::searches_of_one_long_list_in_another_end_or_can_be_stopped`, and
+`a_cancel_does_not_wait_for_the_thread_that_sorts` in `exec/sorter.rs`.

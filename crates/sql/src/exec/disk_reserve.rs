@@ -16,29 +16,59 @@ const RESERVE_SHARE: u64 = 20;
 
 /// Fails with `StorageFull` if a large file would take the disk's reserve.
 pub fn write_temporary(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    write_leaving(reserve, file, bytes, offset)
+}
+
+/// `reserve` is given the disk's size.
+fn write_leaving(
+    reserve: fn(u64) -> u64,
+    file: &File,
+    bytes: &[u8],
+    offset: u64,
+) -> io::Result<()> {
     let length = bytes.len() as u64;
     if offset / CHECK_EVERY_BYTES != (offset + length) / CHECK_EVERY_BYTES {
         let disk = rustix::fs::fstatvfs(file)?;
-        if !leaves_reserve(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, length) {
+        let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+        if !leaves_reserve(reserve, size, free, length) {
             return Err(io::ErrorKind::StorageFull.into());
         }
     }
     file.write_all_at(bytes, offset)
 }
 
-fn leaves_reserve(size: u64, free: u64, wanted: u64) -> bool {
+fn reserve(size: u64) -> u64 {
+    MOST_RESERVE_BYTES.min(size / RESERVE_SHARE)
+}
+
+fn leaves_reserve(reserve: fn(u64) -> u64, size: u64, free: u64, wanted: u64) -> bool {
     // A file system with no bound, such as an unlimited tmpfs, gives its size as zero.
-    size == 0 || free >= wanted + MOST_RESERVE_BYTES.min(size / RESERVE_SHARE)
+    size == 0 || free >= wanted + reserve(size)
 }
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_value::state;
+
     use super::*;
+    use crate::exec::spill::{io_error, temporary_file};
 
     #[test]
     fn the_reserve_is_a_share_of_a_small_disk_and_fixed_on_a_large_one() {
-        assert!(leaves_reserve(2000, 110, 10) && !leaves_reserve(2000, 109, 10));
-        assert!(leaves_reserve(1 << 40, 5 << 30, 10) && !leaves_reserve(1 << 40, 4 << 30, 10));
-        assert!(leaves_reserve(0, 0, 10));
+        let fits = |size, free, wanted| leaves_reserve(reserve, size, free, wanted);
+        assert!(fits(2000, 110, 10) && !fits(2000, 109, 10));
+        assert!(fits(1 << 40, 5 << 30, 10) && !fits(1 << 40, 4 << 30, 10));
+        assert!(fits(0, 0, 10));
+    }
+
+    #[test]
+    fn only_a_small_file_may_use_the_reserve() {
+        let (file, whole_disk) = (temporary_file().unwrap(), |size| size);
+        write_leaving(whole_disk, &file, b"a", CHECK_EVERY_BYTES - 2).unwrap();
+        let refusal = write_leaving(whole_disk, &file, b"b", CHECK_EVERY_BYTES - 1).unwrap_err();
+        assert_eq!(io_error(refusal).state, state::DISK_FULL);
+        assert_eq!(file.metadata().unwrap().len(), CHECK_EVERY_BYTES - 1);
+
+        write_leaving(|_| 0, &file, b"b", CHECK_EVERY_BYTES - 1).unwrap();
     }
 }

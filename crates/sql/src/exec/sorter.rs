@@ -315,3 +315,40 @@ impl Merge {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+    use ledgerline_engine::testing::MemoryVolume;
+    use ledgerline_value::state;
+
+    use super::*;
+    use crate::session::{Interrupt, Node, Session};
+
+    #[test]
+    fn a_cancel_does_not_wait_for_the_thread_that_sorts() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(1).enable_all().build().unwrap();
+        let _inside = runtime.enter();
+        let node = Node::new(MemoryVolume::new().writer(), 1);
+        // No sort can start while the only thread for it waits here.
+        let (_hold, held) = std::sync::mpsc::channel::<()>();
+        spawn_blocking(move || held.recv());
+
+        for spills in [false, true] {
+            let session = Session::new(&node, None);
+            let mut sorter = Sorter::new(&session.cx);
+            (0..=INLINE_RECORDS).for_each(|key| sorter.push_bytes(&key.to_le_bytes(), &[]));
+            if spills {
+                sorter.write_run().now_or_never().unwrap().unwrap();
+            }
+            let mut sorting = pin!(sorter.finish());
+            assert!(sorting.as_mut().now_or_never().is_none());
+            session.backend().interrupt(Interrupt::Cancel);
+            let outcome = sorting.now_or_never().expect("it went on waiting");
+            assert_eq!(outcome.err().unwrap().state, state::QUERY_CANCELED);
+        }
+    }
+}
