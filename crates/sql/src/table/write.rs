@@ -1,9 +1,9 @@
 //! Writing one row: its triggers, constraints, indexes and foreign keys, in PostgreSQL's order.
 
 use futures::future::BoxFuture;
-use ledgerline_engine::{Blob, RowLock, TreeId, Wait};
+use ledgerline_engine::{Blob, MAX_KEY_BYTES, RowLock, TreeId, Wait};
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Result, SqlError, Value};
+use ledgerline_value::{Result, SqlError, Value, state};
 
 use super::foreign_key::{self, Obligation};
 use super::long_key::{encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows};
@@ -265,7 +265,10 @@ impl Target {
         for index in self.indexes.iter().filter(|index| !done.contains(&index.tree)) {
             let (mut was, mut is) = (Entry::Absent, Entry::Absent);
             if let Some(old) = old {
-                was = index.entry(run, old, old_key, old_entry).await?;
+                was = match index.entry(run, old, old_key, old_entry).await {
+                    Err(error) if index.has_no_entry_after(&error) => Entry::Absent,
+                    entry => entry?,
+                };
             }
             if let Some(new) = new {
                 is = index.entry(run, new, new_key, new_entry).await?;
@@ -439,6 +442,14 @@ impl IndexRule {
         Ok(Entry::Plain)
     }
 
+    /// Whether an error in computing a stored row's entry only shows that the row never got one. Such a
+    /// row fails a concurrent build, and must then be mended. A routine's error cannot be passed over.
+    #[cold]
+    fn has_no_entry_after(&self, error: &SqlError) -> bool {
+        let mut parts = self.keys.iter().map(|(expr, _)| expr).chain(&self.predicate);
+        !self.complete && error.state.is_within(state::DATA_EXCEPTION) && parts.all(|it| !it.waits)
+    }
+
     pub(super) async fn values(&self, run: &mut Run<'_>, row: &[Value]) -> Result<Vec<Value>> {
         let mut values = Vec::new();
         for (expr, _) in &self.keys {
@@ -483,6 +494,8 @@ impl IndexRule {
     ) -> Result<()> {
         match entry {
             Entry::Absent => Ok(()),
+            // A row that has failed a concurrent build, and never got an entry.
+            _ if key.len() > MAX_KEY_BYTES => Ok(()),
             // The entry may be that of a duplicate of this row, which the build has reached first.
             Entry::Unique if !self.complete => {
                 let txn = &mut run.cx.txn;

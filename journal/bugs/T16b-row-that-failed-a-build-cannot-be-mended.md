@@ -1,0 +1,17 @@
+# T16b: the row that had failed a concurrent build could not be mended
+
+## How it showed
+`CREATE INDEX CONCURRENTLY` failed on a row whose value was too long for a key, or whose index expression gave an error.
+Updating or deleting that row then failed in the same way, for as long as the invalid index stood. PostgreSQL allows both.
+
+## Cause
+A writer computes the old row's entry in order to delete it. That was taken to be always possible, which holds only for
+a valid index.
+
+## Fix
+A key that is too long has no entry to delete. Nor has a row of an invalid index whose expression or predicate gives a
+data exception, since those are immutable. An error from a user's function still fails the write, as it cannot be passed
+over without a savepoint; `docs/sql.md` says so.
+
+## Test
+The last two schedules of `concurrent_builds.txt`, whose names end in `can-be-mended`.
