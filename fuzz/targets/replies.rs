@@ -84,7 +84,15 @@ impl Writer {
             (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         let (now, holder, marks) = Default::default();
-        let state = VolumeState { epoch: EPOCH, holder, history, layout, marks, cluster: None };
+        let state = VolumeState {
+            epoch: EPOCH,
+            holder,
+            history,
+            layout,
+            marks,
+            cluster: None,
+            inherited_layout: None,
+        };
         let policy = RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() };
         Self { now, holder: Holder::new(now, state, fleet, fan_out, policy, true), open: None }
     }
@@ -135,7 +143,8 @@ impl Writer {
                 (Action::Deposed | Action::Refuted(_), _) => return false,
                 (Action::Record(state), _) => {
                     let encoded = ledgerline_protocol::codec::encode_metadata(&state);
-                    let read: Result<VolumeState, _> = ledgerline_protocol::codec::decode_metadata(&encoded);
+                    let read: Result<VolumeState, _> =
+                        ledgerline_protocol::codec::decode_metadata(&encoded);
                     assert!(read.is_ok(), "no successor could read what it records");
                     self.holder.handle_recorded(self.now);
                 }

@@ -77,7 +77,15 @@ impl Writer {
             segments.entry(seat.voter.node).or_default().push(seat.voter.id);
         }
         let (now, holder, history, marks, policy) = Default::default();
-        let state = VolumeState { epoch: Epoch(1), holder, history, layout, marks, cluster: None };
+        let state = VolumeState {
+            epoch: Epoch(1),
+            holder,
+            history,
+            layout,
+            marks,
+            cluster: None,
+            inherited_layout: None,
+        };
         let holder = Holder::new(now, state, fleet, FanOut::Auto, policy, true);
         Self { now, holder, segments, tails: None, cost: Cost::default() }
     }

@@ -26,7 +26,7 @@ use crate::quorum::Quorum;
 use crate::recovery::{Facts, Recovery};
 use crate::relay::{FanOut, Relays};
 use crate::repair::{Repair, RepairPolicy};
-use crate::rollback::{OldMetadata, Revision};
+use crate::rollback::OldMetadata;
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
 use crate::{NodeId, View, codec};
@@ -276,6 +276,9 @@ impl Holder {
             // The cut lies in an earlier epoch, and only once it is open has this one any batch.
             Answer::Report(report) if report.highest().epoch() >= self.state.epoch => {}
             Answer::Report(report) if self.is_sound(now, from, report.boot, report.position) => {
+                if let Some(old) = report.assignment.and_then(|id| self.refutation(id)) {
+                    return self.actions.push_back(Action::Refuted(old));
+                }
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);
                     self.quorum
@@ -289,17 +292,14 @@ impl Holder {
         }
     }
 
-    /// R13: a node that works under a layout which the store has forgotten does not report, and its
-    /// acknowledgments must not give the cut its copies either.
+    /// R13: a node that works under a layout which the store has forgotten must give the cut neither
+    /// its report nor its copies.
     fn refutation(&self, assigned: AssignmentId) -> Option<OldMetadata> {
         let is_forgotten = assigned.epoch < self.state.epoch
-            && assigned.layout_version > self.claimed_layout_version;
-        (is_forgotten && !self.is_open()).then(|| {
-            let stored = Revision::of(self.latest_state());
-            // Our own changes of the layout count its version up, but bring the copy no nearer.
-            let layout_version = assigned.layout_version.max(stored.layout_version + 1);
-            OldMetadata { stored, seen: Revision { layout_version, ..stored } }
-        })
+            && assigned.layout_version > self.claimed_layout_version
+            || OldMetadata::find_forgotten(assigned, &self.state).is_some();
+        (is_forgotten && !self.is_open())
+            .then(|| OldMetadata::forgetting(assigned, self.latest_state()))
     }
 
     /// R9: nothing that a boot says is believed until it has been held against the mark.

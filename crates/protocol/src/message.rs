@@ -221,6 +221,9 @@ pub struct Report {
     pub position: u64,
     /// The highest durable point that the node has been told.
     pub durable: Lsn,
+    /// The assignment on its disk (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub assignment: Option<AssignmentId>,
     /// The header of each batch named in some segment's `above`.
     pub batches: Vec<BatchHeader>,
     pub segments: Vec<SegmentReport>,

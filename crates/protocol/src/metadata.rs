@@ -34,6 +34,10 @@ pub struct VolumeState {
     /// one back. A volume that was made without it gains it with the next claim.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub cluster: Option<u64>,
+    /// From a claim until the next cut: the layout's last version in the epoch of the last cut.
+    /// Recoveries count the layout's own version up, which must not hide an old copy (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub inherited_layout: Option<u64>,
 }
 
 decode_only_if_sound!(VolumeState);

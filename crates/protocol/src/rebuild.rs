@@ -162,7 +162,15 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     }
     let (holder, history) = (Claimant::default(), longest.history.clone());
     let cluster = Some(longest.cluster);
-    let state = VolumeState { epoch, holder, history, layout, marks: BTreeMap::new(), cluster };
+    let state = VolumeState {
+        epoch,
+        holder,
+        history,
+        layout,
+        marks: BTreeMap::new(),
+        cluster,
+        inherited_layout: None,
+    };
     Ok(Rebuilt { cluster: longest.cluster, state, registrations })
 }
 

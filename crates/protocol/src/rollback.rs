@@ -9,6 +9,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Cut;
+use crate::message::AssignmentId;
 use crate::metadata::VolumeState;
 use crate::{History, NodeId};
 
@@ -67,6 +68,21 @@ impl OldMetadata {
     pub fn find(seen: Revision, stored: &VolumeState) -> Option<Self> {
         let stored = Revision::of(stored);
         (stored.join(seen) != stored).then_some(Self { stored, seen })
+    }
+
+    /// Whether a node was assigned a layout that the store has forgotten, however far recoveries
+    /// have counted the version up since.
+    pub fn find_forgotten(assigned: AssignmentId, stored: &VolumeState) -> Option<Self> {
+        let is_inherited = assigned.epoch <= stored.history.cuts().last()?.epoch;
+        (is_inherited && assigned.layout_version > stored.inherited_layout?)
+            .then(|| Self::forgetting(assigned, stored))
+    }
+
+    /// Changes that were made to an old copy bring it no nearer, so `seen` is put above them.
+    pub(crate) fn forgetting(assigned: AssignmentId, stored: &VolumeState) -> Self {
+        let stored = Revision::of(stored);
+        let layout_version = assigned.layout_version.max(stored.layout_version + 1);
+        Self { stored, seen: Revision { layout_version, ..stored } }
     }
 }
 

@@ -275,7 +275,9 @@ impl Process {
         if let Some(lost) = suspected_loss {
             tracing::error!("a message implied that {lost}, which the metadata does not confirm");
         }
-        if let Some(old) = OldMetadata::find(loaded.orders.revision(), volume) {
+        let assigned = loaded.orders.assignment.as_ref().map(|it| it.id);
+        let forgotten = assigned.and_then(|id| OldMetadata::find_forgotten(id, volume));
+        if let Some(old) = OldMetadata::find(loaded.orders.revision(), volume).or(forgotten) {
             // `status` reads this, and could not otherwise tell why the node is down.
             let note = |entry: Option<_>| Some(Registration { old_metadata: Some(old), ..entry? });
             self.ask(|| meta::update(&*self.meta, key, note)).await?;

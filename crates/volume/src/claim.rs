@@ -103,6 +103,10 @@ pub async fn claim(
                 epoch: current.value.epoch.next(),
                 holder: holder.clone(),
                 cluster: current.value.cluster.or(cluster),
+                inherited_layout: current
+                    .value
+                    .inherited_layout
+                    .or(Some(current.value.layout.version)),
                 ..current.value
             },
             None if is_new => {
@@ -115,6 +119,7 @@ pub async fn claim(
                     layout,
                     marks,
                     cluster,
+                    inherited_layout: None,
                 }
             }
             _ => return Ok(None),

@@ -165,6 +165,8 @@ impl Holder {
         self.due.marks = now + MARKS;
         let mut marks = self.roster.marks();
         marks.retain(|node, _| layout.nodes.contains_key(node));
+        let inherited_layout =
+            self.state.inherited_layout.filter(|_| history == self.state.history);
         let next = VolumeState {
             epoch: self.state.epoch,
             holder: self.state.holder.clone(),
@@ -172,6 +174,7 @@ impl Holder {
             layout,
             marks,
             cluster: self.state.cluster,
+            inherited_layout,
         };
         if next != self.state {
             self.actions.push_back(Action::Record(Box::new(next.clone())));

@@ -17,7 +17,15 @@ fn state() -> VolumeState {
     let mut history = History::default();
     history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
     let (holder, marks) = (Default::default(), BTreeMap::new());
-    VolumeState { epoch: Epoch(2), holder, history, layout: layout(6, 2), marks, cluster: None }
+    VolumeState {
+        epoch: Epoch(2),
+        holder,
+        history,
+        layout: layout(6, 2),
+        marks,
+        cluster: None,
+        inherited_layout: None,
+    }
 }
 
 #[test]

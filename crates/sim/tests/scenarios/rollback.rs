@@ -195,23 +195,33 @@ fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_poi
     }
 }
 
+const REPLACED: &str = "b1 c1 c2";
+const STAYED: &str = "a1 a2 b2";
+
+/// The replaced nodes are left paused. Their successors, the metadata store and the database nodes
+/// are left off. Gives the database nodes.
+async fn replace_three_nodes_and_commit(stage: &Stage) -> Vec<Node> {
+    let replaced = stage.nodes(REPLACED);
+    replaced.iter().for_each(|node| node.pause());
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+    stage.until("they are replaced", is_repaired).await;
+    stage.commit_many(3).await;
+    stage.wait(SECOND).await;
+    let databases = stage.of_kind(Kind::Database);
+    stage.power_off(&[&databases[..], &added, &stage.nodes("meta")].concat());
+    databases
+}
+
 #[test]
 fn metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         stage.wait(2 * SECOND).await;
         let (meta, replaced, stayed) =
-            (stage.named("meta"), stage.nodes("b1 c1 c2"), stage.nodes("a1 a2 b2"));
+            (stage.named("meta"), stage.nodes(REPLACED), stage.nodes(STAYED));
         let (old_image, old_history) = (meta.drive().image(), stored_volume(stage).await.history);
-        replaced.iter().for_each(|node| node.pause());
-        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-        let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
-        stage.until("they are replaced", is_repaired).await;
-        stage.commit_many(3).await;
-        stage.wait(SECOND).await;
-
-        let databases = stage.of_kind(Kind::Database);
-        stage.power_off(&[&databases[..], &added, &stage.nodes("meta")].concat());
+        let databases = replace_three_nodes_and_commit(stage).await;
         meta.drive().restore(&old_image);
         stage.referee().forget_metadata();
         stayed.iter().for_each(|node| node.pause());
@@ -222,6 +232,67 @@ fn metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesse
         stage.wait(20 * SECOND).await;
         assert_eq!(stored_volume(stage).await.history, old_history);
         assert!(databases[0].status().unwrap().old_metadata.is_some());
+    });
+}
+
+#[test]
+fn old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses() {
+    for witnesses_restart in [false, true] {
+        play(six_nodes, async |stage| {
+            stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let (meta, stayed) = (stage.named("meta"), stage.nodes(STAYED));
+            let (old_image, old_history) =
+                (meta.drive().image(), stored_volume(stage).await.history);
+            let databases = replace_three_nodes_and_commit(stage).await;
+            let witnessed = stage.recorded().unwrap().layout.version;
+            meta.drive().restore(&old_image);
+            stage.referee().forget_metadata();
+            stage.set_partition(&stayed, true);
+            stage.nodes(REPLACED).iter().for_each(|node| node.resume());
+            stage.restart(&[meta, databases[0].clone()]);
+            // Each changes the layout, and none can be a fourth copy, as zone c has its two.
+            while stored_volume(stage).await.layout.version <= witnessed {
+                stage.add(Kind::Storage, 2);
+                stage.wait(2 * SECOND).await;
+            }
+            databases[0].power_off();
+            stage.boot(&databases[1]);
+            stage.wait(6 * SECOND).await;
+            if witnesses_restart {
+                stage.restart(&stayed);
+            }
+            stage.set_partition(&stayed, false);
+            stage.wait(20 * SECOND).await;
+            assert_eq!(stored_volume(stage).await.history, old_history);
+            if witnesses_restart {
+                assert!(registration(stage, &stayed[0]).await.old_metadata.is_some());
+            } else {
+                assert!(databases[1].status().unwrap().old_metadata.is_some());
+            }
+        });
+    }
+}
+
+/// A known limit: every node that answers agrees with the old copy.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
+    play(six_nodes, async |stage| {
+        let kept = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let old_image = stage.named("meta").drive().image();
+        stage.set_partition(&stage.nodes(REPLACED), true);
+        let databases = replace_three_nodes_and_commit(stage).await;
+        stage.power_off(&stage.nodes(STAYED));
+        stage.set_partition(&stage.nodes(REPLACED), false);
+        stage.referee().lose_commits_after(kept);
+        stage.named("meta").drive().restore(&old_image);
+        stage.nodes(REPLACED).iter().for_each(|node| node.resume());
+        stage.restart(&[stage.named("meta"), databases[0].clone()]);
+        stage.add(Kind::Storage, 0);
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without acknowledged commits");
     });
 }
 

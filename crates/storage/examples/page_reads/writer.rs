@@ -99,6 +99,7 @@ impl Writer {
         let (nodes, groups, next_segment) = (BTreeMap::new(), Vec::new(), SegmentId(0));
         let volume = VolumeState {
             cluster: None,
+            inherited_layout: None,
             epoch: EPOCH,
             holder: Default::default(),
             history: history.clone(),

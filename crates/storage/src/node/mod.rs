@@ -237,7 +237,8 @@ impl Node {
         if let Some((link, attempt)) = self.holder.fence.take() {
             let (boot, durable) = (self.boot, store.known().durable);
             let (segments, batches) = self.intake.report(durable);
-            let report = Report { attempt, boot, position, durable, batches, segments };
+            let assignment = self.orders.assignment.as_ref().map(|it| it.id);
+            let report = Report { attempt, boot, position, durable, assignment, batches, segments };
             store.reply(&link, Answer::Report(report));
         }
         let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));

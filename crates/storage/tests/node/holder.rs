@@ -148,6 +148,7 @@ impl Holder {
             layout,
             marks,
             cluster: None,
+            inherited_layout: None,
         };
         while ledgerline_meta::update(&*self.meta, VOLUME_KEY, |_| Some(state.clone()))
             .await
