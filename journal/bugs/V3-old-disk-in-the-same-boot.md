@@ -13,8 +13,17 @@ All that a node says in an epoch it says after the claim read the marks. So any 
 now condemns the disk, in any boot. Under a live writer, an acknowledgment with a round that is new from that node was made after all
 its earlier ones, and condemns the disk if its position is lower.
 
-Two cases still pass. One is a machine that is put back by less than its mark's age while the writer is lost as well. The other is
-a disk that has written as many frames as it lost before any holder hears from it, since a position is only a count.
+Two kinds of old disk still pass those checks. One is a machine that is put back by less than its mark's age while the writer is lost
+as well. The other has written as many frames as it lost before any holder hears from it, since a position is only a count.
+
+But a cut that such a disk has made too low needs a fourth copy, and that node has the commits. So acknowledgments now carry the durable
+point that the node was told. If one of them, or a late report, names a point above the cut, recovery fences afresh and makes no cut below it.
+
+What remains is a commit that the fourth copy holds without having been told that it is durable. It looks like one that was never acknowledged.
+
+## Cost
+`Ack` is positional and gains a field of a few bytes, which needs a new wire version.
 
 ## Test
-`crates/protocol/tests/rules/resuming.rs` has one test for each rule.
+`crates/protocol/tests/rules/resuming.rs` has one test for each of the three rules. Its last two tests show what remains, and are
+expected to fail.

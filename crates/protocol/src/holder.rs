@@ -267,6 +267,7 @@ impl Holder {
                 if let Some(old) = ack.assignment.and_then(|id| self.refutation(id)) {
                     return self.actions.push_back(Action::Refuted(old));
                 }
+                self.note_durable(ack.durable);
                 self.roster.note(now, from, &ack);
                 self.rounds.handle_echo(now, ack.round);
                 for progress in ack.segments {
@@ -279,6 +280,7 @@ impl Holder {
                 if let Some(old) = report.assignment.and_then(|id| self.refutation(id)) {
                     return self.actions.push_back(Action::Refuted(old));
                 }
+                self.note_durable(report.durable);
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);
                     self.quorum
@@ -289,6 +291,16 @@ impl Holder {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// R9: an old disk can pass its checks and vote. The node that would be the fourth copy of the
+    /// cut then knows better.
+    fn note_durable(&mut self, durable: Lsn) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && durable.epoch() < self.state.epoch
+        {
+            recovery.handle_durable(durable);
         }
     }
 

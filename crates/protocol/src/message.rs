@@ -170,6 +170,8 @@ pub struct Ack {
     pub position: u64,
     /// The highest round of this epoch that the node has received.
     pub round: u64,
+    /// The highest durable point that the node has been told.
+    pub durable: Lsn,
     /// The assignment in force, or `None` if this boot has not been given one.
     pub assignment: Option<AssignmentId>,
     /// Complete points, on disk (R1): those that moved, and those of segments sent a slice again.

@@ -36,7 +36,7 @@ enum Step {
     Fencing {
         reports: Reports,
         enough_since: Option<Instant>,
-        /// The groups in which the cut from these reports would be below [`Recovery::applied`].
+        /// The groups in which the cut from these reports would leave out what is known to be durable.
         lacking: Vec<GroupId>,
     },
     /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
@@ -57,6 +57,8 @@ pub struct Recovery {
     leases_end: Option<Instant>,
     /// What the claimant has applied as a replica. It was durable, so only old disks can lack it (R9).
     applied: Tails,
+    /// The highest durable point that any node has named, even one whose report came too late.
+    told_durable: Lsn,
 }
 
 /// Why a group holds recovery up.
@@ -66,7 +68,7 @@ pub enum Shortfall {
     Unreachable,
     /// Three have, but one of those restarted unseen, so a fourth is needed.
     Doubtful,
-    /// Enough have, but none of them has all that the claimant has applied.
+    /// Enough have, but none of them has all that the claimant has applied, or knows to be durable.
     BelowApplied,
 }
 
@@ -78,12 +80,18 @@ impl Recovery {
             attempt: 0,
             leases_end: no_lease.then_some(now),
             applied: Tails::default(),
+            told_durable: Lsn::ZERO,
         }
     }
 
     /// No cut is made below this durable point.
     pub fn set_applied(&mut self, applied: Tails) {
         self.applied = applied;
+    }
+
+    /// A node has been told that `durable` is durable. Sound disks always yield a cut at or above it.
+    pub fn handle_durable(&mut self, durable: Lsn) {
+        self.told_durable = self.told_durable.max(durable);
     }
 
     /// The attempt number to send in a fence, if this node's report is still wanted.
@@ -111,7 +119,7 @@ impl Recovery {
         }
     }
 
-    /// Makes the cut once there are reports enough, or starts over if it cannot be copied.
+    /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         match &mut self.step {
             Step::Fencing { reports, enough_since, lacking } => {
@@ -131,11 +139,20 @@ impl Recovery {
                 }
                 let cut = find_cut(facts.layout, facts.history, reports);
                 *lacking = groups_below(&cut, &self.applied, facts.layout);
+                if cut.lsn < self.told_durable {
+                    *lacking = facts.layout.iter().map(|(group, _)| group).collect();
+                }
                 if !lacking.is_empty() {
                     return;
                 }
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
                 self.step = Step::Copying { cut };
+            }
+            Step::Copying { cut } if cut.lsn < self.told_durable => {
+                let durable = self.told_durable;
+                tracing::warn!(cut = %cut.lsn, %durable, "an old disk gave too low a cut; fencing afresh");
+                self.attempt += 1;
+                self.step = Step::fencing();
             }
             Step::Copying { cut } => {
                 if short_groups(cut, facts)

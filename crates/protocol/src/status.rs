@@ -195,8 +195,8 @@ impl fmt::Display for Blockage {
                 "recovery waits for a fourth copy, as one of the three restarted unseen,"
             }
             Reason::AppliedCommitsMissing => {
-                "the disks that answer are old, and recovery waits for a copy of commits that this \
-                 node has shown,"
+                "the disks that answer are old, and recovery waits for a copy of commits that were \
+                 durable,"
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",

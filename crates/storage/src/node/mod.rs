@@ -248,10 +248,9 @@ impl Node {
             let assignment =
                 self.orders.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
             let (boot, round, health) = (self.boot, self.holder.round, self.health());
-            store.reply(
-                link,
-                Answer::Ack(Ack { boot, position, round, assignment, segments, health }),
-            );
+            let durable = store.known().durable;
+            let ack = Ack { boot, position, round, durable, assignment, segments, health };
+            store.reply(link, Answer::Ack(ack));
         }
     }
 
