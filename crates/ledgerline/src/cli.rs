@@ -271,7 +271,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
 pub async fn observe(locate: Locate) -> anyhow::Result<Observer> {
     let observer = connect(locate)?;
     if let Some(dir) = &observer.dir
-        && let Some(other) = observer.observe(false).await.other_home
+        && let Some(other) = (observer.observe(false).await.other_home)
+            .or_else(|| local::original(dir, &observer.cluster))
     {
         anyhow::bail!("the cluster in {other} runs at the addresses of {}", dir.display());
     }

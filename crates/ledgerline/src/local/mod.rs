@@ -179,6 +179,13 @@ pub async fn stop(processes: Vec<Process>, first: Signal) -> anyhow::Result<()> 
     bail!("some processes have not ended, even on SIGKILL; a disk may be stuck")
 }
 
+/// The folder that `dir` is a copy of, if its processes hold this cluster's ports. They need not answer.
+pub fn original(dir: &Path, cluster: &Cluster) -> Option<String> {
+    let holder =
+        |node: &Node| Process::other_home(dir, &node.name).filter(|_| check_ports(node).is_err());
+    cluster.nodes.iter().find_map(holder)
+}
+
 pub fn processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
     let cluster = Cluster::read_local(dir)?;
     Ok(cluster.nodes.iter().filter_map(|node| Process::find(dir, &node.name)).collect())

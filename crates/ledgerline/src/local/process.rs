@@ -93,13 +93,23 @@ impl Process {
 
     /// The process last started for a node, unless it is gone, or `dir` is a copy of its folder.
     pub fn find(dir: &Path, name: &str) -> Option<Self> {
+        let (process, home) = Self::recorded(dir, name)?;
+        home.is_none_or(|home| home.is(dir)).then_some(process)
+    }
+
+    /// The folder that `dir` was copied from, if the node's process of that time is not gone.
+    pub fn other_home(dir: &Path, name: &str) -> Option<String> {
+        Self::recorded(dir, name)?.1.filter(|home| !home.is(dir)).map(|home| home.path)
+    }
+
+    fn recorded(dir: &Path, name: &str) -> Option<(Self, Option<Home>)> {
         let pid = fs::read_to_string(pid_file(dir, name)).ok()?.trim().parse().ok()?;
         let text = fs::read_to_string(start_time_file(dir, name)).ok()?;
         let (started, home) = text.split_once('\n')?;
         let process = Self { pid, started: started.parse().ok()? };
         // An older build wrote no home.
-        let is_ours = serde_json::from_str::<Home>(home).map_or(true, |home| home.is(dir));
-        (is_ours && process.state() != State::Gone).then_some(process)
+        let home = serde_json::from_str(home).ok();
+        (process.state() != State::Gone).then_some((process, home))
     }
 
     pub fn running(dir: &Path, name: &str) -> Option<Self> {

@@ -1,20 +1,29 @@
 //! An operator's honest slips, which the tools must refuse or point out.
 
+use std::path::PathBuf;
+
+use rustix::process::Signal;
 use tokio::process::Command;
 
 use crate::harness::{Cluster, Status, complaint, http, ledgerline, query, run, succeed, until};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
+/// Of the folder, but for its data.
+async fn copy_of(cluster: &Cluster) -> PathBuf {
+    let copy = cluster.site.path("copy");
+    std::fs::create_dir(&copy).unwrap();
+    let parts = ["cluster.toml", "secrets", "run"].map(|part| cluster.dir.join(part));
+    succeed(Command::new("cp").arg("-a").args(parts).arg(&copy)).await;
+    copy
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn commands_on_a_copied_folder_leave_the_original_alone() {
     let cluster = Cluster::up(SMALL).await;
     query(&cluster.writer().await, "CREATE TABLE t (n int)").await.unwrap();
     let before = cluster.until_healthy().await;
-    let copy = cluster.site.path("copy");
-    std::fs::create_dir(&copy).unwrap();
-    let parts = ["cluster.toml", "secrets", "run"].map(|part| cluster.dir.join(part));
-    succeed(Command::new("cp").arg("-a").args(parts).arg(&copy)).await;
+    let copy = copy_of(&cluster).await;
     let on_copy = |arguments: &str| {
         let mut command = ledgerline(arguments);
         command.arg("--dir").arg(&copy);
@@ -39,6 +48,18 @@ async fn commands_on_a_copied_folder_leave_the_original_alone() {
         assert_eq!(node.pid, before.node(&node.name).pid);
     }
     assert_eq!(query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap(), "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copied_folder_is_known_for_one_while_the_original_is_silent() {
+    let cluster = Cluster::up(SMALL).await;
+    let nodes = cluster.until_healthy().await.nodes;
+    let copy = copy_of(&cluster).await;
+    nodes.iter().for_each(|node| cluster.signal(&node.name, Signal::STOP));
+    let output = run(ledgerline("vouch store-a1 --dir").arg(&copy)).await;
+    nodes.iter().for_each(|node| cluster.signal(&node.name, Signal::CONT));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("runs at the addresses"), "{said}");
 }
 
 /// Replaces the first `old` that follows `after` in the cluster's file.
