@@ -22,6 +22,10 @@ conditions, compute expressions again, and make an outer join's side null if tha
 PostgreSQL, the other tables keep their rows, and so do functions in `FROM` and subqueries that group or
 limit. The binder's own list of conditions is gone.
 
+A test runs as soon as the columns that it reads are known. At first the steps ran in the order written, so a
+view's `total / shares` was computed before the query's `shares <> 0`, and failed with 22012. A lateral subquery or
+row of `VALUES` that reads no table is computed whole, so it can also gain a row that it did not have before the wait.
+
 With that, the binder can lift the locks out of a view or a subquery that only filters, joins and computes
 (`lift_locks`), which is when PostgreSQL does. Such a view on the nullable side of an outer join is now
 refused with 0A000, as a table is there, and as PostgreSQL refuses it.

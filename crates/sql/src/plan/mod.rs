@@ -482,6 +482,7 @@ impl<'c> Planner<'c> {
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
+        recheck::test_early(&mut recheck);
         recheck::keep_needed(&mut recheck, &mut need.columns);
         need.columns.extend(targets.iter().map(|target| target.table.key));
         let node = self.plan(input, need)?;

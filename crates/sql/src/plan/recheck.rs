@@ -30,6 +30,9 @@ impl Planner<'_> {
     pub(super) fn rechecks(&mut self, query: &Logical, changing: &mut ColumnSet) -> Steps {
         let mut of = |input| with_stack(|| self.rechecks(input, changing));
         match query {
+            Logical::Values { rows, columns } if rows.len() == 1 => {
+                computes(columns.iter().copied().zip(&rows[0]), changing)
+            }
             Logical::Sort { input, .. } => of(input),
             Logical::Filter { input, terms } => {
                 let mut steps = of(input);
@@ -38,12 +41,7 @@ impl Planner<'_> {
             }
             Logical::Compute { input, exprs } => {
                 let mut steps = of(input);
-                for (id, expr) in exprs {
-                    if expr.columns().intersects(changing) && !expr.is_volatile() {
-                        changing.insert(*id);
-                        steps.push(Recheck::Compute(*id, expr.clone()));
-                    }
-                }
+                steps.extend(computes(exprs.iter().map(|(id, expr)| (*id, expr)), changing));
                 steps
             }
             Logical::Join { kind: JoinKind::Inner, left, right, on } => {
@@ -56,8 +54,13 @@ impl Planner<'_> {
                 let (mut steps, mut side) = (of(left), of(right));
                 side.extend(tests(on, changing));
                 if !side.is_empty() {
-                    // A side that had no row has none to compute from.
-                    side.splice(0..0, presence(right).map(Recheck::Test));
+                    if let Some(whole) = from_scratch(right) {
+                        side = whole;
+                        side.extend(on.iter().cloned().map(Recheck::Test));
+                    } else {
+                        // A side that had no row has none to compute from.
+                        side.splice(0..0, presence(right).map(Recheck::Test));
+                    }
                     let made = right.made();
                     changing.extend(made.iter());
                     steps.push(Recheck::Nullable(side, made.iter().collect()));
@@ -112,6 +115,61 @@ pub(super) fn tests(terms: &[Expr], changing: &ColumnSet) -> Steps {
     let mut terms: Vec<_> = terms.iter().filter(|it| it.columns().intersects(changing)).collect();
     terms.sort_by_key(|term| term.waits);
     terms.into_iter().cloned().map(Recheck::Test).collect()
+}
+
+fn computes<'e>(exprs: impl Iterator<Item = (ColId, &'e Expr)>, changing: &mut ColumnSet) -> Steps {
+    let mut steps = Vec::new();
+    for (id, expr) in exprs {
+        if expr.columns().intersects(changing) && !expr.is_volatile() {
+            changing.insert(id);
+            steps.push(Recheck::Compute(id, expr.clone()));
+        }
+    }
+    steps
+}
+
+/// All the steps that make the one row of a query that reads no table, and so needs no earlier row.
+fn from_scratch(query: &Logical) -> Option<Steps> {
+    let compute = |id: &ColId, expr: &Expr| Recheck::Compute(*id, expr.clone());
+    let (input, own): (_, Steps) = match query {
+        _ if query.has_volatile_columns() => return None,
+        Logical::Values { rows, columns } if rows.len() == 1 => {
+            return Some(columns.iter().zip(&rows[0]).map(|(id, it)| compute(id, it)).collect());
+        }
+        Logical::Filter { input, terms } => {
+            (input, terms.iter().cloned().map(Recheck::Test).collect())
+        }
+        Logical::Compute { input, exprs } => {
+            (input, exprs.iter().map(|(id, it)| compute(id, it)).collect())
+        }
+        _ => return None,
+    };
+    let mut steps = with_stack(|| from_scratch(input))?;
+    steps.extend(own);
+    Some(steps)
+}
+
+/// Moves each test ahead of the expressions that it does not read, as the query's own plan does.
+/// Otherwise `total / shares` would be computed for a row that `shares <> 0` is there to keep out.
+pub(super) fn test_early(steps: &mut Steps) {
+    for at in 0..steps.len() {
+        let read = match &mut steps[at] {
+            Recheck::Test(term) => term.columns(),
+            Recheck::Nullable(side, _) => {
+                test_early(side);
+                continue;
+            }
+            Recheck::Compute(..) => continue,
+        };
+        let last_input = steps[..at].iter().rposition(|step| match step {
+            Recheck::Test(_) => false,
+            Recheck::Compute(id, _) => read.contains(*id),
+            Recheck::Nullable(_, ids) => ids.iter().any(|id| read.contains(*id)),
+        });
+        let first = last_input.map_or(0, |input| input + 1);
+        let tests = steps[first..at].iter().take_while(|it| matches!(it, Recheck::Test(_))).count();
+        steps[first + tests..=at].rotate_right(1);
+    }
 }
 
 /// The column that the binder adds to a nullable side, which is true unless the side has no row.
