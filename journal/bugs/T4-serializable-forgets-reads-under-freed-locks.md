@@ -19,11 +19,15 @@ locks (`engine/src/transaction/guarded.rs`). A rollback turns those since the sa
 along with the keys of the writes that it undoes. Reads whose locks are still held do not count, so a child's
 insert still does not conflict with an update of its parent.
 
+A transaction that writes nothing has its place at its snapshot, so its commit checked nothing. But it may have
+caught an error about a child or a duplicate that its snapshot lacks, and so have seen a row both there and not there.
+Once it has learnt anything of the newest rows in such a way, its commit checks its reads as a writer's does.
+
 ## Cost
 
 A SERIALIZABLE writer that has rolled back to a savepoint fails with 40001 if another transaction has since
 written what the undone statements checked, even another column of the parent. The list holds 65,536 entries,
-and further ones count as reads at once.
+and further ones count as reads at once. One whose writes were all rolled back may now fail at its commit too.
 
 ## Test
 

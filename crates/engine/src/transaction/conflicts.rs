@@ -44,6 +44,8 @@ struct Reads {
     unchecked: Option<(Arc<Chunk>, usize)>,
     /// Whether something that was read is already known to have changed since the snapshot.
     outdated: bool,
+    /// Whether the client has learnt anything of the newest rows, as from an error that it caught.
+    beyond_snapshot: bool,
 }
 
 impl Fixed {
@@ -57,6 +59,11 @@ impl Fixed {
     /// Fails if a commit since the snapshot has written what was read.
     pub fn validate(&mut self) -> Result<()> {
         self.reads.as_mut().filter(|reads| !reads.is_empty()).map_or(Ok(()), Reads::validate)
+    }
+
+    /// For a transaction that writes nothing. It has its place at its snapshot, unless it has seen past that.
+    pub fn validate_without_writes(&mut self) -> Result<()> {
+        self.reads.as_mut().filter(|reads| reads.beyond_snapshot).map_or(Ok(()), Reads::validate)
     }
 
     /// The rows and ranges that were read, and that commits since the snapshot have written.
@@ -258,13 +265,23 @@ impl Transaction {
     /// An insert found its key taken. If the transaction had seen it free, no serial order explains
     /// that.
     pub(super) fn note_duplicate(&mut self, row: RowKey<'_>, source: Source) -> Result<()> {
-        if self.reads(row.tree).is_some_and(|reads| reads.contains(row))
-            && self.fixed.as_ref().is_some_and(|fixed| fixed.was_written(row, source) == Some(true))
-        {
+        let Some(was_read) = self.reads(row.tree).map(|it| it.contains(row)) else { return Ok(()) };
+        let written = self.fixed.as_ref().and_then(|fixed| fixed.was_written(row, source));
+        if was_read && written == Some(true) {
             return Err(Error::Serialization);
+        }
+        if written != Some(false) {
+            self.note_read_beyond_snapshot(row.tree);
         }
         self.note_read(row);
         Ok(())
+    }
+
+    /// Call beside noting a read that was of the newest rows of `tree`.
+    pub(super) fn note_read_beyond_snapshot(&mut self, tree: TreeId) {
+        if let Some(reads) = self.reads(tree) {
+            reads.beyond_snapshot = true;
+        }
     }
 
     /// An insert found its key free. If the snapshot still has a row there, the new one would hide it

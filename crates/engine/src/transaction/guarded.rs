@@ -56,6 +56,8 @@ impl Transaction {
     }
 
     fn count_as_read(&mut self, read: GuardedRead) {
+        let (GuardedRead::Row(tree, _) | GuardedRead::Range(tree, _)) = read;
+        self.note_read_beyond_snapshot(tree);
         match read {
             GuardedRead::Row(tree, hash) => self.note_read_of(tree, hash),
             GuardedRead::Range(tree, range) => self.note_range(tree, *range, &mut None),

@@ -401,6 +401,7 @@ impl Transaction {
             }
             // The client has learnt that the increment was possible, and nothing keeps that true now.
             self.note_read(RowKey { tree, key: &key, hash });
+            self.note_read_beyond_snapshot(tree);
         }
         if self.increments.is_empty() && self.increments.bytes > 0 {
             self.increments = Pending::default();

@@ -363,6 +363,7 @@ impl Transaction {
             Box::pin(self.settle_increments()).await?;
         }
         if self.writes.is_empty() {
+            self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate_without_writes())?;
             return Ok(self.ticket());
         }
         let mut commit = Commit::new(std::mem::take(&mut self.writes));
