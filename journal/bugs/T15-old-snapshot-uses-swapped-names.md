@@ -17,7 +17,10 @@ versions by oid, and never asked what a name means now.
 The catalog's three look-ups, of relations, functions and enums, now also resolve the name in the newest
 catalog, with the search path's schemas taken by name (`confirm_same_meaning`). If the name has passed to
 another object they fail with 40001, and a retry gets the new one. A write also fails if its table's schema
-has been renamed. A name that was only given up can still be read, so a long report outlives a `DROP`.
+has been renamed. A table's name that was only given up can still be read, so a long report outlives a `DROP`.
+
+A function's name must mean the same overloads as it did (`confirm_same_overloads`). A dropped function has no newest
+version, so it ran with the snapshot's body and rights, even after a `REVOKE`. And a new overload may fit a call better.
 
 A write also fails if a name has passed from one label to another in an enum among the table's columns, since it
 would store the label that has lost the name.

@@ -68,20 +68,45 @@ impl Catalog {
         found: impl IntoIterator<Item = Oid>,
         find: impl Fn(&Catalog, &SearchPath) -> Vec<Oid>,
     ) -> Result<()> {
-        // Stored SQL is written in the names of the catalog that holds it.
-        let sources = self.sources.as_ref().filter(|_| !path.is_stored);
-        let Some(Sources { in_snapshot, newest }) = sources else { return Ok(()) };
-        let mut path = SearchPath { role: BOOTSTRAP_SUPERUSER, ..path.clone() };
-        let was = find(in_snapshot, &path);
-        let namesake = |&oid: &Oid| Some(newest.schema_named(in_snapshot.schema_name(oid))?.oid);
-        path.schemas = path.schemas.iter().filter_map(namesake).collect();
-        let is = find(newest, &path);
+        let Some([was, is]) = self.meanings(path, find) else { return Ok(()) };
         // What the transaction's own DDL gave the name to is not among `was`.
         let is_lost = found.into_iter().any(|oid| was.contains(&oid) && !is.contains(&oid));
         if is_lost && is.iter().any(|oid| !was.contains(oid)) {
             return Err(altered_concurrently());
         }
         Ok(())
+    }
+
+    /// The same for a function's name, which must not have lost or gained an overload either. One
+    /// that was dropped has no newest body or rights, and a new one may fit a call better.
+    pub(super) fn confirm_same_overloads(
+        &self,
+        path: &SearchPath,
+        found: impl IntoIterator<Item = Oid>,
+        find: impl Fn(&Catalog, &SearchPath) -> Vec<Oid>,
+    ) -> Result<()> {
+        let Some([mut was, mut is]) = self.meanings(path, find) else { return Ok(()) };
+        was.sort_unstable();
+        is.sort_unstable();
+        if was != is && found.into_iter().any(|oid| was.contains(&oid)) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
+    /// What `find` finds in the snapshot and now, if those may differ.
+    fn meanings(
+        &self,
+        path: &SearchPath,
+        find: impl Fn(&Catalog, &SearchPath) -> Vec<Oid>,
+    ) -> Option<[Vec<Oid>; 2]> {
+        // Stored SQL is written in the names of the catalog that holds it.
+        let Sources { in_snapshot, newest } = self.sources.as_ref().filter(|_| !path.is_stored)?;
+        let mut path = SearchPath { role: BOOTSTRAP_SUPERUSER, ..path.clone() };
+        let was = find(in_snapshot, &path);
+        let namesake = |&oid: &Oid| Some(newest.schema_named(in_snapshot.schema_name(oid))?.oid);
+        path.schemas = path.schemas.iter().filter_map(namesake).collect();
+        Some([was, find(newest, &path)])
     }
 
     /// The newest catalog with this one's changes, if this one is amended.

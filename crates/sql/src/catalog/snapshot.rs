@@ -338,7 +338,7 @@ impl Catalog {
                 }
             }
         }
-        self.confirm_same_meaning(path, found.iter().map(|it| it.oid), |catalog, path| {
+        self.confirm_same_overloads(path, found.iter().map(|it| it.oid), |catalog, path| {
             let found = catalog.find_functions(path, schema, name).unwrap_or_default();
             found.iter().map(|it| it.oid).collect()
         })?;
