@@ -80,6 +80,17 @@ impl Ticket {
         self.commits = commits;
     }
 
+    /// Makes this ticket cover what `other` has seen, but not its need of the lease. So one that
+    /// began as the default stays ready once all that is durable, even after its term.
+    #[inline]
+    pub fn cover_durability_of(&mut self, other: &Ticket) {
+        match (&self.writer, &other.writer) {
+            (_, None) => {}
+            (Some(own), Some(theirs)) if own.term == theirs.term => self.seen.add(other.seen),
+            _ => self.merge(Ticket { reads: false, commits: false, ..other.clone() }),
+        }
+    }
+
     fn failure(&self, of_read: Error) -> Error {
         if self.commits { Error::OutcomeUnknown } else { of_read }
     }

@@ -115,6 +115,53 @@ async fn a_transaction_number_that_a_write_drew_waits_for_its_counter() {
 }
 
 #[tokio::test]
+async fn others_see_an_application_name_once_what_it_was_made_from_is_durable() {
+    let read = "SELECT set_config('my.note', n::text, false) FROM t WHERE id = 1";
+    let name = "SELECT set_config('application_name', current_setting('my.note'), false)";
+    let named = "SELECT count(*) FROM pg_stat_activity WHERE application_name = '11'";
+    for requests in [query(&format!("{read}; {name}")), [query(read), query(name)].concat()] {
+        let mut stalled = Stalled::with_clients(1).await;
+        stalled.clients[0].send(&requests).await;
+        let has_run = "SELECT count(*) FROM pg_stat_activity
+            WHERE state = 'idle' AND query LIKE '%set_config(''application_name%'";
+        until(async || stalled.probe.query(has_run).await.contains("(1)")).await;
+        assert_eq!(stalled.probe.query(named).await, "T, (0), SELECT 1, ready I");
+        stalled.node.volume.set_stalled(false);
+        stalled.clients[0].replies().await;
+        assert_eq!(stalled.probe.query(named).await, "T, (1), SELECT 1, ready I");
+    }
+}
+
+#[tokio::test]
+async fn an_advisory_lock_is_taken_once_what_its_key_was_made_from_is_durable() {
+    let read = "SELECT set_config('my.note', n::text, false) FROM t WHERE id = 1";
+    let keys = "SELECT objid FROM pg_locks WHERE locktype = 'advisory'";
+    for requests in [
+        vec!["SELECT pg_advisory_lock(n) FROM t WHERE id = 1"],
+        vec!["BEGIN; SELECT pg_try_advisory_xact_lock(n) FROM t WHERE id = 1"],
+        vec![read, "SELECT pg_advisory_lock(current_setting('my.note')::int)"],
+    ] {
+        let mut stalled = Stalled::with_clients(1).await;
+        stalled.clients[0]
+            .send(&requests.iter().flat_map(|it| query(it)).collect::<Vec<_>>())
+            .await;
+        let has_begun = "SELECT count(*) FROM pg_stat_activity
+            WHERE query LIKE '%advisory%' AND pid <> pg_backend_pid()";
+        until(async || stalled.probe.query(has_begun).await.contains("(1)")).await;
+        for _ in 0..3 {
+            assert_eq!(stalled.probe.query(keys).await, "T, SELECT 0, ready I");
+        }
+        let own = "SELECT pg_try_advisory_xact_lock(11)";
+        assert_eq!(stalled.probe.query(own).await, "T, (t), SELECT 1, ready I");
+        stalled.node.volume.set_stalled(false);
+        for _ in &requests {
+            stalled.clients[0].replies().await;
+        }
+        assert_eq!(stalled.probe.query(keys).await, "T, (11), SELECT 1, ready I");
+    }
+}
+
+#[tokio::test]
 async fn whatever_rests_on_an_increment_that_is_not_durable_waits_for_it() {
     let node = Node::writer();
     let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());

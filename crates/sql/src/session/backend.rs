@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::time::Instant;
 
 use futures::task::AtomicWaker;
-use ledgerline_engine::{Client, Engine};
+use ledgerline_engine::{Client, Engine, Ticket};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::interrupt::Watch;
 use ledgerline_value::{Result, SqlError, bail, datetime, error};
@@ -55,12 +55,31 @@ pub struct Backend {
 #[derive(Clone, Default)]
 pub(super) struct Activity {
     pub role: Oid,
-    pub application: String,
+    pub application: ApplicationName,
     pub state: &'static str,
     pub query: Option<Arc<str>>,
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub state_changed: Option<i64>,
+}
+
+/// A name may be made from rows, so others see the last one until those are durable (R2). They do
+/// not wait for that, as `pg_stat_activity` is most needed while storage has stopped.
+#[derive(Clone, Default)]
+pub(super) struct ApplicationName {
+    pub newest: String,
+    ticket: Ticket,
+    earlier: String,
+}
+
+impl ApplicationName {
+    pub fn set(&mut self, name: String, ticket: Ticket) {
+        *self = ApplicationName { newest: name, ticket, earlier: self.for_others().to_owned() };
+    }
+
+    pub fn for_others(&self) -> &str {
+        if self.ticket.check() == Some(Ok(())) { &self.newest } else { &self.earlier }
+    }
 }
 
 /// A later one overrides an earlier one.

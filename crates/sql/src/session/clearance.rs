@@ -2,7 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use ledgerline_engine::Ticket;
+
 use super::{Block, Clearance, Session};
+use crate::Context;
 
 /// How much some replies tell the client of what the open transaction has read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +33,7 @@ impl Session {
             }
             Reveals::Rows | Reveals::Anything => clearance.ticket.merge(self.cx.txn.ticket()),
         }
+        self.cx.session.earlier_replies.cover_durability_of(&clearance.ticket);
         self.cx.session.backend.committing.store(false, Relaxed);
         clearance
     }
@@ -60,5 +64,18 @@ impl Session {
             && !self.cx.session.had_side_effects
             && !self.cx.env.is_seeded();
         if is_contained { self.cx.txn.defer_reads() } else { self.cx.txn.keep_reads() }
+    }
+}
+
+impl Context {
+    /// Covers all that a value in this session may have been made from. Other sessions' replies do
+    /// not wait for that, so they must not be able to see the value before this is ready.
+    pub(super) fn ticket_for_others(&mut self) -> Ticket {
+        let mut ticket = self.session.earlier_replies.clone();
+        ticket.cover_durability_of(&self.session.owed.ticket);
+        if self.session.in_transaction {
+            ticket.cover_durability_of(&self.txn.ticket());
+        }
+        ticket
     }
 }

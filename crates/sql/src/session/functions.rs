@@ -132,6 +132,9 @@ async fn acquire(
     mode: LockMode,
     wait: Wait,
 ) -> Result<bool> {
+    // Others can see the key, in `pg_locks` and by trying it (R2).
+    let ticket = cx.ticket_for_others();
+    cx.session.backend.interruptible(ticket.wait()).await?.sql()?;
     let taken = match span {
         Span::Session => {
             cx.session.backend.client.lock_for_session(lock_name(args), mode, wait).await

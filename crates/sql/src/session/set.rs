@@ -236,7 +236,10 @@ impl Context {
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
         self.txn.set_early_results(session.settings.is_on("ledgerline.early_results"));
         let application = session.settings.get("application_name").unwrap_or_default();
-        application.clone_into(&mut session.backend.activity.lock().application);
+        if application != session.backend.activity.lock().application.newest {
+            let (name, ticket) = (application.to_owned(), self.ticket_for_others());
+            self.session.backend.activity.lock().application.set(name, ticket);
+        }
         self.resolve_path();
     }
 

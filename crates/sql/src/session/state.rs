@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
+use ledgerline_engine::Ticket;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
 use rustc_hash::FxHashMap;
@@ -51,7 +52,9 @@ pub struct State {
     /// What ended transactions have left for the next reply to wait on.
     pub(crate) owed: Clearance,
     /// For the last commit whose reply the connection has taken, and may not have looked at yet.
-    pub(super) handed_over: ledgerline_engine::Ticket,
+    pub(super) handed_over: Ticket,
+    /// What earlier replies have waited on, or still do while a pipelining client's requests run.
+    pub(super) earlier_replies: Ticket,
     /// Whether the client's present statement may have changed more than rows, locks and sequences.
     pub(super) had_side_effects: bool,
     pub(super) applied_settings: u64,
@@ -117,6 +120,7 @@ impl State {
             has_fresh_unnamed: false,
             owed: Clearance::default(),
             handed_over: Default::default(),
+            earlier_replies: Ticket::default(),
             had_side_effects: false,
             applied_settings: 0,
             naming: 0,
@@ -139,7 +143,7 @@ impl State {
         self.notice_memory = old.notice_memory;
         (self.prepared, self.portals) = (old.prepared, old.portals);
         (self.owed, self.temporaries) = (old.owed, old.temporaries);
-        self.handed_over = old.handed_over;
+        (self.handed_over, self.earlier_replies) = (old.handed_over, old.earlier_replies);
     }
 
     /// `current_user`.

@@ -82,7 +82,10 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
     let activity = backend.activity.lock().clone();
     let user = cx.catalog.role(activity.role)?;
     let database = &*cx.catalog.database().name;
-    let public = row![DATABASE, database, backend.pid, user.oid, &*user.name, activity.application];
+    let is_own = backend.pid == cx.session.backend.pid;
+    let name = &activity.application;
+    let application = if is_own { &name.newest } else { name.for_others() };
+    let public = row![DATABASE, database, backend.pid, user.oid, &*user.name, application];
     let awaited = locks.iter().find(|lock| lock.client == backend.pid && !lock.granted);
     let (wait_type, wait) = match awaited {
         Some(lock) => Some(("Lock", lock_type(lock))),
