@@ -14,7 +14,7 @@ const COMPUTING: [&str; 7] = [
     "SELECT count((repeat('7', 60000) || i)::numeric * repeat('3', 60000)::numeric) FROM generate_series(1, 4000) i",
     "SELECT count(('[' || repeat('1,', 5000000) || i || ']')::jsonb) FROM generate_series(1, 4000) i",
     "SELECT ('[' || repeat('1,', 1000000) || '2]')::jsonb @> ('[' || repeat('2,', 1000000) || '2]')::jsonb",
-    "SELECT repeat(md5('a'), 3000000) ~ '([0-9a-f]*[a-f].{200}){3}z'",
+    "SELECT repeat(string_agg(md5(i::text), ''), 1000) ~ '([0-9a-f]*[a-f].{200}){3}z' FROM generate_series(1, 3000) i",
 ];
 
 async fn until_active(watcher: &mut Raw, pid: i32) {
