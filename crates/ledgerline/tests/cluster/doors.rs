@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -360,7 +361,9 @@ async fn tools_do_not_give_the_password_to_an_impostor() {
         let (visits, mut heard) = tokio::sync::mpsc::unbounded_channel();
         let impostor = tokio::spawn(impersonate(real::bind(&address).unwrap(), visits));
         for tool in ["bench --riders 100", &record, "verify"] {
-            let mut tool = cluster.command(tool).kill_on_drop(true).spawn().unwrap();
+            let mut tool = cluster.command(tool);
+            // Each complains of the impostor, which would look like a failure in the run's output.
+            let mut tool = tool.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
             // A visit of the tool before may still come, and each tool keeps trying.
             for _ in 0..3 {
                 let said = tokio::select! {
