@@ -43,29 +43,48 @@ async fn until_replaced(cluster: &Cluster, before: &Status) -> Status {
     cluster.until_status("another node is the writer", replaced).await
 }
 
+/// How often a node reads pages that payments change depends on its pace: a slow scan reads them twice,
+/// once for its snapshot, and a takeover drops those of the batches that it missed. So this counts
+/// reads of another table, whose last change every rival has seen. Nothing else would bring it back.
 async fn rivals_end_with_one_writer_and_its_cache_is_warm(store: Store) {
-    const SCAN: &str = "SELECT sum(balance) FROM accounts";
+    const SCAN: &str = "SELECT sum(version) FROM settled";
+    const FILL: &str = "CREATE TABLE settled (id bigint PRIMARY KEY, version int, filler text); \
+        INSERT INTO settled SELECT id, 1, repeat('x', 200) FROM generate_series(1, 20000) id";
+    const PAGES: f64 = (20_000 * 200 / PAGE_SIZE) as f64;
+    let misses = async |node| metric(node, "cache_misses_total").await;
     let mut cluster = Cluster::up_on(store, "--replicas 0").await;
     // Replicas that saw the load would have every page without reading one, so they come after it.
     cluster.run("bench --riders 200000 --seconds 0").await;
+    query(&cluster.writer().await, FILL).await.unwrap();
     cluster.run("up --detach --replicas 4").await;
     cluster.dsn = cluster.status().await.dsn;
     let load = cluster.pay("--riders 200000").await;
     let before = cluster.until_healthy().await;
-    let mut cold_misses = f64::MAX;
-    for replica in before.with_role("replica") {
-        let client = cluster.session(replica).await;
-        until("it has read every account", async || query(&client, SCAN).await.ok()).await;
-        cold_misses = cold_misses.min(metric(replica, "cache_misses_total").await);
-    }
+    let until_all_read = async |sum: &str| {
+        for replica in before.with_role("replica") {
+            let client = cluster.session(replica).await;
+            let read = async || query(&client, SCAN).await.ok().filter(|it| it == sum);
+            until("it has read every row", read).await;
+            assert!(misses(replica).await > PAGES, "a cold scan's reads are counted");
+        }
+    };
+    until_all_read("20000").await;
+    // A page that has changed since it was cached must be kept too.
+    query(&cluster.writer().await, "UPDATE settled SET version = 2 WHERE id % 10 = 0")
+        .await
+        .unwrap();
+    until_all_read("22000").await;
+
     cluster.kill(&[&before.writer().name]).await;
     let after = until_replaced(&cluster, &before).await;
     assert_eq!(after.with_role("writer").len(), 1);
     load.until_more(500).await;
-    query(&cluster.writer().await, SCAN).await.unwrap();
-    let misses = metric(after.writer(), "cache_misses_total").await;
-    assert!(misses < 1.5 * cold_misses, "{misses} pages read, and {cold_misses} to warm it");
+    // The counter is the whole node's, so payments end before it is read.
     load.finish().await;
+    let earlier = misses(after.writer()).await;
+    assert_eq!(query(&cluster.session(after.writer()).await, SCAN).await.unwrap(), "22000");
+    let read = misses(after.writer()).await - earlier;
+    assert!(read < PAGES / 20.0, "it read {read} pages, for a table of over {PAGES}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
