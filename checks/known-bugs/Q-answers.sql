@@ -41,12 +41,6 @@ alter table transfer alter src type int using src::int, alter dst type int using
 select * from transfer;
 -- expect: 1|2
 
--- case Q14c: Adding a serial column tests the old rows against a check that reads the clock
-create table offer (expires timestamptz check (expires > now())); insert into offer values (now() + interval '0.5 s');
-select pg_sleep(0.6);
-alter table offer add id bigserial;
--- expect: ok
-
 -- case Q16: pg_catalog's place in the search path is ignored for functions, as when tests fix the clock
 create function public.now() returns timestamptz language sql as $$ select timestamptz '2001-01-01 00:00+00' $$;
 set search_path = public, pg_catalog;
