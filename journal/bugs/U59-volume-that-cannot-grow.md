@@ -9,16 +9,23 @@ A commit gets its pages after it is ordered, when it can no longer fail. One wit
 waits for the store, and the log is ordered, so all later ones wait behind it.
 
 ## Fix
-The writer treats this as it does a nearly full disk. If the headroom is gone and a write to the store has been
-outstanding for a second, inserts and updates are refused with `53000` before they are ordered, and `status` says so. A
+The writer treats this as it does a nearly full disk. If the headroom is gone and the writer has found the store
+unreachable or refusing writes, inserts and updates are refused with `53000` before they are ordered, and `status` says so. A
 further quarter of the margin, or 2 GB at most, is recorded as a reserve for those that were already admitted.
 
-A transaction that has buffered more than the reserve can still make all commits wait until the store is back. `status`
-then says that they wait for the store.
+The first form of this fix refused as soon as one write to the store had taken a second. A new volume of small groups
+has no headroom at first, so one slow fsync or an election in the store could fail a load that would otherwise have waited
+a moment. The writer now goes by the same verdict as `status` does, which takes about three seconds.
+
+A transaction that has buffered more than the reserve can still make all commits wait until the store is back, and so can
+a load that uses up the reserve of a volume with very small groups before the verdict. `status` then says that they wait
+for the store.
 
 ## Cost
 Groups are recorded a little earlier. Updates that would need no new page are refused too.
 
 ## Test
 `a_volume_that_cannot_grow_refuses_inserts_and_goes_on_with_other_commits`, in
-`crates/ledgerline/tests/cluster/health.rs`.
+`crates/ledgerline/tests/cluster/health.rs`, and
+`a_volume_without_headroom_refuses_writes_when_the_store_is_away_and_not_when_it_is_slow`, in
+`crates/sim/tests/scenarios/stewardship.rs`.

@@ -320,16 +320,21 @@ impl Holding<'_> {
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
         }
+        self.cannot_grow.store(self.holder.headroom() == 0 && self.store_is_away(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
-        // While the store answers, a load that outruns the volume's growth only waits a moment.
-        let cannot_grow = waiting > ledgerline_meta::CALL_TIMEOUT && self.holder.headroom() == 0;
-        self.cannot_grow.store(cannot_grow, Relaxed);
         let state = self.holder.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
         if !self.holder.is_open() && waiting > limit {
             return Flow::Break("it cannot reach the metadata store");
         }
         Flow::Continue(())
+    }
+
+    /// One slow write, or an election in the store, does not count. A load that outruns the volume's
+    /// growth then only waits a moment.
+    fn store_is_away(&self) -> bool {
+        let bulletin = self.node.bulletin.lock();
+        bulletin.status.metadata_unreachable || bulletin.failed_writes.lasting_error().is_some()
     }
 
     /// The epoch is kept: if the metadata store is down for everyone, there can be no successor, and

@@ -82,8 +82,12 @@ async fn a_volume_that_cannot_grow_refuses_inserts_and_goes_on_with_other_commit
     let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 4 --group-mb 4").await;
     let session = cluster.writer().await;
     query(&session, "CREATE TABLE t (id serial PRIMARY KEY, pad text)").await.unwrap();
+    let writer = cluster.until_healthy().await.writer().clone();
     cluster.kill(&["meta"]).await;
     until_told(&cluster, "metadata store").await;
+    // Until the writer knows, a quick load could use up so small a reserve.
+    let knows = async || (metric(&writer, "metadata_reachable").await == 0.0).then_some(());
+    until("the writer misses the store", knows).await;
 
     let insert = "INSERT INTO t (pad) SELECT repeat('x', 1500) FROM generate_series(1, 500)";
     let try_one = async || timeout(PATIENCE, query(&session, insert)).await.expect("it hangs");

@@ -103,6 +103,10 @@ impl Log for WatchedLog {
     fn pace(&self) -> Duration {
         self.inner.pace()
     }
+
+    fn has_outgrown_groups(&self) -> bool {
+        self.inner.has_outgrown_groups()
+    }
 }
 
 pub struct WatchedCompute {

@@ -59,6 +59,11 @@ impl PageClient {
         self.state.lock().point.clone()
     }
 
+    /// Whether an engine on this node would refuse inserts because the volume cannot grow.
+    pub fn has_outgrown_groups(&self) -> bool {
+        self.state.lock().term.as_ref().is_some_and(|term| term.log.has_outgrown_groups())
+    }
+
     /// Ships a batch that adds a cell of about `bytes` to each page. `None` if not the writer.
     pub fn append(&self, pages: impl IntoIterator<Item = u64>, bytes: usize) -> Option<Lsn> {
         let mut state = self.state.lock();

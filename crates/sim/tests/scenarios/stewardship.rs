@@ -4,7 +4,7 @@ use ledgerline_log::PAGE_SIZE;
 use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
 use ledgerline_protocol::status::Reason;
-use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_volume::admin;
@@ -42,6 +42,23 @@ fn a_volume_grows_by_several_stripes_without_the_metadata_store_and_then_says_wh
         stage.until("it says why", || reason() == Some(Reason::GrowthNotRecorded)).await;
         stage.restart(&stage.nodes("meta"));
         stage.until("the commit goes through", || stage.is_kept(lsn)).await;
+    });
+}
+
+#[test]
+fn a_volume_without_headroom_refuses_writes_when_the_store_is_away_and_not_when_it_is_slow() {
+    let small_groups = |plan: &mut Plan| plan.group_bytes = 8 * PAGE_SIZE as u64;
+    play(small_groups, async |stage| {
+        let (meta, writer) = (stage.named("meta"), stage.writer().unwrap());
+        let Above::Pages(client) = writer.database().unwrap().above else {
+            panic!("not a scripted plan")
+        };
+        meta.pause();
+        stage.append([8 * stage.recorded().unwrap().layout.groups.len() as u64 - 1]);
+        stage.always("writes are admitted", 2 * SECOND, || !client.has_outgrown_groups()).await;
+        assert!(stage.within(5 * SECOND, || client.has_outgrown_groups()).await);
+        meta.resume();
+        assert!(stage.within(SECOND, || !client.has_outgrown_groups()).await);
     });
 }
 
