@@ -16,3 +16,4 @@ A writer that has just been cut off holds a new client for up to two seconds bef
 
 ## Test
 `a_login_waits_for_a_lease_that_has_only_just_run_out`, in `crates/server/tests/server/roles.rs`.
+It times the refusal and the renewal, so that a test which is itself held up for two seconds does not fail.

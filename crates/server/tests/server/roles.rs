@@ -1,11 +1,10 @@
 //! Writers and replicas, as clients tell them apart, also when they change places.
 
-use std::pin::pin;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Compute;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::node::{Node, PASSWORD, USER, code, connect, psql, until};
 use crate::raw::query;
@@ -92,17 +91,27 @@ async fn a_node_that_is_not_fresh_refuses_statements_and_logins_with_a_retryable
 
 #[tokio::test]
 async fn a_login_waits_for_a_lease_that_has_only_just_run_out() {
+    const LEASE_WAIT: Duration = Duration::from_secs(2);
     let writer = Node::writer();
     writer.client().await;
-    writer.engine.leased(writer.engine.host().now());
-    let dsn = writer.dsn();
-    let mut login = pin!(connect(&dsn));
-    assert!(timeout(Duration::from_millis(200), &mut login).await.is_err(), "it did not wait");
-    writer.engine.leased(Instant::from_nanos(u64::MAX));
-    login.await.unwrap();
-
-    writer.engine.leased(writer.engine.host().now());
+    let (host, dsn) = (writer.engine.host(), writer.dsn());
+    let lapsed = host.now();
+    writer.engine.leased(lapsed);
     assert_eq!(code(connect(&dsn).await), "57P03");
+    assert!(host.now().since(lapsed) >= LEASE_WAIT, "it did not wait");
+
+    let lapsed = host.now();
+    writer.engine.leased(lapsed);
+    let renew = async {
+        sleep(Duration::from_millis(200)).await;
+        writer.engine.leased(Instant::from_nanos(u64::MAX));
+        host.now().since(lapsed)
+    };
+    let (login, renewed_after) = tokio::join!(connect(&dsn), renew);
+    // On a starved machine the renewal itself can come too late, and a refusal is then right.
+    if renewed_after < LEASE_WAIT {
+        login.unwrap();
+    }
 }
 
 #[tokio::test]
