@@ -13,10 +13,15 @@ The command looks again after each step, until the role is where it was asked to
 handovers, and pauses commits again only for a replica that looks well. If the writer does not answer at first, the
 metadata store names it, so that a failover in that moment is not undone.
 
+At first the store was asked only after the command had waited for the silent writer. By then it could name the
+successor, and the role was moved a second time. So the store is now asked before anything else. If neither it nor the
+writer answers at first, the command still takes the first writer that it sees for the old one.
+
 ## Cost
 A refusal by the writer is reported after 15 s, and not at once. A wrong name, or a cluster with no replica, is still
 refused at once.
 
 ## Test
-`a_switchover_outlasts_a_pause_of_either_node` and `a_switchover_outlasts_a_successor_that_cannot_claim_for_a_while`, in
+`a_switchover_outlasts_a_pause_of_either_node`, `a_switchover_outlasts_a_successor_that_cannot_claim_for_a_while` and
+`a_failover_during_the_first_look_counts_as_the_switchover`, in
 `crates/ledgerline/tests/cluster/switchover.rs`.

@@ -236,7 +236,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
         Command::Switchover { to, cluster } => {
-            crate::switchover::switchover(&observe(cluster).await?, to).await
+            crate::switchover::switchover(&connect(cluster)?, to).await
         }
         Command::Drain { name, cancel: true, cluster, .. } => {
             admin::undrain(&observe(cluster).await?, &name).await
@@ -270,11 +270,8 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
 /// For a tool that acts on the cluster. A copied folder's addresses and secrets lead to the original.
 pub async fn observe(locate: Locate) -> anyhow::Result<Observer> {
     let observer = connect(locate)?;
-    if let Some(dir) = &observer.dir
-        && let Some(other) = (observer.observe(false).await.other_home)
-            .or_else(|| local::original(dir, &observer.cluster))
-    {
-        anyhow::bail!("the cluster in {other} runs at the addresses of {}", dir.display());
+    if observer.dir.is_some() {
+        observer.check_home(&observer.observe(false).await)?;
     }
     Ok(observer)
 }

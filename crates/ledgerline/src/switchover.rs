@@ -41,14 +41,17 @@ enum Progress {
 }
 
 pub async fn switchover(observer: &Observer, to: Option<String>) -> anyhow::Result<()> {
+    // This comes first, since a look waits for a silent writer, and a failover may end meanwhile.
+    let recorded = if to.is_none() { recorded_holder(observer).await } else { None };
     let mut status = observer.observe(false).await;
+    observer.check_home(&status)?;
     let from = match status.writer() {
         Some(writer) if to.as_ref() == Some(&writer.name) => {
             println!("{} is the writer already", writer.name);
             return Ok(());
         }
         Some(writer) => Some(writer.name.clone()),
-        None => recorded_holder(observer).await,
+        None => recorded,
     };
     let mut switchover = Switchover { observer, from, to, started: Instant::now(), handovers: 0 };
     while let Progress::Waiting(why) = switchover.step(&status).await? {

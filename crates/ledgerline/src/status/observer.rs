@@ -93,6 +93,17 @@ impl Observer {
         self.look(history, self.cluster.password().ok()).await
     }
 
+    /// Fails if the nodes that were seen belong to another folder, as they do for a copy of theirs.
+    pub fn check_home(&self, status: &Status) -> anyhow::Result<()> {
+        if let Some(dir) = &self.dir
+            && let Some(other) =
+                status.other_home.clone().or_else(|| crate::local::original(dir, &self.cluster))
+        {
+            anyhow::bail!("the cluster in {other} runs at the addresses of {}", dir.display());
+        }
+        Ok(())
+    }
+
     /// For the console, whose token must not lead to the superuser's password.
     pub async fn recent(&self) -> Status {
         let mut last = self.last.lock().await;

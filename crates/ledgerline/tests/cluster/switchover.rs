@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Signal, complaint};
@@ -55,6 +56,25 @@ async fn a_switchover_outlasts_a_successor_that_cannot_claim_for_a_while() {
     };
     let command = format!("switchover --to {replica}");
     let (said, ()) = tokio::join!(cluster.run(&command), heal);
+    assert!(said.starts_with(&format!("{replica} is the writer")), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failover_during_the_first_look_counts_as_the_switchover() {
+    let cluster = Cluster::up(SMALL).await;
+    let status = cluster.until_healthy().await;
+    let (writer, replica) = (status.writer(), &status.with_role("replica")[0].name);
+    cluster.signal(replica, Signal::STOP);
+    cluster.kill(&[&writer.name]).await;
+    // The replica wakes once the command has called the dead writer, and that call is never answered.
+    let listener = TcpListener::bind(&writer.address).await.unwrap();
+    let wake = async {
+        let call = listener.accept().await.unwrap();
+        drop(listener);
+        cluster.signal(replica, Signal::CONT);
+        call
+    };
+    let (said, _call) = tokio::join!(cluster.run("switchover"), wake);
     assert!(said.starts_with(&format!("{replica} is the writer")), "{said}");
 }
 
