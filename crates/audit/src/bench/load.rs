@@ -16,6 +16,7 @@ const DEFAULT_RIDERS: i64 = 1_000_000;
 const ROWS_PER_TRANSACTION: i64 = 250_000;
 const STEPS_AT_ONCE: usize = 4;
 pub(super) const UNDEFINED_TABLE: &str = "42P01";
+const DUPLICATE_TABLE: &str = "42P07";
 const UNIQUE_VIOLATION: &str = "23505";
 
 /// The variant with a random key. Its indexes are built after the history, which is much faster
@@ -57,8 +58,12 @@ pub(super) async fn prepare(database: &Locator, args: &Args) -> Result<i64, Erro
 pub async fn load(database: &Locator, wanted: Option<i64>, quiet: bool) -> Result<i64, Error> {
     let present = match last_id(database, "accounts", RIDER_BASE, i64::MAX).await {
         Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
-            database.query(SCHEMA).await?;
-            0
+            match database.query(SCHEMA).await {
+                // An earlier attempt did commit, and its reply was lost.
+                Err(Error::Server(error)) if error.code == DUPLICATE_TABLE => {}
+                outcome => drop(outcome?),
+            }
+            last_id(database, "accounts", RIDER_BASE, i64::MAX).await?
         }
         other => other?,
     };

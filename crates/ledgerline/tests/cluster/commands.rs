@@ -3,7 +3,9 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use crate::harness::{Cluster, Signal, Site, complaint, ledgerline, query, succeed, until};
+use crate::harness::{
+    Cluster, Signal, Site, complaint, ledgerline, query, succeed, until, workload,
+};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -73,4 +75,22 @@ async fn a_node_whose_process_could_not_be_recorded_does_not_run() {
 
     std::fs::remove_dir(&record).unwrap();
     cluster.run("up --detach").await;
+}
+
+/// The load generator meets the same when it repeats an attempt whose reply a failover lost.
+#[tokio::test]
+async fn the_load_generator_goes_on_if_its_tables_appear_after_it_has_looked() {
+    let cluster = Cluster::up(SMALL).await;
+    let (creator, watcher) = (cluster.writer().await, cluster.writer().await);
+    let schema = std::fs::read_to_string(workload("schema.sql")).unwrap();
+    query(&creator, &format!("BEGIN; {schema}")).await.unwrap();
+    let commit = async {
+        let waiters = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        let waits = async || query(&watcher, waiters).await.ok().filter(|rows| !rows.is_empty());
+        until("it tries to create them too", waits).await;
+        query(&creator, "COMMIT").await.unwrap();
+    };
+    tokio::join!(cluster.run("bench --riders 100 --seconds 0"), commit);
+    let riders = query(&watcher, "SELECT count(*) FROM accounts WHERE kind = 'rider'").await;
+    assert_eq!(riders.unwrap(), "100");
 }
