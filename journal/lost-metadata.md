@@ -28,7 +28,10 @@ never used. The lost disks keep their seats until repair, and are condemned, sin
 must name them: otherwise a forgotten file would erase a good disk. With only three disks of a group left there are no
 marks to check them against, so recovery also asks for `vouch` (R9).
 
-This argument is tested by scenarios. The model check does not cover rebuilding or restoring.
+Later work decided [how the lost are counted](bugs/V13-rebuild-overlooks-a-disk.md),
+[who is seated](bugs/V7-N3-N5-K1-rebuild-refuses-a-sound-fleet.md) and [how old accounts are caught](bugs/O4-rebuild-from-old-files.md).
+
+This argument is tested by scenarios, and at the end of random seeds. The model check does not cover rebuilding or restoring.
 
 ## An epoch used twice
 Old copies of the metadata and of some disks, from before a failover, make the next claim reuse an epoch's number. If it

@@ -147,6 +147,10 @@ pub enum Command {
         /// Storage nodes whose disks are gone for good. If such a disk returns, it is erased
         #[arg(long, value_name = "NAME", value_delimiter = ',')]
         lost: Vec<String>,
+        /// Vouch that the lost nodes, though more than a zone and a node, made no commits while
+        /// the others were away. If they did, those commits are lost
+        #[arg(long, requires = "lost")]
+        stopped_together: bool,
         #[command(flatten)]
         cluster: Locate,
     },
@@ -250,8 +254,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await
         }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
-        Command::RebuildMetadata { sources, lost, cluster } => {
-            offline::rebuild_metadata(&observe(cluster).await?, sources, &lost).await
+        Command::RebuildMetadata { sources, lost, stopped_together, cluster } => {
+            offline::rebuild_metadata(&observe(cluster).await?, sources, &lost, stopped_together)
+                .await
         }
         Command::Certs { out, hosts } => {
             secrets::create(&out, &hosts)?;

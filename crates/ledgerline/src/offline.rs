@@ -1,5 +1,6 @@
 //! Commands that work on storage nodes' folders while the nodes are stopped.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -39,8 +40,9 @@ pub async fn inspect(folder: &Path, verify: bool, json: bool) -> anyhow::Result<
 
 pub async fn rebuild_metadata(
     observer: &Observer,
-    mut sources: Vec<PathBuf>,
+    sources: Vec<PathBuf>,
     lost: &[String],
+    stopped_together: bool,
 ) -> anyhow::Result<()> {
     let describe = |name: &String| {
         let node = observer.cluster.with_role(Role::Storage).find(|node| node.name == *name);
@@ -62,28 +64,18 @@ pub async fn rebuild_metadata(
             ),
         }
     }
-    if sources.is_empty() {
-        let folders =
-            observer.cluster.with_role(Role::Storage).filter_map(|node| node.data.clone());
-        // Whether a missing disk matters is for the rebuild to say.
-        sources.extend(
-            folders.filter(|it| it.read_dir().is_ok_and(|mut files| files.next().is_some())),
-        );
-    }
     let mut witnesses = Vec::new();
     for source in &sources {
         witnesses.push(witness(source).await?);
     }
-    // No disk names a node that shared no group with it, so only the configuration shows it missing.
-    let has_testified = |name: &str| {
-        let mut accounts = witnesses.iter().map(|witness| &witness.description);
-        accounts.any(|account| account.name == name && account.assignment.is_some())
-    };
-    let absent =
-        observer.cluster.with_role(Role::Storage).filter(|node| !has_testified(&node.name));
-    admin::check_absent(absent.filter_map(|node| node.zone.as_deref()))?;
+    if sources.is_empty() {
+        witnesses = configured_witnesses(observer, &lost).await?;
+    }
     let storage = observer.cluster.with_role(Role::Storage);
-    let addresses = storage.map(|it| (it.name.clone(), it.advertised().to_string())).collect();
+    let addresses: BTreeMap<_, _> =
+        storage.map(|it| (it.name.clone(), it.advertised().to_string())).collect();
+    admin::check_fleet(&witnesses, &lost, addresses.keys(), stopped_together)
+        .map_err(admin::Error::from)?;
     let since = Instant::now();
     let state = loop {
         match admin::rebuild_metadata(&*observer.meta, &witnesses, &lost, &addresses).await {
@@ -101,11 +93,32 @@ pub async fn rebuild_metadata(
     Ok(())
 }
 
+/// Reads the folders that the configuration names. Whether a missing disk matters is for the rebuild
+/// to say. A lost node's folder counts if it has anything to tell: it may be a newer disk's.
+async fn configured_witnesses(
+    observer: &Observer,
+    lost: &[LostNode],
+) -> anyhow::Result<Vec<Witness>> {
+    let has_files = |folder: &&PathBuf| folder.read_dir().is_ok_and(|mut it| it.next().is_some());
+    let mut witnesses = Vec::new();
+    for node in observer.cluster.with_role(Role::Storage) {
+        let Some(folder) = node.data.as_ref().filter(has_files) else { continue };
+        let account = witness(folder).await;
+        if lost.iter().any(|it| it.name == node.name) {
+            witnesses.extend(account.ok().filter(|it| it.description.assignment.is_some()));
+        } else {
+            witnesses.push(account?);
+        }
+    }
+    Ok(witnesses)
+}
+
 async fn witness(source: &Path) -> anyhow::Result<Witness> {
     #[derive(Deserialize)]
     struct Disk {
         id: NodeId,
         epoch: Epoch,
+        journal_position: u64,
         segments: Vec<Held>,
     }
 
@@ -123,13 +136,15 @@ async fn witness(source: &Path) -> anyhow::Result<Witness> {
             epoch: inspection.epoch,
             description: inspection.description(),
             complete: inspection.segments.iter().map(|it| (it.segment, it.complete)).collect(),
+            position: inspection.journal_position,
         });
     }
     let parse = || -> anyhow::Result<_> {
         let json = std::fs::read(source)?;
-        let Disk { id, epoch, segments } = serde_json::from_slice(&json)?;
+        let Disk { id, epoch, journal_position: position, segments } =
+            serde_json::from_slice(&json)?;
         let complete = segments.iter().map(|it| (it.segment, it.complete)).collect();
-        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)?, complete })
+        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)?, complete, position })
     };
     parse().with_context(|| {
         format!("cannot read {} as the output of `inspect --json`", source.display())

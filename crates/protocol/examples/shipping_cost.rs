@@ -85,6 +85,7 @@ impl Writer {
             marks,
             cluster: None,
             inherited_layout: None,
+            rebuilt_from: None,
         };
         let holder = Holder::new(now, state, fleet, FanOut::Auto, policy, true);
         Self { now, holder, segments, tails: None, cost: Cost::default() }

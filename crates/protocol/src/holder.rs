@@ -127,11 +127,10 @@ impl Holder {
         policy: RepairPolicy,
         no_lease: bool,
     ) -> Self {
+        let mut recovery = Recovery::new(now, no_lease || state.history.cuts().is_empty());
+        recovery.set_evidence(state.rebuilt_from.clone());
         let mut holder = Self {
-            phase: Phase::Recovering(Recovery::new(
-                now,
-                no_lease || state.history.cuts().is_empty(),
-            )),
+            phase: Phase::Recovering(recovery),
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),
             claimed_layout_version: state.layout.version,

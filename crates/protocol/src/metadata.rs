@@ -10,6 +10,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
+use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
 use crate::{History, Layout, NodeId};
 
@@ -38,6 +39,9 @@ pub struct VolumeState {
     /// Recoveries count the layout's own version up, which must not hide an old copy (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub inherited_layout: Option<u64>,
+    /// Set by a rebuild, and cleared with the first cut after it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub rebuilt_from: Option<Evidence>,
 }
 
 decode_only_if_sound!(VolumeState);

@@ -1,20 +1,25 @@
 //! Rebuilding lost metadata from what the storage nodes' disks say of themselves.
 //!
-//! The result need not be the lost value, only one from which recovery is safe. It has no marks, so
-//! every disk is doubtful and each group needs four replies (R9). Where the disks leave room for
-//! doubt about history or membership, this refuses.
+//! The result need not be the lost value, only one from which recovery is safe. Its marks vouch for
+//! nothing, so every disk is doubtful and each group needs four replies (R9). This file decides whether
+//! the disks that are left have every commit, `seats` makes voters of those that have, and `evidence`
+//! makes the first recovery hear them.
 //!
 //! Disks may be lost, up to three of each group (P1). A cut that only those knew of had opened no
 //! epoch, since a commit or a lease takes four nodes that know it; so it can be forgotten, provided
 //! that they never return. They are therefore condemned, and keep their seats until repair.
 
+mod evidence;
+mod seats;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
 
-use crate::layout::{COPIES, COPIES_PER_ZONE, READ_QUORUM, Seat, Seats, Segment, WRITE_QUORUM};
-use crate::message::{Assign, Description};
-use crate::metadata::{Claimant, Registration, VolumeState, boots_before};
+pub use self::evidence::{Account, Evidence};
+use crate::layout::{COPIES, COPIES_PER_ZONE, WRITE_QUORUM};
+use crate::message::{AssignmentId, Description};
+use crate::metadata::{Claimant, Mark, Registration, VolumeState, boots_before};
 use crate::{Layout, NodeId, SegmentId, placement};
 
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
@@ -31,6 +36,20 @@ pub struct Witness {
     pub description: Description,
     /// The complete point of each segment on the disk.
     pub complete: BTreeMap<SegmentId, Lsn>,
+    /// Where its journal ends.
+    pub position: u64,
+}
+
+impl Witness {
+    fn assignment(&self) -> Option<AssignmentId> {
+        self.description.assignment.as_ref().map(|assign| assign.id)
+    }
+
+    fn account(&self) -> Account {
+        let Description { name, zone, .. } = &self.description;
+        let layout_version = self.assignment().map(|id| id.layout_version);
+        Account { name: name.clone(), zone: zone.clone(), layout_version, position: self.position }
+    }
 }
 
 /// A node whose disk an operator declares gone for good. The disks know it only by its address.
@@ -70,14 +89,19 @@ pub enum Unsafe {
     Strangers(String, String),
     #[error("two disks are both called {0}")]
     Twins(String),
-    #[error("the disk of the node at {0} is missing; if it is gone for good, say so with --lost")]
+    #[error("the disk of {0} is missing; if it is gone for good, say so with --lost")]
     Missing(String),
     #[error("group {} has lost more than three disks, and perhaps commits with them", .0.0)]
     TooManyLost(GroupId),
     #[error("two disks or more are missing in every zone, and may have held all copies of a group")]
     GroupMayBeLost,
-    #[error("a seat in group {} was changing hands, and the disks cannot say who has it", .0.0)]
-    Changing(GroupId),
+    #[error(
+        "the lost nodes are more than a zone and a node, and could have made commits that no other \
+         disk knows of; see --stopped-together in the runbook"
+    )]
+    MayHaveGoneOn,
+    #[error("the nodes of group {} are not two in each of three zones", .0.0)]
+    Misplaced(GroupId),
 }
 
 /// What an open writer puts into an emptied store: its own state, under numbers that no claimant
@@ -91,87 +115,170 @@ pub fn succeed(state: &VolumeState) -> VolumeState {
     next
 }
 
-/// Refuses if the absent disks, given by their zones, could have held a whole group. Only a group's
-/// own disks know of it, so the others would describe a volume that never had its pages.
-pub fn check_absent<'a>(zones: impl Iterator<Item = &'a str>) -> Result<(), Unsafe> {
-    let mut by_zone = BTreeMap::<&str, usize>::new();
-    zones.for_each(|zone| *by_zone.entry(zone).or_default() += 1);
-    let full_zones = by_zone.values().filter(|&&disks| disks >= COPIES_PER_ZONE).count();
-    if full_zones * COPIES_PER_ZONE >= COPIES { Err(Unsafe::GroupMayBeLost) } else { Ok(()) }
+/// The most seats of one group that these nodes, given by name and zone, can have (R8).
+fn most_seats<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> usize {
+    let mut by_zone = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for (name, zone) in nodes {
+        by_zone.entry(zone).or_default().insert(name);
+    }
+    by_zone.values().map(|names| names.len().min(COPIES_PER_ZONE)).sum()
 }
 
+/// Whether these nodes are more than P1 covers, so that a commit could be on them alone.
+fn could_hide_a_commit<'a>(nodes: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
+    most_seats(nodes) >= WRITE_QUORUM
+}
+
+fn places(nodes: &[LostNode]) -> impl Iterator<Item = (&str, &str)> {
+    nodes.iter().map(|node| (&*node.name, &*node.zone))
+}
+
+/// Refuses unless the witnesses must have every commit. Any node may have taken a seat while they
+/// were away, so each `configured` one must testify or be declared lost, and the lost be few.
+///
+/// `stopped_together` is an operator's word that the lost nodes did not go on without the witnesses.
+pub fn check_fleet<'a>(
+    witnesses: &[Witness],
+    lost: &[LostNode],
+    configured: impl IntoIterator<Item = &'a String>,
+    stopped_together: bool,
+) -> Result<(), Unsafe> {
+    // A disk that has no assignment and that nobody names may stand in for one that is not mounted.
+    let named = addresses(&by_age(witnesses));
+    let known =
+        witnesses.iter().filter(|it| it.assignment().is_some() || named.contains_key(&it.id));
+    let accounted: BTreeSet<&String> =
+        known.map(|it| &it.description.name).chain(lost.iter().map(|it| &it.name)).collect();
+    if let Some(name) = configured.into_iter().find(|name| !accounted.contains(name)) {
+        return Err(Unsafe::Missing(name.clone()));
+    }
+    if could_hide_a_commit(places(lost)) && !stopped_together {
+        return Err(Unsafe::MayHaveGoneOn);
+    }
+    Ok(())
+}
+
+/// The fleet must have passed [`check_fleet`].
 pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt, Unsafe> {
-    let assigned =
-        || witnesses.iter().filter_map(|it| Some((it, it.description.assignment.as_ref()?)));
-    let (_, latest) = assigned().max_by_key(|(_, assign)| assign.id).ok_or(Unsafe::NoVolume)?;
+    let witnesses = by_age(witnesses);
+    let Description { cluster, history, .. } = longest_history(&witnesses)?;
+    // Only a group's own disks know of it, so the others would describe a volume without its pages.
+    if most_seats(places(lost_nodes)) >= COPIES {
+        return Err(Unsafe::GroupMayBeLost);
+    }
+    let mut layout = empty_layout(&witnesses).ok_or(Unsafe::NoVolume)?;
+    let (groups, addresses) = (seats::gather(&witnesses, history), addresses(&witnesses));
+
+    let mut registrations = BTreeMap::new();
+    for Witness { id, description: Description { name, zone, .. }, .. } in &witnesses {
+        let entry = registration(*id, zone, addresses.get(id).map_or(NOWHERE, |it| it), &layout);
+        placement::enrol(&mut layout, name, &entry);
+        if registrations.insert(name.clone(), entry).is_some() {
+            return Err(Unsafe::Twins(name.clone()));
+        }
+    }
+    // A disk that only outdated accounts name has been replaced, and is not missed.
+    let named: BTreeSet<NodeId> = groups.values().flat_map(|it| &it.named).copied().collect();
+    let lost: BTreeSet<NodeId> =
+        named.into_iter().filter(|id| !layout.nodes.contains_key(id)).collect();
+    for (&id, address) in
+        addresses.iter().filter(|(id, _)| witnesses.iter().all(|it| it.id != **id))
+    {
+        if let Some(LostNode { name, zone, .. }) =
+            lost_nodes.iter().find(|it| it.address == *address)
+        {
+            let entry = registration(id, zone, address, &layout);
+            placement::enrol(&mut layout, name, &entry);
+            registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
+        }
+    }
+    if let Some(id) = lost.iter().find(|id| !layout.nodes.contains_key(id)) {
+        let address = addresses.get(id).map_or(NOWHERE, |it| it);
+        return Err(Unsafe::Missing(format!("the node at {address}")));
+    }
+
+    // Groups are added a stripe at a time.
+    let (last, any) = groups.last_key_value().ok_or(Unsafe::NoVolume)?;
+    for id in (0..(last.0 + 1).next_multiple_of(layout.geometry.stripe_groups)).map(GroupId) {
+        let seats = match groups.get(&id) {
+            Some(group) => group.seat(id, &lost, &mut layout)?,
+            None if unknown_groups_are_empty(&witnesses, lost_nodes) => {
+                any.empty_twin().seat(id, &lost, &mut layout)?
+            }
+            None => return Err(Unsafe::TooManyLost(id)),
+        };
+        layout.groups.push(seats);
+    }
+
+    let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
+    let evidence = Evidence {
+        epoch,
+        accounts: witnesses.iter().map(|witness| (witness.id, witness.account())).collect(),
+        lost: lost_nodes.iter().map(|node| (node.name.clone(), node.zone.clone())).collect(),
+    };
+    // A node that is still running has not been held against its account, so its boot is outdated.
+    let mark = Mark { boot: boots_before(&layout), ..Mark::default() };
+    let state = VolumeState {
+        epoch,
+        holder: Claimant::default(),
+        history: history.clone(),
+        marks: witnesses.iter().map(|witness| (witness.id, mark)).collect(),
+        layout,
+        cluster: Some(*cluster),
+        inherited_layout: None,
+        rebuilt_from: Some(evidence),
+    };
+    Ok(Rebuilt { cluster: *cluster, state, registrations })
+}
+
+/// Whether a group that no witness has heard of can only be new. Its first commit would be on some
+/// witness, if the lost nodes are few, and if its six seats can be on them and on outdated witnesses.
+fn unknown_groups_are_empty(by_age: &[&Witness], lost: &[LostNode]) -> bool {
+    let latest = by_age.last().and_then(|witness| witness.assignment());
+    let outdated = by_age.iter().filter(|witness| witness.assignment() < latest);
+    let outdated = outdated.map(|it| (&*it.description.name, &*it.description.zone));
+    !could_hide_a_commit(places(lost)) && most_seats(outdated.chain(places(lost))) >= COPIES
+}
+
+/// In the order of their assignments, oldest first.
+fn by_age(witnesses: &[Witness]) -> Vec<&Witness> {
+    let mut sorted = Vec::from_iter(witnesses);
+    sorted.sort_by_key(|witness| (witness.assignment(), witness.id));
+    sorted
+}
+
+/// The last known address of each disk that some witness takes for a peer.
+fn addresses(by_age: &[&Witness]) -> BTreeMap<NodeId, String> {
+    let assignments = by_age.iter().flat_map(|witness| &witness.description.assignment);
+    assignments.flat_map(|assign| assign.addresses.clone()).collect()
+}
+
+/// The description whose history all the others begin.
+fn longest_history<'a>(witnesses: &[&'a Witness]) -> Result<&'a Description, Unsafe> {
     let mut descriptions = witnesses.iter().map(|witness| &witness.description);
     let longest =
         descriptions.clone().max_by_key(|it| it.history.cuts().len()).ok_or(Unsafe::NoVolume)?;
     let agrees = |it: &Description| {
         it.cluster == longest.cluster && longest.history.cuts().starts_with(it.history.cuts())
     };
-    if let Some(stranger) = descriptions.find(|it| !agrees(it)) {
-        return Err(Unsafe::Strangers(stranger.name.clone(), longest.name.clone()));
+    match descriptions.find(|it| !agrees(it)) {
+        Some(stranger) => Err(Unsafe::Strangers(stranger.name.clone(), longest.name.clone())),
+        None => Ok(longest),
     }
-    let addresses: BTreeMap<NodeId, String> =
-        assigned().flat_map(|(_, assign)| assign.addresses.clone()).collect();
-    check_absent(lost_nodes.iter().map(|node| &node.zone[..]))?;
-    let mut lost = BTreeMap::new();
-    for (id, address) in addresses.iter().filter(|(id, _)| witnesses.iter().all(|it| it.id != **id))
-    {
-        let node = lost_nodes.iter().find(|node| node.address == *address);
-        lost.insert(*id, node.ok_or_else(|| Unsafe::Missing(address.clone()))?);
-    }
+}
 
-    let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
-    let segments = assigned().flat_map(|(_, assign)| &assign.segments);
-    let highest_segment = segments.map(|it| it.segment.0).max().ok_or(Unsafe::NoVolume)?;
-    let mut layout = Layout {
+/// Without nodes or groups, and numbered above all that the witnesses have seen.
+fn empty_layout(by_age: &[&Witness]) -> Option<Layout> {
+    let assignments = || by_age.iter().flat_map(|witness| &witness.description.assignment);
+    let latest = assignments().next_back()?;
+    let highest_segment = assignments().flat_map(|it| &it.segments).map(|it| it.segment.0).max()?;
+    Some(Layout {
         geometry: latest.geometry,
         version: latest.id.layout_version + u64::from(GAP),
         nodes: BTreeMap::new(),
         groups: Vec::new(),
         next_segment: SegmentId(highest_segment + GAP),
-    };
-    for (number, (group, claims)) in (0..).zip(gather_claims(assigned())) {
-        if group != GroupId(number) {
-            return Err(Unsafe::Changing(GroupId(number)));
-        }
-        let seats = claims.settle(group, &lost, &mut layout)?;
-        layout.groups.push(seats);
-    }
-    // Groups are added a stripe at a time.
-    let groups = layout.groups.len() as u32;
-    if !groups.is_multiple_of(layout.geometry.stripe_groups) {
-        return Err(Unsafe::TooManyLost(GroupId(groups)));
-    }
-    let mut registrations = BTreeMap::new();
-    for Witness { id, description: Description { name, zone, .. }, .. } in witnesses {
-        // A node that nobody names has no segments, and registers again when it starts.
-        let Some(address) = addresses.get(id) else { continue };
-        let entry = registration(*id, zone, address, &layout);
-        placement::enrol(&mut layout, name, &entry);
-        if registrations.insert(name.clone(), entry).is_some() {
-            return Err(Unsafe::Twins(name.clone()));
-        }
-    }
-    for (id, LostNode { name, zone, address }) in lost {
-        let entry = registration(id, zone, address, &layout);
-        placement::enrol(&mut layout, name, &entry);
-        registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
-    }
-    let (holder, history) = (Claimant::default(), longest.history.clone());
-    let cluster = Some(longest.cluster);
-    let state = VolumeState {
-        epoch,
-        holder,
-        history,
-        layout,
-        marks: BTreeMap::new(),
-        cluster,
-        inherited_layout: None,
-    };
-    Ok(Rebuilt { cluster: longest.cluster, state, registrations })
+    })
 }
 
 fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Registration {
@@ -187,94 +294,5 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         vouched_boot: None,
         lost_commits: None,
         old_metadata: None,
-    }
-}
-
-/// A segment that says that it votes.
-struct Member<'a> {
-    name: &'a str,
-    zone: &'a str,
-    voter: Segment,
-    peers: &'a [NodeId],
-    complete: Lsn,
-}
-
-/// What the disks say of one group.
-#[derive(Default)]
-struct Claims<'a> {
-    members: Vec<Member<'a>>,
-    /// The highest complete point of its newcomers.
-    on_newcomers: Lsn,
-    /// Every node that some segment takes for a voter or a newcomer.
-    named: BTreeSet<NodeId>,
-}
-
-fn gather_claims<'a>(
-    assigned: impl Iterator<Item = (&'a Witness, &'a Assign)>,
-) -> BTreeMap<GroupId, Claims<'a>> {
-    let mut groups: BTreeMap<GroupId, Claims<'_>> = BTreeMap::new();
-    for (witness, assign) in assigned {
-        for segment in &assign.segments {
-            let complete = witness.complete.get(&segment.segment).copied().unwrap_or(Lsn::ZERO);
-            let claims = groups.entry(segment.group).or_default();
-            claims.named.extend(&segment.peers);
-            if segment.voting {
-                let voter = Segment { id: segment.segment, node: witness.id };
-                let Description { name, zone, .. } = &witness.description;
-                claims.members.push(Member { name, zone, voter, peers: &segment.peers, complete });
-            } else {
-                claims.on_newcomers = claims.on_newcomers.max(complete);
-            }
-        }
-    }
-    groups
-}
-
-impl Claims<'_> {
-    /// The group's seats: the segments that say that they vote, if each names the others, and lost
-    /// disks in the seats that remain.
-    ///
-    /// Newcomers are dropped. One may have been seated without any node hearing of it, and then
-    /// counted for commits; so at most two voters may lack anything that it holds, and any three
-    /// replies then show all of that. What a lost newcomer held is unknown, but every commit is on
-    /// some disk that is left, so the fullest of those stands in for it. A change needs its newcomer
-    /// to have been assigned, so there is no other kind.
-    fn settle(
-        &self,
-        group: GroupId,
-        lost: &BTreeMap<NodeId, &LostNode>,
-        layout: &mut Layout,
-    ) -> Result<Seats, Unsafe> {
-        let members = &self.members;
-        let lost_peers: Vec<_> = lost.iter().filter(|(id, _)| self.named.contains(id)).collect();
-        if lost_peers.len() > COPIES - READ_QUORUM {
-            return Err(Unsafe::TooManyLost(group));
-        }
-        let mut needed = self.on_newcomers;
-        if members.len() + lost_peers.len() > COPIES {
-            needed = members.iter().map(|it| it.complete).fold(needed, Lsn::max);
-        }
-        let names_the_others = |member: &Member<'_>| {
-            members
-                .iter()
-                .all(|it| it.voter == member.voter || member.peers.contains(&it.voter.node))
-        };
-        let lacking = members.iter().filter(|it| it.complete < needed).count();
-        if !members.iter().all(names_the_others) || lacking > COPIES - WRITE_QUORUM {
-            return Err(Unsafe::Changing(group));
-        }
-
-        let mut voters: Vec<_> = members.iter().map(|it| (it.zone, it.voter, it.name)).collect();
-        for (&id, node) in lost_peers {
-            let in_zone = voters.iter().filter(|(zone, ..)| *zone == node.zone).count();
-            if in_zone < COPIES_PER_ZONE && voters.iter().all(|(.., name)| *name != node.name) {
-                voters.push((&node.zone, layout.new_segment(id), &node.name));
-            }
-        }
-        voters.sort_by_key(|&(zone, voter, _)| (zone, voter.id));
-        let is_even = voters.chunk_by(|a, b| a.0 == b.0).all(|zone| zone.len() == COPIES_PER_ZONE);
-        let seats: Vec<_> =
-            voters.iter().map(|&(_, voter, _)| Seat { voter, newcomer: None }).collect();
-        Seats::try_from(seats).ok().filter(|_| is_even).ok_or(Unsafe::Changing(group))
     }
 }

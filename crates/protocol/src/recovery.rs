@@ -15,6 +15,7 @@ use crate::layout::{COPIES, READ_QUORUM, Seats};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
+use crate::rebuild::Evidence;
 use crate::roster::Roster;
 use crate::{History, Layout, NodeId};
 
@@ -59,6 +60,8 @@ pub struct Recovery {
     applied: Tails,
     /// The highest durable point that any node has named, even one whose report came too late.
     told_durable: Lsn,
+    /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
+    evidence: Option<Evidence>,
 }
 
 /// Why a group holds recovery up.
@@ -81,6 +84,7 @@ impl Recovery {
             leases_end: no_lease.then_some(now),
             applied: Tails::default(),
             told_durable: Lsn::ZERO,
+            evidence: None,
         }
     }
 
@@ -92,6 +96,18 @@ impl Recovery {
     /// A node has been told that `durable` is durable. Sound disks always yield a cut at or above it.
     pub fn handle_durable(&mut self, durable: Lsn) {
         self.told_durable = self.told_durable.max(durable);
+    }
+
+    pub fn set_evidence(&mut self, evidence: Option<Evidence>) {
+        self.evidence = evidence;
+    }
+
+    /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
+    pub fn awaited_witnesses(&self) -> Vec<&str> {
+        match &self.step {
+            Step::Fencing { reports, .. } => awaited(self.evidence.as_ref(), reports),
+            _ => Vec::new(),
+        }
     }
 
     /// The attempt number to send in a fence, if this node's report is still wanted.
@@ -128,7 +144,9 @@ impl Recovery {
                 let tallies = || {
                     facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
                 };
-                if tallies().any(|tally| tally.shortfall().is_some()) {
+                if tallies().any(|tally| tally.shortfall().is_some())
+                    || !awaited(self.evidence.as_ref(), reports).is_empty()
+                {
                     *enough_since = None;
                     return;
                 }
@@ -241,6 +259,10 @@ impl Tally {
             (self.replies == READ_QUORUM && self.doubtful).then_some(Shortfall::Doubtful)
         }
     }
+}
+
+fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports) -> Vec<&'a str> {
+    evidence.map_or(Vec::new(), |it| it.awaited(|node| reports.contains_key(&node)))
 }
 
 /// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the

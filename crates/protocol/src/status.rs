@@ -159,6 +159,7 @@ pub enum Reason {
     CommitShortOfCopies,
     GrowthNotRecorded,
     AppliedCommitsMissing,
+    WitnessesMissing,
 }
 
 impl Blockage {
@@ -197,6 +198,9 @@ impl fmt::Display for Blockage {
             Reason::AppliedCommitsMissing => {
                 "the disks that answer are old, and recovery waits for a copy of commits that were \
                  durable,"
+            }
+            Reason::WitnessesMissing => {
+                "recovery waits for the disks from which the metadata was rebuilt"
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",

@@ -10,6 +10,7 @@ pub mod events;
 mod fault;
 pub mod healing;
 pub mod plan;
+pub mod rebuilding;
 pub mod referee;
 mod run;
 pub mod wire;

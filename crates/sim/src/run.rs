@@ -189,7 +189,7 @@ impl Absence {
 
 /// Nodes without which commits must still go on: a zone or two storage nodes, as far as the disks
 /// already lost allow, and all database nodes but one.
-fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
+pub(crate) fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
     let world = &chaos.world;
     if world.recorded().is_none() {
         // The volume is not made until every node has registered.
@@ -213,7 +213,7 @@ fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
 
 /// When recovery says that it needs an operator's word (R9), gives it for the disks that have
 /// truly lost nothing. Never returns.
-async fn vouch_when_asked(chaos: &Chaos) {
+pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
     let is_asked = || {
         let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);

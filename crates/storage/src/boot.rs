@@ -45,6 +45,11 @@ pub enum StartError {
     OtherZone { zone: String, zones: String },
     #[error("{0}; see OldMetadata in the runbook")]
     OldMetadata(OldMetadata),
+    #[error(
+        "the metadata was rebuilt from an `inspect` of this disk that is out of date; empty the \
+         store, and rebuild it from new ones"
+    )]
+    Misdescribed,
     #[error(transparent)]
     Metadata(#[from] meta::Error),
     #[error("cannot read the data folder")]
@@ -284,6 +289,14 @@ impl Process {
             return Err(StartError::OldMetadata(old));
         }
         let position = loaded.replayed.ring.position();
+        let assignment = loaded.orders.assignment.as_ref().map(|it| it.id);
+        if volume
+            .rebuilt_from
+            .as_ref()
+            .is_some_and(|it| it.misdescribes(identity.id, assignment, position))
+        {
+            return Err(StartError::Misdescribed);
+        }
         Ok(match volume.marks.get(&identity.id) {
             Some(mark) if position < mark.position => Verdict::Condemned(format!(
                 "its journal ends at frame {position}, and it has acknowledged frame {}",

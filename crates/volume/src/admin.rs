@@ -7,7 +7,7 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rebuild::{self, Rebuilt};
-pub use ledgerline_protocol::rebuild::{LostNode, Witness, check_absent};
+pub use ledgerline_protocol::rebuild::{LostNode, Witness, check_fleet};
 use ledgerline_protocol::rollback::LostCommits;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

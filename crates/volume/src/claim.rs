@@ -120,6 +120,7 @@ pub async fn claim(
                     marks,
                     cluster,
                     inherited_layout: None,
+                    rebuilt_from: None,
                 }
             }
             _ => return Ok(None),

@@ -139,6 +139,10 @@ impl Holder {
     }
 
     fn assign(&mut self, now: Instant) {
+        // A node deletes what its assignment leaves out, and a rebuilt layout may yet prove wrong.
+        if self.state.rebuilt_from.is_some() && self.phase.target().is_none() {
+            return;
+        }
         let mut asks = Vec::new();
         for &node in self.state.layout.nodes.keys().filter(|&&node| self.roster.answers(now, node))
         {

@@ -145,6 +145,14 @@ impl Holder {
                 &|group| cut.of(group),
             );
         }
+        let awaited = recovery.awaited_witnesses();
+        if !awaited.is_empty() {
+            return Some(Blockage {
+                reason: Reason::WitnessesMissing,
+                groups: self.state.layout.iter().map(|(group, _)| group).collect(),
+                nodes: awaited.into_iter().map(str::to_owned).collect(),
+            });
+        }
         let unfenced = recovery.unfenced(self.facts());
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {

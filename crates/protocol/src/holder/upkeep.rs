@@ -167,6 +167,8 @@ impl Holder {
         marks.retain(|node, _| layout.nodes.contains_key(node));
         let inherited_layout =
             self.state.inherited_layout.filter(|_| history == self.state.history);
+        let rebuilt_from =
+            self.state.rebuilt_from.clone().filter(|_| history == self.state.history);
         let next = VolumeState {
             epoch: self.state.epoch,
             holder: self.state.holder.clone(),
@@ -175,6 +177,7 @@ impl Holder {
             marks,
             cluster: self.state.cluster,
             inherited_layout,
+            rebuilt_from,
         };
         if next != self.state {
             self.actions.push_back(Action::Record(Box::new(next.clone())));

@@ -25,6 +25,7 @@ fn state() -> VolumeState {
         marks,
         cluster: None,
         inherited_layout: None,
+        rebuilt_from: None,
     }
 }
 

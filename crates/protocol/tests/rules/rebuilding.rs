@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, GroupId};
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
-use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
+use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, check_fleet, rebuild};
 use ledgerline_protocol::{History, Layout, NodeId, placement};
 
 use crate::{layout, registrations};
@@ -38,18 +38,19 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
         history: History::default(),
         assignment: Some(assignment),
     };
-    Witness { id, epoch: Epoch(1), description, complete: BTreeMap::new() }
+    Witness { id, epoch: Epoch(1), description, complete: BTreeMap::new(), position: 0 }
+}
+
+fn declare(layout: &Layout, id: NodeId) -> LostNode {
+    let node = layout.nodes[&id].clone();
+    LostNode { name: node.name, zone: node.zone, address: node.address }
 }
 
 /// How many groups the rebuilt volume has, if these nodes are declared lost.
 fn rebuild_without(layout: &Layout, lost: &[NodeId]) -> Result<usize, Unsafe> {
     let left = layout.nodes.keys().filter(|id| !lost.contains(id));
     let witnesses: Vec<_> = left.map(|&id| witness(layout, id)).collect();
-    let declare = |id: &NodeId| {
-        let node = layout.nodes[id].clone();
-        LostNode { name: node.name, zone: node.zone, address: node.address }
-    };
-    let lost: Vec<_> = lost.iter().map(declare).collect();
+    let lost: Vec<_> = lost.iter().map(|&id| declare(layout, id)).collect();
     rebuild(&witnesses, &lost).map(|rebuilt| rebuilt.state.layout.groups.len())
 }
 
@@ -79,4 +80,91 @@ fn a_stripe_that_lay_wholly_on_lost_disks_is_not_forgotten() {
     assert_eq!(rebuild_without(&layout, &newest[..3]), Ok(8));
     let outcome = rebuild_without(&layout, &newest);
     assert!(outcome.is_err(), "{outcome:?} of 8 groups");
+}
+
+/// Zone 0 has nodes 0, 3 and 6, and so on.
+fn check_without(absent: &[u64], declared: &[u64], stopped_together: bool) -> Result<(), Unsafe> {
+    let layout = layout(9, 1);
+    let left = layout.nodes.keys().filter(|id| !absent.contains(&id.0));
+    let witnesses: Vec<_> = left.map(|&id| witness(&layout, id)).collect();
+    let lost: Vec<_> = declared.iter().map(|&id| declare(&layout, NodeId(id))).collect();
+    check_fleet(&witnesses, &lost, registrations(9).keys(), stopped_together)
+}
+
+#[test]
+fn a_node_that_no_disk_names_is_missed_all_the_same() {
+    for node in 0..9 {
+        let missing = Err(Unsafe::Missing(format!("store-{node}")));
+        assert_eq!(check_without(&[node], &[], false), missing);
+        assert_eq!(check_without(&[node], &[node], false), Ok(()));
+    }
+}
+
+#[test]
+fn lost_nodes_that_could_have_committed_alone_need_an_operators_word() {
+    assert_eq!(check_without(&[0, 3, 6, 1], &[0, 3, 6, 1], false), Ok(()));
+    for lost in [[0, 3, 1, 4], [0, 3, 1, 2]] {
+        assert_eq!(check_without(&lost, &lost, false), Err(Unsafe::MayHaveGoneOn));
+        assert_eq!(check_without(&lost, &lost, true), Ok(()));
+    }
+}
+
+#[test]
+fn disks_that_missed_a_stripe_are_given_its_segments_empty() {
+    let before = layout(6, 2);
+    let mut after = Layout { version: 2, ..before.clone() };
+    assert!(placement::add_stripe(&mut after, |_| true));
+    let witnesses =
+        [(&before, 2), (&before, 5), (&after, 4)].map(|(it, id)| witness(it, NodeId(id)));
+    let lost = [0, 3, 1].map(|id| declare(&after, NodeId(id)));
+    let rebuilt = rebuild(&witnesses, &lost).unwrap().state.layout;
+    assert_eq!(rebuilt.groups.len(), 4);
+    assert!(rebuilt.iter().all(|(group, _)| nodes_of(&rebuilt, group).len() == 6));
+}
+
+#[test]
+fn a_replaced_disk_neither_keeps_its_seat_nor_is_missed() {
+    let (before, group) = (layout(9, 1), GroupId(0));
+    let (mut after, voters) = (Layout { version: 2, ..before.clone() }, nodes_of(&before, group));
+    let spare = [0, 3, 6].map(NodeId).into_iter().find(|id| !voters.contains(id)).unwrap();
+    after.groups[0][0].voter = after.new_segment(spare);
+    let is_outdated = |id: NodeId| id == voters[0] || id.0 % 3 == 1;
+    let account = |id| witness(if is_outdated(id) { &before } else { &after }, id);
+    let mut witnesses: Vec<_> = (0..9).map(NodeId).map(account).collect();
+    for _ in 0..2 {
+        let rebuilt = rebuild(&witnesses, &[]).unwrap().state.layout;
+        assert!(after.groups[0].iter().all(|seat| rebuilt.groups[0].contains(seat)));
+        witnesses.retain(|witness| witness.id != voters[0]);
+    }
+}
+
+#[test]
+fn a_lost_newcomer_is_no_fourth_lost_voter() {
+    let layout = layout(9, 1);
+    let voters = nodes_of(&layout, GroupId(0));
+    let newcomer = [0, 3, 6].map(NodeId).into_iter().find(|id| !voters.contains(id)).unwrap();
+    let account = |&id: &NodeId| {
+        let mut witness = witness(&layout, id);
+        let assign = witness.description.assignment.as_mut().unwrap();
+        assign.segments[0].peers.push(newcomer);
+        assign.addresses.push((newcomer, layout.nodes[&newcomer].address.clone()));
+        witness
+    };
+    let witnesses: Vec<_> = voters[3..].iter().map(account).collect();
+    let lost = [voters[0], voters[1], newcomer, voters[2]].map(|id| declare(&layout, id));
+    let rebuilt = rebuild(&witnesses, &lost).unwrap().state.layout;
+    assert!(layout.groups[0][3..].iter().all(|seat| rebuilt.groups[0].contains(seat)));
+}
+
+#[test]
+fn a_group_that_only_lost_disks_had_heard_of_is_made_anew() {
+    let before = layout(12, 2);
+    let mut after = Layout { version: 2, ..before.clone() };
+    assert!(placement::add_stripe(&mut after, |_| true));
+    let voters = nodes_of(&after, GroupId(3));
+    let left = after.nodes.keys().filter(|id| !voters[..3].contains(id));
+    let account = |&id| witness(if voters.contains(&id) { &before } else { &after }, id);
+    let witnesses: Vec<_> = left.map(account).collect();
+    let lost: Vec<_> = voters[..3].iter().map(|&id| declare(&after, id)).collect();
+    assert_eq!(rebuild(&witnesses, &lost).unwrap().state.layout.groups.len(), 4);
 }

@@ -175,6 +175,14 @@ impl LogModel {
         cuts.into_iter().for_each(|cut| self.history.push(cut));
     }
 
+    /// For a rebuild: a cut that only lost disks knew of goes, unless something was acknowledged on it.
+    pub fn forget_cuts_after(&mut self, kept: &History) {
+        if kept.cuts().len() < self.history.cuts().len() {
+            self.history = kept.clone();
+            self.unsettle_after(self.acknowledged_before(Duration::MAX).max(kept.last_cut()));
+        }
+    }
+
     pub(super) fn cut_of(&self, epoch: Epoch) -> Option<Lsn> {
         self.history.cuts().iter().find(|cut| cut.epoch == epoch).map(|cut| cut.at)
     }

@@ -109,7 +109,17 @@ impl Referee {
             let changed = (next.layout.iter().zip(&before.layout.groups))
                 .filter(|((_, new), old)| new.map(|seat| seat.voter) != old.map(|seat| seat.voter))
                 .map(|((group, _), _)| (group, self.log.tail_of(group, Lsn::MAX)));
-            if let Some(short) = self.copies.shortfall(&next.layout, changed) {
+            if before.rebuilt_from.is_some() {
+                // No set has four copies yet, as the seats of lost disks were given empty segments.
+                for (group, tail) in changed {
+                    let old = before.layout.groups[group.index()];
+                    for (new, old) in next.layout.groups[group.index()].iter().zip(old) {
+                        let is_ready =
+                            new.voter == old.voter || self.copies.complete(new.voter) >= tail;
+                        ensure!(is_ready, NewcomerCaughtUp, "{:?} lacks {tail}", new.voter);
+                    }
+                }
+            } else if let Some(short) = self.copies.shortfall(&next.layout, changed) {
                 violation!(NewcomerCaughtUp, "in the new set of voters, {short}");
             }
         }

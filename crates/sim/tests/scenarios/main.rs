@@ -13,6 +13,7 @@ mod membership;
 mod namesakes;
 mod overload;
 mod planted;
+mod rebuilding;
 mod recovery;
 mod rollback;
 mod seeds;

@@ -6,6 +6,7 @@ use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, rebuild};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
+use ledgerline_sim::rebuilding::testimony;
 use ledgerline_sim::wire::Message;
 use ledgerline_volume::status::{Reason, Role};
 use ledgerline_volume::{FanOut, admin};
@@ -224,12 +225,7 @@ pub async fn witnesses(stage: &Stage) -> Vec<Witness> {
     let mut witnesses = Vec::new();
     for node in stage.of_kind(Kind::Storage) {
         let disk = ledgerline_storage::inspect(&*node.start().disk(), true).await.unwrap();
-        witnesses.push(Witness {
-            id: disk.id,
-            epoch: disk.epoch,
-            description: disk.description(),
-            complete: disk.segments.iter().map(|it| (it.segment, it.complete)).collect(),
-        });
+        witnesses.push(testimony(&disk));
         node.kill();
     }
     witnesses
@@ -333,7 +329,8 @@ fn lost_metadata_is_rebuilt_without_the_disks_of_a_zone_and_a_node() {
 }
 
 #[test]
-fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_the_voters() {
+fn metadata_lost_during_a_repair_is_rebuilt_and_a_newcomer_that_holds_more_than_the_voters_is_seated()
+ {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         admin::drain(&*stage.bystander, stage.voters(0)[0].name()).await.unwrap();
@@ -360,7 +357,10 @@ fn metadata_lost_during_a_repair_is_rebuilt_unless_a_newcomer_holds_more_than_th
                 complete.insert(it.segment, acknowledged.next());
             }
         }
-        assert!(matches!(rebuild(&ahead, &[]), Err(Unsafe::Changing(_))));
+        let points = ahead.iter().flat_map(|it| &it.complete);
+        let (&fullest, _) = points.max_by_key(|(_, complete)| **complete).unwrap();
+        let seats = rebuild(&ahead, &[]).unwrap().state.layout.groups[0];
+        assert!(seats.iter().any(|seat| seat.voter.id == fullest));
 
         stage.restart(&stage.nodes("meta"));
         stage.wait(SECOND).await;

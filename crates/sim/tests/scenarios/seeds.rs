@@ -2,6 +2,7 @@
 
 use std::thread::Builder;
 
+use ledgerline_sim::rebuilding::run_seed_and_rebuild;
 use ledgerline_sim::run_seed;
 use parking_lot::Mutex;
 
@@ -31,11 +32,21 @@ fn the_first_two_hundred_seeds_pass() {
     run_side_by_side(0..200);
 }
 
-/// A seed that fails is named by its thread.
+/// `REBUILD_SEEDS` asks for more.
+#[test]
+fn the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice() {
+    let count = std::env::var("REBUILD_SEEDS").map_or(40, |count| count.parse().unwrap());
+    run_each(0..count, |seed| run_seed_and_rebuild(seed, None));
+}
+
 fn run_side_by_side(seeds: impl Iterator<Item = u64> + Send) {
+    run_each(seeds, |seed| _ = run_seed(seed, None));
+}
+
+/// A seed that fails is named by its thread.
+fn run_each(seeds: impl Iterator<Item = u64> + Send, story: fn(u64)) {
     let seeds = Mutex::new(seeds);
-    let run =
-        |seed| Builder::new().name(format!("seed {seed}")).spawn(move || run_seed(seed, None));
+    let run = |seed| Builder::new().name(format!("seed {seed}")).spawn(move || story(seed));
     let work = || {
         while let Some(seed) = { seeds.lock().next() } {
             assert!(run(seed).unwrap().join().is_ok(), "seed {seed} failed");

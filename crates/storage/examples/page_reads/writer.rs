@@ -100,6 +100,7 @@ impl Writer {
         let volume = VolumeState {
             cluster: None,
             inherited_layout: None,
+            rebuilt_from: None,
             epoch: EPOCH,
             holder: Default::default(),
             history: history.clone(),

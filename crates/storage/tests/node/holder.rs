@@ -149,6 +149,7 @@ impl Holder {
             marks,
             cluster: None,
             inherited_layout: None,
+            rebuilt_from: None,
         };
         while ledgerline_meta::update(&*self.meta, VOLUME_KEY, |_| Some(state.clone()))
             .await

@@ -1,0 +1,93 @@
+//! Rebuilding the metadata from accounts that disagree, or are out of date.
+
+use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::rebuild::Witness;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::rebuilding::lost_node;
+use ledgerline_sim::wire::Sent;
+use ledgerline_volume::admin;
+use ledgerline_volume::status::Reason;
+
+use crate::recovery::witnesses;
+use crate::stage::{SECOND, Stage, play, spare_nodes};
+
+async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
+    stage.power_off(&stage.all());
+    stage.stop_steering();
+    stage.wipe(&stage.nodes("meta"));
+    stage.referee().forget_metadata();
+    stage.restart(&stage.nodes("meta"));
+    stage.wait(SECOND).await;
+    let is_left = |it: &&Witness| lost.iter().all(|node| node.name() != it.description.name);
+    let left = Vec::from_iter(witnesses.iter().filter(is_left).cloned());
+    let lost = Vec::from_iter(lost.iter().map(lost_node));
+    admin::rebuild_metadata(&*stage.bystander, &left, &lost, &Default::default()).await.unwrap();
+}
+
+async fn drain(stage: &Stage, node: &Node) {
+    admin::drain(&*stage.bystander, node.name()).await.unwrap();
+    stage.until("it is drained", || stage.segments_on(node) == 0).await;
+}
+
+#[test]
+fn a_rebuild_from_old_accounts_opens_nothing_and_harms_no_disk() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        stage.wait(SECOND).await;
+        let storage = stage.of_kind(Kind::Storage);
+        stage.power_off(&storage);
+        let old = witnesses(stage).await;
+        stage.restart(&storage);
+        for seat in [0, 2, 4] {
+            drain(stage, &stage.voters(0)[seat]).await;
+        }
+        let acknowledged = stage.commit().await;
+        stage.wait(SECOND).await;
+        let cuts = stage.recorded().unwrap().history.clone();
+
+        rebuild_from(stage, &old, &[]).await;
+        stage.restart(&[storage.clone(), stage.of_kind(Kind::Database)].concat());
+        let is_uncut = || stage.recorded().is_none_or(|state| state.history == cuts);
+        stage.always("no cut is made", 10 * SECOND, is_uncut).await;
+        assert!(storage.iter().all(|node| node.halted().is_some()));
+
+        rebuild_from(stage, &witnesses(stage).await, &[]).await;
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged && stage.counter("storage_condemned") == 0);
+    });
+}
+
+#[test]
+fn a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let voters = stage.voters(0);
+        admin::drain(&*stage.bystander, voters[2].name()).await.unwrap();
+        stage.until("a newcomer is recorded", || !stage.newcomers().is_empty()).await;
+        let heir = stage.newcomers()[0].clone();
+        let told = stage.recorded().unwrap().layout.version;
+        let is_later = move |sent: &Sent| matches!(sent.ask(), Some(Ask::Assign(assign)) if assign.id.layout_version > told);
+        stage.lose(is_later);
+        stage.until("it is seated", || stage.voters(0).contains(&heir)).await;
+        stage.power_off(&[&voters[2..3], &voters[4..]].concat());
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+
+        // The old voter keeps a seat too, so three voters that lack the commit can answer.
+        let lost = [&stage.storage_in(0), &voters[3..4]].concat();
+        rebuild_from(stage, &witnesses(stage).await, &lost).await;
+        let others = stage.all().into_iter().filter(|node| *node != heir && !node.is_running());
+        stage.restart(&Vec::from_iter(others));
+        stage.wait(SECOND).await;
+        for seat in [2, 4, 5] {
+            admin::vouch(&*stage.bystander, voters[seat].name()).await.unwrap();
+        }
+        stage.always("nothing opens", 10 * SECOND, || stage.writer().is_none()).await;
+        let blockage = stage.blockage().unwrap();
+        assert_eq!(blockage.reason, Reason::WitnessesMissing);
+        assert_eq!(blockage.nodes, [heir.name()]);
+
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}

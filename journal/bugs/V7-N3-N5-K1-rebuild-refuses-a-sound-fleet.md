@@ -1,0 +1,30 @@
+# V7, N3, N5, K1: `rebuild-metadata` refused fleets that had every commit
+
+## How it showed
+The rebuild refused, with no way on, if a zone had been away while the volume gained groups (V7) or while a node was replaced
+(N3), if a replaced node still had its folder (N5), or if a copy was being made in the zone that was lost (K1).
+
+## Cause
+It tried to find the membership that had been lost, and wanted all disks to agree on it. A disk that had missed a change
+counted as a dispute, and a lost newcomer as a fourth lost voter.
+
+## Fix
+The disks cannot know the last membership, since a seat can change hands without any of them hearing of it. So the rebuild
+no longer looks for it. What matters is that recovery hears a copy of every commit.
+
+A commit was on four voters of the last layout. A voter that holds anything has an assignment with its segment, and each later
+layout names it. So the candidates for a group's seats are the nodes in the newest assignment that has the group, and older
+accounts are of disks that are behind. In each zone the two fullest are seated, voters or newcomers, and then lost disks, and
+then disks that never heard of their segment. A segment whose end is annulled counts as full up to the cut that annulled it.
+Lost nodes count as at most two in a zone. A group of which no witness has heard has had no commit, and is made anew.
+
+Three of the voters so chosen may all lack a commit, where one holds a seat that it had really lost. The first recovery therefore
+[waits for the witnesses](O4-rebuild-from-old-files.md), and not only for three replies.
+
+The folder of a node that is declared lost is skipped if it cannot be read, or has no assignment.
+
+## Test
+`the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice`, in `crates/sim/tests/scenarios/seeds.rs`,
+stops random seeds after their faults, and rebuilds without each zone and node in turn. Each result must seat every commit, and
+the cluster is started on one. `a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild` is in `rebuilding.rs` beside
+it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above.
