@@ -42,6 +42,7 @@ impl Changes {
     /// Seats in `next` the newcomers that are ready. `next` is the recorded layout on entry, and no
     /// write may be in flight. `durable` is the durable point, or recovery's cut. `recent` is a
     /// slightly older one: a newcomer that has reached it will not delay commits by being counted.
+    /// No change begins in a group that `is_held_back`.
     pub fn advance(
         &mut self,
         now: Instant,
@@ -49,13 +50,14 @@ impl Changes {
         quorum: &mut Quorum,
         durable: &Tails,
         recent: &Tails,
+        is_held_back: impl Fn(GroupId) -> bool,
     ) {
         for (group, seats) in (0..).map(GroupId).zip(&mut next.groups) {
             let reached = |quorum: &Quorum, seat: &Seat, lsn: Lsn| {
                 seat.newcomer.is_some_and(|new| quorum.complete(new.id) >= lsn)
             };
             let near = seats.map(|seat| reached(quorum, &seat, recent.of(group)));
-            if !self.contains(group) && near.contains(&true) {
+            if !self.contains(group) && near.contains(&true) && !is_held_back(group) {
                 quorum.set_change(group, Some(near));
                 self.0.insert(group, Change { seats: near, target: durable.of(group), begun: now });
             }

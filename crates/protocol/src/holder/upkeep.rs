@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::PAGE_SIZE;
+use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::history::Cut;
@@ -116,7 +116,22 @@ impl Holder {
             let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
             if pressing || now >= self.due.seating {
                 let recent = self.recent.front().unwrap_or(target);
-                self.changes.advance(now, &mut next, &mut self.quorum, target, recent);
+                // Any disk has all of an empty group, so a fleet that has started on the wrong folders
+                // would take every seat of it, and the real disks could not open the volume again.
+                let is_empty = |group| target.of(group) == Lsn::ZERO;
+                let are_pages_away = next.iter().any(|(group, seats)| {
+                    !is_empty(group)
+                        && seats.iter().all(|seat| !self.roster.answers(now, seat.voter.node))
+                });
+                let is_held_back = |group| are_pages_away && is_empty(group);
+                self.changes.advance(
+                    now,
+                    &mut next,
+                    &mut self.quorum,
+                    target,
+                    recent,
+                    is_held_back,
+                );
                 if next.groups != self.state.layout.groups {
                     self.due.seating = now + SEATING;
                 }

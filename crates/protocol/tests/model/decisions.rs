@@ -77,6 +77,7 @@ fn mind(world: &World, holder: usize) -> Mind {
             &mut quorum,
             &tails(world, target),
             &Tails::default(),
+            |_| false,
         );
     }
     Mind { layout, next, quorum }

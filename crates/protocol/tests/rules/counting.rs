@@ -74,7 +74,14 @@ fn a_newcomer_is_not_counted_until_it_is_recorded() {
         acknowledge(&mut quorum, segment, 1);
     }
     let mut next = layout.clone();
-    Changes::default().advance(at(0), &mut next, &mut quorum, &Tails::default(), &Tails::default());
+    Changes::default().advance(
+        at(0),
+        &mut next,
+        &mut quorum,
+        &Tails::default(),
+        &Tails::default(),
+        |_| false,
+    );
     assert_eq!(next.groups[0][5].voter, newcomer, "three copies are enough for the change itself");
     assert!(!quorum.holds(GROUP, Lsn(1)));
     assert_eq!(
@@ -92,7 +99,7 @@ fn while_a_seat_changes_hands_both_sets_must_hold_a_batch() {
     let (layout, mut quorum, voters, newcomer) = changing();
     let (durable, mut changes, mut next) =
         (Tails { lsn: Lsn(1), groups: vec![Lsn(1)] }, Changes::default(), layout.clone());
-    changes.advance(at(0), &mut next, &mut quorum, &durable, &Tails::default());
+    changes.advance(at(0), &mut next, &mut quorum, &durable, &Tails::default(), |_| false);
     assert_eq!(next, layout, "the newcomer lacks what the old set was counted for");
     for &voter in &voters[2..] {
         acknowledge(&mut quorum, voter, 2);

@@ -234,3 +234,24 @@ fn a_fleet_whose_disks_all_fail_their_check_condemns_none_of_them() {
         });
     }
 }
+
+#[test]
+fn a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks() {
+    play(six_nodes, async |stage| {
+        // The other two groups have no page, so an empty disk has all that they hold.
+        let acknowledged = stage.append([0]);
+        stage.until("the batch is durable", || stage.is_kept(acknowledged)).await;
+        stage.wait(2 * SECOND).await;
+        let storage = stage.of_kind(Kind::Storage);
+        stage.power_off(&storage);
+        let disks = Vec::from_iter(storage.iter().map(|node| node.drive().image()));
+        stage.wipe(&storage);
+        stage.restart(&storage);
+        stage.wait(8 * SECOND).await;
+
+        stage.power_off(&stage.all());
+        storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
