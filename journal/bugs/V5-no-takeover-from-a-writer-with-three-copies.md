@@ -19,10 +19,16 @@ Two simpler cures were rejected. If the writer told replicas directly, a replica
 hear. If replicas applied the rule to any holder that had long been silent, one that cannot see the writer's fourth copy
 would depose a healthy writer, and two such nodes would depose each other for ever.
 
+A relative remained. Two nodes that could not see each other, and each reached a different three copies, took turns to claim every
+1.3 s. A third that reached everything heard each holder say that it was recovering, and never for long enough to call it stuck. Now a
+node whose own recovery was cut short, and that reaches only three copies of some group, waits out that time before it claims again.
+
 ## Cost
-There is one new message, and one new field, both of which older builds can ignore. This failover takes about four seconds.
+There is one new message, and one new field, both of which older builds can ignore. This failover takes about four seconds. If a node
+that gives way is in fact the only one left, it claims 5 s later, or up to 33 s after a run of recoveries that failed.
 
 ## Test
 `a_writer_that_is_left_with_three_copies_is_replaced_by_a_replica_that_reaches_five`, in
 `crates/sim/tests/scenarios/failover.rs`. The two tests after it guard against needless failovers. Two random seeds in five now
 cut single links for as long as it takes, and demand commits (`demand_commits_despite_cuts`).
+`two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six` shows the relative.

@@ -61,6 +61,8 @@ pub struct Suspicion {
     absent: bool,
     stuck_since: Option<Instant>,
     stuck_after: Duration,
+    /// A recovery of ours was cut short by a later claim, and no epoch has opened since.
+    ousted: bool,
     /// When we last asked a node that had just been told by the holder that it is stuck.
     said_stuck: Option<Instant>,
     inquired: Option<Instant>,
@@ -83,6 +85,7 @@ impl Suspicion {
             absent: false,
             stuck_since: None,
             stuck_after: STUCK,
+            ousted: false,
             said_stuck: None,
             inquired: None,
             surveyed: None,
@@ -107,9 +110,10 @@ impl Suspicion {
         }
     }
 
-    /// `epoch` is the holder's.
-    pub fn handle_history(&mut self, epoch: Epoch, history: &History) {
+    /// `epoch` is the holder's, and `own` the last that this process held.
+    pub fn handle_history(&mut self, epoch: Epoch, own: Epoch, history: &History) {
         self.stuck_after = allowance(STUCK, epoch, history);
+        self.ousted = own < epoch && history.cuts().last().is_some_and(|cut| cut.epoch < own);
     }
 
     /// The metadata store has failed us, or is keeping us waiting.
@@ -190,7 +194,12 @@ impl Suspicion {
         let lost_to_holder = |(answering, deaf): (usize, usize)| {
             deaf >= READ_QUORUM || answering >= WRITE_QUORUM && answering - deaf < WRITE_QUORUM
         };
-        let gone = silent && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
+        // Two nodes that each reach their own three copies would oust each other for ever, always
+        // before a third, which reaches four and hears both, has found either stuck.
+        let gives_way = self.ousted
+            && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
+            && tallies().any(|(answering, _)| answering < WRITE_QUORUM);
+        let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
         let guilty = (gone || stuck && tallies().any(lost_to_holder))
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));

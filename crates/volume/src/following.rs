@@ -380,7 +380,8 @@ impl Follower<'_> {
         }
 
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
-        leader.suspicion.handle_history(leader.claim.epoch, &map.history);
+        let own = self.node.bulletin.lock().recorded.epoch;
+        leader.suspicion.handle_history(leader.claim.epoch, own, &map.history);
         let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
             let (node, inputs, about) = (self.node.clone(), self.inputs.clone(), leader.claim);

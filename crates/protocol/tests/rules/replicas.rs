@@ -172,7 +172,11 @@ fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_reco
 fn a_recovering_holder_is_given_longer_after_each_recovery_that_was_cut_short() {
     let claims_at = |epoch| {
         let mut suspicion = Suspicion::new(at(0), false);
-        suspicion.handle_history(ledgerline_log::Epoch(epoch), &Default::default());
+        suspicion.handle_history(
+            ledgerline_log::Epoch(epoch),
+            Default::default(),
+            &Default::default(),
+        );
         (0..60_000).step_by(100).find(|&millis| {
             suspicion.handle_alive(at(millis), false);
             for node in 0..6 {

@@ -129,6 +129,26 @@ fn a_writer_that_is_left_with_three_copies_is_replaced_by_a_replica_that_reaches
 }
 
 #[test]
+fn two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six() {
+    play(six_nodes, async |stage| {
+        let (old, replicas, net) = (stage.writer().unwrap(), stage.replicas(), stage.sim.net());
+        let (rival, sound) = (&replicas[0], &replicas[1]);
+        stage.commit().await;
+        stage.nodes("a1 b1 c1").iter().for_each(|node| net.cut(old.id(), node.id()));
+        stage.nodes("a2 b2 c2").iter().for_each(|node| net.cut(rival.id(), node.id()));
+        net.cut(old.id(), rival.id());
+        // So that the rival is the first to claim.
+        sound.pause();
+        stage.until("the rival claims", || stage.epoch() > Epoch(1)).await;
+        sound.resume();
+        let leads = || stage.writer().as_ref() == Some(sound);
+        assert!(stage.within(20 * SECOND, leads).await, "{}", stage.describe());
+        stage.commit().await;
+        stage.always("it stays the writer", 20 * SECOND, leads).await;
+    });
+}
+
+#[test]
 fn a_writer_with_five_copies_is_not_deposed_by_a_replica_that_sees_only_three_of_them() {
     play(six_nodes, async |stage| {
         let (writer, blind, net) =
