@@ -6,7 +6,6 @@
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
 use crate::commit::{Fate, RowKey};
-use crate::lock::HeldRow;
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId, Wait};
 
 /// What a statement finds when it comes to lock a row of its snapshot.
@@ -18,49 +17,7 @@ pub enum Followed {
     Rewritten,
 }
 
-/// How far a transaction had got with its locks, just before it locked a row.
-#[derive(Clone, Copy)]
-pub struct LockMark {
-    row_locks: usize,
-    stamp: u32,
-    newest_in_run: Option<u64>,
-}
-
 impl Transaction {
-    #[inline]
-    pub fn lock_mark(&self) -> LockMark {
-        let (row_locks, stamp) = (self.row_locks.len(), self.writes.stamp());
-        LockMark { row_locks, stamp, newest_in_run: self.newest_in_run }
-    }
-
-    /// Strengthens the `NoKeyUpdate` on a row to `Update`, if that needs no wait. Otherwise it frees
-    /// the weaker lock, unless that is older than `mark`, so that the holders of `KeyShare` can update
-    /// the row while the caller waits for them. The caller must not have written the row since `mark`.
-    pub async fn upgrade_or_unlock(
-        &mut self,
-        mark: LockMark,
-        tree: TreeId,
-        key: &[u8],
-    ) -> Result<bool> {
-        let row = RowKey::new(tree, key);
-        match self.take_lock(row, RowLock::Update, Wait::No, None).await {
-            Err(Error::LockNotAvailable) => {}
-            other => return other,
-        }
-        let weaker = HeldRow { key: row.hash ^ self.term(), lock: RowLock::NoKeyUpdate };
-        // A run is cut by stamp, so the only one since the mark must be this lock's, and not a write's.
-        let ends_a_run = self.newest_in_run == Some(row.hash)
-            && mark.newest_in_run != Some(row.hash)
-            && self.writes.stamp() == mark.stamp + 1;
-        if self.row_locks.get(mark.row_locks) == Some(&weaker) {
-            self.row_locks.remove(mark.row_locks);
-            self.client.engine().locks.unlock_row(self.client.owner(), weaker);
-        } else if ends_a_run {
-            self.truncate_runs(mark.stamp);
-        }
-        Ok(false)
-    }
-
     /// Locks the newest version of the row that `snapshot` has at `key`, and leaves its key there.
     /// Above READ COMMITTED, fails if another transaction has changed the row.
     pub async fn follow_and_lock(

@@ -20,7 +20,7 @@ use conflicts::Fixed;
 pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
-pub use follow::{Followed, LockMark};
+pub use follow::Followed;
 pub use increments::Increments;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;

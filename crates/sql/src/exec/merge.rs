@@ -7,7 +7,7 @@
 use ledgerline_engine::{Followed, Wait};
 use ledgerline_value::{Result, Value, error};
 
-use super::write::{Attempt, Origin, Scratch, Writer};
+use super::write::{Scratch, Writer};
 use super::{BATCH_ROWS, Reader, Run};
 use crate::EngineResult;
 use crate::expr::identical;
@@ -65,48 +65,43 @@ impl Writer<'_> {
         key: &[u8],
         seen: &[Value],
     ) -> Result<bool> {
-        let Some(first_choice) = merge.choose(run, true, &self.scratch.old).await? else {
+        let Scratch { writing, old, .. } = self.scratch;
+        let Some((mut step, mut target)) = merge.choose(run, true, old).await? else {
             return Ok(true);
         };
-        loop {
-            let (mut step, mut target) = first_choice;
-            let Scratch { writing, old, .. } = self.scratch;
-            let origin = Origin { mark: run.cx.txn.lock_mark(), key: Some(key) };
-            let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
-            key.clone_into(&mut writing.key);
-            let (txn, key) = (&mut run.cx.txn, &mut writing.key);
-            let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
-            let value = match found.await.sql()? {
-                Followed::Locked(value) => value,
-                Followed::Gone => return Ok(false),
-                Followed::Rewritten => {
-                    target.may_change(run, &writing.key)?;
-                    return Err(error!(
-                        CARDINALITY_VIOLATION,
-                        "MERGE command cannot affect row a second time"
-                    )
-                    .with_hint(
-                        "Ensure that not more than one source row matches any one target row.",
-                    ));
-                }
-            };
-            layout.decode(&writing.key, &value, old)?;
-            if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
-                for term in &merge.on {
-                    if !run.passes(Some(term), old).await? {
-                        return Ok(false);
-                    }
-                }
-                let Some(chosen) = merge.choose(run, true, old).await? else { return Ok(true) };
-                (step, target) = chosen;
+        let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
+        key.clone_into(&mut writing.key);
+        let (txn, key) = (&mut run.cx.txn, &mut writing.key);
+        let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+        let value = match found.await.sql()? {
+            Followed::Locked(value) => value,
+            Followed::Gone => return Ok(false),
+            Followed::Rewritten => {
+                target.may_change(run, &writing.key)?;
+                return Err(error!(
+                    CARDINALITY_VIOLATION,
+                    "MERGE command cannot affect row a second time"
+                )
+                .with_hint(
+                    "Ensure that not more than one source row matches any one target row.",
+                ));
             }
-            let MergeStep::Update(assignments) = step else {
-                return self.delete(run, target).await.map(|()| true);
-            };
-            if self.update(run, target, assignments, Some(origin)).await? == Attempt::Done {
-                return Ok(true);
+        };
+        layout.decode(&writing.key, &value, old)?;
+        if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
+            for term in &merge.on {
+                if !run.passes(Some(term), old).await? {
+                    return Ok(false);
+                }
             }
+            let Some(chosen) = merge.choose(run, true, old).await? else { return Ok(true) };
+            (step, target) = chosen;
         }
+        match step {
+            MergeStep::Update(assignments) => self.update(run, target, assignments).await?,
+            _ => self.delete(run, target).await?,
+        }
+        Ok(true)
     }
 
     async fn merge_unmatched(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {

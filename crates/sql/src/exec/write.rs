@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use ledgerline_engine::{Blob, Followed, Isolation, LockMark, RowLock, Wait};
+use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Wait};
 use ledgerline_value::{Result, Value, error};
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
@@ -67,21 +67,6 @@ pub(super) struct Writer<'a> {
     pub count: u64,
     /// Whether it stops after its first row, for another [`Writer`] to go on.
     pauses: bool,
-}
-
-/// How an update came to a row, which it needs if it has to wait for a stronger lock.
-#[derive(Clone, Copy)]
-pub(super) struct Origin<'a> {
-    pub mark: LockMark,
-    /// The row's key in the snapshot, if it may have been followed to another.
-    pub key: Option<&'a [u8]>,
-}
-
-#[derive(PartialEq)]
-pub(super) enum Attempt {
-    Done,
-    /// Another transaction changed the row during that wait, so it must be found and tested again.
-    Outdated,
 }
 
 impl WritePlan {
@@ -268,7 +253,7 @@ impl<'a> Writer<'a> {
                  duplicate constrained values.",
             ));
         }
-        // An upsert cannot start on the row again, so its lock goes by what it assigns.
+        // An upsert's lock goes by what it assigns, as in PostgreSQL.
         let lock = if target.assigns_key { RowLock::Update } else { target.lock };
         let locked = txn.lock_row(layout.tree, &conflict.row_key, lock, Wait::Block);
         let Some(value) = locked.await.sql()? else { return Ok(false) };
@@ -286,7 +271,7 @@ impl<'a> Writer<'a> {
         layout.decode(&writing.key, &value, old)?;
         old.extend_from_slice(new);
         if run.passes(condition.as_ref(), old).await? {
-            self.update(run, target, assignments, None).await?;
+            self.update(run, target, assignments).await?;
         }
         Ok(true)
     }
@@ -334,32 +319,19 @@ impl<'a> Writer<'a> {
             }
             return Ok(());
         }
-        loop {
-            let Scratch { writing, old, .. } = self.scratch;
-            let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &writing.key);
-            let origin = Origin { mark: txn.lock_mark(), key: None };
-            let locked =
-                txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
-            let mut value = locked.await.sql()?;
-            if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
-                value = Box::pin(lock_if_returned(run, target, key)).await?;
-            }
-            let Some(value) = value else { return Ok(()) };
-            if seen.take().as_ref() != Some(&value) {
-                layout.decode(&writing.key, &value, old)?;
-                if !run.passes(change.recheck.as_ref(), old).await? {
-                    return Ok(());
-                }
-            }
-            if self.change(run, change, origin).await? == Attempt::Done {
-                return Ok(());
-            }
-            // The stronger lock does not wait for a row that the snapshot lacks, so this would spin.
-            let (snapshot, key) = (run.state.snapshot(), &self.scratch.writing.key);
-            if run.cx.txn.get(snapshot, layout.tree, key).await.sql()?.is_none() {
+        let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
+        let mut value = locked.await.sql()?;
+        if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
+            value = Box::pin(lock_if_returned(run, target, key)).await?;
+        }
+        let Some(value) = value else { return Ok(()) };
+        if seen.as_ref() != Some(&value) {
+            layout.decode(&writing.key, &value, old)?;
+            if !run.passes(change.recheck.as_ref(), old).await? {
                 return Ok(());
             }
         }
+        self.change(run, change).await
     }
 
     pub(super) async fn change_all(
@@ -395,49 +367,36 @@ impl<'a> Writer<'a> {
                     continue;
                 }
             }
-            loop {
-                let origin = Origin { mark: run.cx.txn.lock_mark(), key: Some(key) };
-                let Scratch { writing, old, .. } = self.scratch;
-                let (txn, snapshot, place) =
-                    (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
-                let newest =
-                    txn.follow_and_lock(snapshot, layout.tree, place, target.lock, Wait::Block);
-                let value = match newest.await.sql()? {
-                    Followed::Locked(value) => value,
-                    // A join may find a row twice, and only the first finding counts.
-                    Followed::Rewritten => {
-                        target.may_change(run, &writing.key)?;
-                        break;
-                    }
-                    Followed::Gone => break,
-                };
-                old.resize(layout.width, Value::Null);
-                layout.decode(&writing.key, &value, old)?;
-                old.extend_from_slice(others);
-                let same =
-                    tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
-                let is_wanted = same || run.passes(change.recheck.as_ref(), old).await?;
-                if !is_wanted || self.change(run, change, origin).await? == Attempt::Done {
-                    break;
+            let Scratch { writing, old, .. } = self.scratch;
+            let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
+            let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+            let value = match newest.await.sql()? {
+                Followed::Locked(value) => value,
+                // A join may find a row twice, and only the first finding counts.
+                Followed::Rewritten => {
+                    target.may_change(run, &writing.key)?;
+                    continue;
                 }
-                key[..].clone_into(&mut self.scratch.writing.key);
+                Followed::Gone => continue,
+            };
+            old.resize(layout.width, Value::Null);
+            layout.decode(&writing.key, &value, old)?;
+            old.extend_from_slice(others);
+            let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
+            if same || run.passes(change.recheck.as_ref(), old).await? {
+                self.change(run, change).await?;
             }
         }
         Ok(())
     }
 
     /// Updates or deletes the locked row in `old`.
-    async fn change(
-        &mut self,
-        run: &mut Run<'_>,
-        change: &Change,
-        origin: Origin<'_>,
-    ) -> Result<Attempt> {
+    async fn change(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
         let target = &self.plan.target;
         if let Some(assignments) = &change.assignments {
-            return self.update(run, target, assignments, Some(origin)).await;
+            return self.update(run, target, assignments).await;
         }
-        self.delete(run, target).await.map(|()| Attempt::Done)
+        self.delete(run, target).await
     }
 
     pub(super) async fn delete(&mut self, run: &mut Run<'_>, target: &Target) -> Result<()> {
@@ -455,8 +414,7 @@ impl<'a> Writer<'a> {
         run: &mut Run<'_>,
         target: &Target,
         assignments: &Assignments,
-        origin: Option<Origin<'_>>,
-    ) -> Result<Attempt> {
+    ) -> Result<()> {
         let (width, Scratch { writing, old, new, .. }) = (target.layout.width, &mut *self.scratch);
         new.clone_from_slice(&old[..width]);
         for (id, expr) in assignments {
@@ -468,19 +426,13 @@ impl<'a> Writer<'a> {
             || !target.prepare(run, Some(&old[..width]), new).await?
             || !target.may_change(run, &writing.key)?
         {
-            return Ok(Attempt::Done);
-        }
-        if target.key_columns.iter().any(|&id| old[id] != new[id])
-            && let Some(origin) = origin.filter(|_| target.before_row.is_empty())
-            && !Box::pin(lock_to_change_key(run, target, origin, &writing.key, old)).await?
-        {
-            return Ok(Attempt::Outdated);
+            return Ok(());
         }
         target.update(run, writing, &old[..width], new).await?;
         if self.plan.returning.is_some() {
             old[..width].swap_with_slice(new);
         }
-        self.wrote(run, false).await.map(|()| Attempt::Done)
+        self.wrote(run, false).await
     }
 
     /// Counts a row, which is in `new` if it was `inserted` and otherwise in `old`.
@@ -515,27 +467,4 @@ async fn lock_if_returned(run: &mut Run<'_>, target: &Target, key: &[u8]) -> Res
         Followed::Locked(value) if place == key => Some(value),
         _ => None,
     })
-}
-
-/// Takes the lock that keeps out `FOR KEY SHARE`. False if it had to wait, and the row at `key` is no
-/// longer `old`.
-async fn lock_to_change_key(
-    run: &mut Run<'_>,
-    target: &Target,
-    origin: Origin<'_>,
-    key: &[u8],
-    old: &[Value],
-) -> Result<bool> {
-    let (txn, snapshot, layout) = (&mut run.cx.txn, run.state.snapshot(), &target.layout);
-    if txn.upgrade_or_unlock(origin.mark, layout.tree, key).await.sql()? {
-        return Ok(true);
-    }
-    let mut place = origin.key.unwrap_or(key).to_vec();
-    let found =
-        txn.follow_and_lock(snapshot, layout.tree, &mut place, RowLock::Update, Wait::Block);
-    let Followed::Locked(value) = found.await.sql()? else { return Ok(false) };
-    let mut newest = vec![Value::Null; layout.width];
-    layout.decode(&place, &value, &mut newest)?;
-    let mut columns = target.relation.live_columns();
-    Ok(place == key && columns.all(|(id, _)| identical(&old[id], &newest[id])))
 }

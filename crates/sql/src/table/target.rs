@@ -35,9 +35,7 @@ pub struct Target {
     pub has_statement_triggers: bool,
     /// Whether an update may change the row's key.
     pub moves_rows: bool,
-    /// The columns of primary and unique keys that an update may change.
-    pub key_columns: Vec<ColumnId>,
-    /// Whether it assigns one of those, or an input of one that is generated.
+    /// Whether it assigns a column of a primary or unique key, or an input of one that is generated.
     pub assigns_key: bool,
     /// What to take on a row before changing it.
     pub lock: RowLock,
@@ -154,11 +152,9 @@ impl Target {
             }
         }
         let candidate_keys = table.indexes.iter().filter_map(Index::candidate_key).flatten();
-        let key_columns: Vec<ColumnId> =
-            layout.key.iter().copied().chain(candidate_keys).filter(|&id| touches(id)).collect();
-        let assigns_key = key_columns.iter().any(|id| assigned.contains(id));
-        // Other updates take the stronger lock once they find that a key changes, and may then have to
-        // start on the row again. One that has fired a trigger cannot.
+        let mut key_columns = layout.key.iter().copied().chain(candidate_keys);
+        let assigns_key = key_columns.any(|id| touches(id) && assigned.contains(&id));
+        // Without a `BEFORE` trigger, an update takes the stronger lock once it finds that a key changes.
         let may_remove_key = event == Command::Delete || assigns_key && !before_row.is_empty();
         Ok(Target {
             relation: relation.clone(),
@@ -176,7 +172,6 @@ impl Target {
             has_statement_triggers: (table.triggers.iter())
                 .any(|it| !it.for_each_row && is_for(it, event)),
             moves_rows,
-            key_columns,
             assigns_key,
             lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
         })

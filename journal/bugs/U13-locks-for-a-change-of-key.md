@@ -1,0 +1,28 @@
+# U13: an upsert took the lock for a change of key too late
+
+## How it showed
+An upsert that assigned a key its own value did not keep out `FOR KEY SHARE`, as it does in PostgreSQL. One that waited for
+that lock in order to change a key deadlocked with the holder, if that went on to update the row. So did an update with
+a `BEFORE` trigger.
+
+## Cause
+Every update took the weaker row lock first, and the stronger one only when it found that a key differed. It kept the
+weaker while it waited.
+
+## Fix
+The lock of an upsert, or of an update with a `BEFORE` trigger, goes by the assigned columns, as in PostgreSQL. The
+generated schedules lose their allowance for that difference.
+
+Other updates still keep the weaker lock while they wait, and can deadlock where PostgreSQL does not. Freeing it was
+tried and undone, because functions in the assignments run under that lock, and it twice freed one that they relied on:
+
+- A large transaction locks rising keys as a run, which is cut back by stamp. The cut freed the key of a row that a
+  function had inserted, and another transaction could insert it too.
+- A function's `FOR SHARE` or `FOR NO KEY UPDATE` on the row itself is covered by the update's lock, and leaves no
+  record. Freeing that let another transaction lock and change the row before the first had ended.
+
+## Cost
+An upsert that assigns a key now waits for open transactions that have added children to the row, as in PostgreSQL.
+
+## Test
+The schedules at the end of `key_changes.txt`. The last two show the locks that must not be freed.
