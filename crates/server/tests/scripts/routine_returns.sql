@@ -35,3 +35,10 @@ EXCEPTION WHEN datatype_mismatch THEN
     RETURN ROW(2::numeric(10, 2));
 END $$;
 SELECT no_row();
+CREATE FUNCTION no_record() RETURNS record LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN 1;
+EXCEPTION WHEN datatype_mismatch THEN
+    RETURN ROW(2);
+END $$;
+SELECT no_record();

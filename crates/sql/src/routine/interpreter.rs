@@ -204,7 +204,7 @@ impl<'a> Frame<'a> {
                 let (value, ty) = self.evaluate(cx, value).await?;
                 // The routine's own handlers catch no value that does not fit, but for one that
                 // should be a row and is none, as in PostgreSQL.
-                let wants_row = matches!(self.routine.result, Type::Composite(_));
+                let wants_row = matches!(self.routine.result, Type::Composite(_) | Type::Record);
                 if !wants_row || matches!(value, Value::Record(_) | Value::Null) {
                     self.leave_blocks(cx);
                 }
