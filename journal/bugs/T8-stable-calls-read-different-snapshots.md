@@ -22,8 +22,8 @@ a rewrite's `USING` or default, which could convert half a table at one rate and
 expression that holds a snapshot counts as an open statement, or rows that one of its functions loaded and spilled
 would show in it.
 
-One rare place still takes more snapshots than PostgreSQL does: a subscript on the left of `:=` is evaluated apart
-from the value.
+In `a[f()] := g()` the subscript was evaluated apart from the value, so a stable `g` saw what `f` had written. If several
+parts of an assignment have a call or a query, they are now compiled as one row constructor.
 
 ## Cost
 

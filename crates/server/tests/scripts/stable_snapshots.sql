@@ -77,3 +77,23 @@ TABLE checked;
 ALTER TABLE stamped ALTER reading TYPE bigint USING tick() + read_meter();
 ALTER TABLE stamped ADD later int DEFAULT tick() + read_meter();
 TABLE stamped;
+-- The subscripts and the value of an assignment are one query.
+UPDATE meter SET reading = 0;
+CREATE FUNCTION subscripted() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    seen int[];
+    document jsonb := '{"0": {}}';
+    rows meter[];
+    spans interval day[];
+BEGIN
+    seen[tick()] := read_meter();
+    seen[tick() + 1] := (TABLE meter);
+    seen[tick() + 2] := reading FROM meter;
+    seen[(SELECT tick() + 3)] := read_meter() -- a comment
+    ;
+    document[tick()][read_meter()] := '"x"';
+    rows[tick()] := ROW(read_meter()) AS named;
+    spans[tick()] := ('3');
+    RETURN concat_ws(' ', seen, document, rows, spans, FOUND);
+END $$;
+SELECT subscripted();

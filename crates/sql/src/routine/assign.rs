@@ -8,7 +8,7 @@ use ledgerline_value::{
 };
 
 use super::extra_checks;
-use super::fragment::Slot;
+use super::fragment::{Fragment, Slot};
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
 use super::row_types::{self, conform, fields_of, same_fields, shape_of};
@@ -205,6 +205,22 @@ impl<'a> Frame<'a> {
                 array.set(&subscripts, value).map(|()| *place = array.into())
             }
         }
+    }
+
+    pub async fn assign_fields(
+        &mut self,
+        cx: &mut Context,
+        targets: &[Target],
+        row: &Fragment,
+    ) -> Result<()> {
+        let (Value::Record(row), _) = self.evaluate(cx, row).await? else {
+            bail!(INTERNAL_ERROR, "a row constructor gave no row");
+        };
+        let Record { fields, values } = Arc::unwrap_or_clone(row);
+        for ((target, value), field) in targets.iter().zip(values).zip(&*fields) {
+            self.assign(cx, target, value, &field.ty)?;
+        }
+        Ok(())
     }
 
     /// `INTO`: one row variable takes it all, or each target takes a column. For `planned_in`, see

@@ -182,6 +182,15 @@ impl Fragment {
         Ok(Fragment::new(parse_one(text, Mode::Statements)?, false, visible))
     }
 
+    pub fn is_literal(&self) -> bool {
+        lone_expression(&self.node).is_some_and(|it| matches!(it.node, Some(NodeEnum::AConst(_))))
+    }
+
+    /// Whether it is one expression, with no `FROM` or other clause.
+    pub fn is_lone_expression(&self) -> bool {
+        lone_expression(&self.node).is_some()
+    }
+
     #[inline]
     pub fn variant(
         &self,

@@ -191,6 +191,9 @@ impl<'a> Frame<'a> {
                 self.check_width(cx, target, &value)?;
                 self.assign(cx, target, value, &ty)?;
             }
+            Op::AssignFields(targets, row) => {
+                Box::pin(self.assign_fields(cx, targets, row)).await?
+            }
             Op::Jump(to) => return Ok(Flow::Jump(*to)),
             Op::JumpUnless(condition, to) => {
                 if !self.evaluate_as(cx, condition, &Type::Bool).await?.is_true() {

@@ -30,6 +30,8 @@ pub struct Step {
 pub enum Op {
     /// Without a value, assigns null.
     Assign(Target, Option<Fragment>),
+    /// Gives each target one field of a row constructor, whose parts read one snapshot.
+    AssignFields(Vec<Target>, Fragment),
     Jump(StepIndex),
     JumpUnless(Fragment, StepIndex),
     Run {

@@ -77,7 +77,7 @@ pub fn compile(
     Ok(compiler.program)
 }
 
-impl Compiler<'_> {
+impl<'a> Compiler<'a> {
     fn body(&mut self) -> Result<()> {
         while self.tokens.take("#") {
             self.tokens.expect("variable_conflict")?;
@@ -117,9 +117,13 @@ impl Compiler<'_> {
     }
 
     pub fn expression(&mut self, stops: &[&str]) -> Result<Fragment> {
+        self.expression_and_text(stops).map(|(fragment, _)| fragment)
+    }
+
+    pub fn expression_and_text(&mut self, stops: &[&str]) -> Result<(Fragment, &'a str)> {
         match self.tokens.text_until(stops)? {
             "" => bail!(SYNTAX_ERROR, "missing expression at or near \"{}\"", self.tokens.peek(0)),
-            text => Fragment::expression(text, self.program.namespace.visible),
+            text => Ok((Fragment::expression(text, self.program.namespace.visible)?, text)),
         }
     }
 

@@ -76,6 +76,7 @@ impl Compiler<'_> {
 
     fn assignment(&mut self) -> Result<()> {
         let mut target = Target { reads_literals: true, ..self.writable_target()? };
+        let mut parts = Vec::new();
         while self.tokens.take("[") {
             let whole = &self.program.namespace.variables[target.slot].ty;
             let has_keys = match (whole, &target.field) {
@@ -84,15 +85,43 @@ impl Compiler<'_> {
                 }
                 (ty, _) => *ty == Type::Jsonb,
             };
-            let subscript = self.expression(&["]"])?;
+            let subscript = self.expression_and_text(&["]"])?;
             let slot = self.hidden(if has_keys { Type::Text } else { Type::Int4 });
             self.tokens.expect("]")?;
-            self.emit(Op::Assign(Target::whole(slot), Some(subscript)));
+            parts.push((Target::whole(slot), subscript));
             target.subscripts.push(slot);
         }
         self.assign_sign()?;
-        let value = self.expression(&[";"])?;
-        self.emit(Op::Assign(target, Some(value)));
+        parts.push((target, self.expression_and_text(&[";"])?));
+        self.assign_parts(parts)
+    }
+
+    /// Assigns the subscripts, and last the value. They are one query in PostgreSQL, so those that
+    /// may read or write tables become one expression, which has one snapshot.
+    fn assign_parts(&mut self, parts: Vec<(Target, (Fragment, &str))>) -> Result<()> {
+        // Neither a call nor a subquery can be written without a parenthesis. A literal must stay
+        // out of the row, which would make it text.
+        let may_query = |(part, text): &(Fragment, &str)| {
+            text.contains('(') && !part.is_literal() || !part.is_lone_expression()
+        };
+        let count = parts.iter().filter(|(_, part)| may_query(part)).count();
+        let (mut targets, mut fields) = (Vec::new(), Vec::new());
+        for (target, part) in parts {
+            if count < 2 || !may_query(&part) {
+                self.emit(Op::Assign(target, Some(part.0)));
+                continue;
+            }
+            let (part, text) = part;
+            let plain = format!("({text})");
+            let fits = part.is_lone_expression() && Fragment::expression(&plain, None).is_ok();
+            fields.push(if fits { plain } else { format!("(SELECT {text})") });
+            targets.push(target);
+            if targets.len() == count {
+                let text = format!("ROW({})", fields.join(", "));
+                let row = Fragment::expression(&text, self.program.namespace.visible)?;
+                self.emit(Op::AssignFields(std::mem::take(&mut targets), row));
+            }
+        }
         Ok(())
     }
 
