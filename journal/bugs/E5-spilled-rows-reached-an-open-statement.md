@@ -26,9 +26,13 @@ user's function that is not volatile.
 ## Cost
 
 Loads of those shapes are now buffered, so the bound of 1 GB on a transaction applies to them. `COPY` is affected only
-if a default or a check calls a stable function, or a trigger's function is not volatile. It then does not move its table either,
-as that would renew its snapshot.
+if a trigger's function is not volatile, or if a default or a check calls a stable function that reads the table itself.
+
+At first any stable default or check kept a `COPY` from spilling. But `pg_restore` creates checks before it loads, so a
+dump of a large table with such a check could not be restored. Now the load moves its table, even one that its transaction
+made, and keeps its first snapshot. That cannot read the new trees, so spills into them are safe. A function that first
+reads the table after the move fails with 40001.
 
 ## Test
 
-The tests in `crates/server/tests/server/spills.rs`, and `a_large_copy_keeps_one_snapshot_for_its_stable_functions` in `memory.rs` beside it.
+The tests in `crates/server/tests/server/spills.rs`, and `a_large_copy_keeps_one_snapshot_for_its_stable_functions` and the two after it in `memory.rs` beside it.

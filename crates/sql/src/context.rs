@@ -31,6 +31,8 @@ pub struct ExecState {
     /// Set by the executor while it calls a stable or immutable function, whose statements read
     /// with their caller's snapshot and may not write.
     pub pinned: Option<Snapshot>,
+    /// The table of the last `COPY`, until a stable function reads it.
+    pub(crate) unread_load: Option<Oid>,
     pub(crate) deferred: Deferred,
     pub(crate) tables_in_use: TablesInUse,
     pub(crate) paused_queries: crate::routine::PausedQueries,

@@ -175,6 +175,48 @@ async fn a_large_copy_keeps_one_snapshot_for_its_stable_functions() {
     assert_eq!(raw.query("SELECT max(seen) FROM t").await, "T, (0), SELECT 1, ready I");
 }
 
+/// Loads more than the budget under a stable check, which the default contradicts at each row unless
+/// the check keeps its first snapshot.
+async fn copy_under_a_stable_check(before: &str, condition: &str) -> (Node, Raw, String) {
+    let (node, mut raw) = small_node().await;
+    let setup = format!(
+        "CREATE TABLE marks (n int);
+         CREATE FUNCTION mark() RETURNS int LANGUAGE sql
+             AS 'INSERT INTO marks SELECT 1 WHERE NOT EXISTS (TABLE marks) RETURNING n';
+         CREATE FUNCTION allows(n int) RETURNS bool STABLE LANGUAGE plpgsql
+             AS 'BEGIN {condition} RETURN NOT EXISTS (TABLE marks); END';
+         ALTER TABLE t ADD mark int DEFAULT mark(), ADD CHECK (allows(id))"
+    );
+    assert!(!raw.query(&setup).await.contains("ERROR"));
+    assert!(!raw.query(before).await.contains("ERROR"));
+    let mut copy = vec![query("COPY t (id, pad) FROM STDIN")];
+    copy.extend((0..60_000).map(|id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes())));
+    copy.push(message(b'c', &[]));
+    let reply = raw.exchange(&copy).await;
+    (node, raw, reply)
+}
+
+#[tokio::test]
+async fn a_copy_under_a_stable_check_may_be_larger_than_the_budget() {
+    // The second is how a parallel `pg_restore` begins.
+    for before in ["BEGIN", "BEGIN; TRUNCATE t"] {
+        let (_node, mut raw, reply) = copy_under_a_stable_check(before, "").await;
+        assert_eq!(reply, "G, COPY 60000, ready T", "{before}");
+        raw.query("COMMIT").await;
+        assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (60000), SELECT 1, ready I");
+        assert_eq!(raw.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
+    }
+}
+
+#[tokio::test]
+async fn a_stable_check_cannot_begin_to_read_a_table_that_its_copy_has_moved() {
+    let late = "IF n = 59999 THEN RETURN NOT EXISTS (TABLE t); END IF;";
+    for before in ["BEGIN", "BEGIN; TRUNCATE t"] {
+        let (_node, _, reply) = copy_under_a_stable_check(before, late).await;
+        assert_eq!(reply, "G, ERROR 40001, ready E", "{before}");
+    }
+}
+
 #[tokio::test]
 async fn a_large_copy_leaves_the_generated_values_of_old_rows_alone() {
     const ROWS: usize = 4000;

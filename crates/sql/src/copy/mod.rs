@@ -175,8 +175,8 @@ async fn from_client(
     let options = Options::parse(copy, &names)?;
     let (format, header) = (options.format, options.header);
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
-    // A move would give the stable functions a new snapshot, which has the rows loaded so far.
-    let mut moves_at = (!writer.has_snapshot()).then(|| large_load::first_try(&session.cx));
+    let mut moves_at = Some(large_load::first_try(&session.cx));
+    session.cx.exec.unread_load = Some(table.oid);
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 
@@ -201,10 +201,14 @@ async fn from_client(
             if moves_at.take_if(|bytes| cx.txn.buffered_bytes() >= *bytes).is_none() {
                 continue;
             }
-            if large_load::prepare(cx, &table).await? {
+            let snapshot = writer.snapshot().cloned();
+            if large_load::prepare(cx, &table, snapshot.is_some()).await? {
                 writer.finish(cx).await?;
                 let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
                 writer = TableWriter::new(cx, &moved, &ids).await?;
+                if let Some(snapshot) = snapshot {
+                    writer.inherit(cx, snapshot, !Arc::ptr_eq(&moved, &table));
+                }
             } else {
                 moves_at = large_load::next_try(cx);
             }

@@ -38,7 +38,12 @@ pub(crate) fn next_try(cx: &Context) -> Option<usize> {
 }
 
 /// Takes the locks for [`move_table`], if the table can be moved and they are free.
-pub(crate) async fn prepare(cx: &mut Context, table: &Relation) -> Result<bool> {
+/// `has_snapshot` says that the load's stable functions read with one.
+pub(crate) async fn prepare(
+    cx: &mut Context,
+    table: &Relation,
+    has_snapshot: bool,
+) -> Result<bool> {
     let definition = table_of(table)?;
     // Triggers and foreign keys queue work for the end of the statement, which must not end early.
     let queues_work = !definition.triggers.is_empty()
@@ -49,7 +54,11 @@ pub(crate) async fn prepare(cx: &mut Context, table: &Relation) -> Result<bool> 
         cx.txn.isolation() != Isolation::ReadCommitted || cx.session.has_savepoint;
     // A rewrite fills every index, and the old rows may be why one could not be built.
     let may_fail = definition.indexes.iter().any(|index| !index.valid);
-    if queues_work || needs_old_trees || may_fail || cx.txn.owns(definition.tree) {
+    // Those functions keep their snapshot, in which they could not read the new trees.
+    let is_read = has_snapshot && cx.exec.unread_load != Some(table.oid);
+    // Under a snapshot that could read them, even the transaction's own trees take no spills.
+    let spills_already = cx.txn.owns(definition.tree) && !has_snapshot;
+    if queues_work || needs_old_trees || may_fail || is_read || spills_already {
         return Ok(false);
     }
     let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;

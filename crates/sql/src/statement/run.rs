@@ -111,6 +111,9 @@ impl Plan {
         if self.needs_snapshot {
             state.open = Some(cx.exec.open_statement());
             state.snapshot = cx.exec.pinned.clone();
+            if state.snapshot.is_some() {
+                cx.exec.unread_load.take_if(|table| self.tables.contains(table));
+            }
             if let Some(pinned) = &state.snapshot
                 && (cx.catalog.is_changed() || !cx.catalog.is_current(pinned))
             {

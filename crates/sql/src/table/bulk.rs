@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Wait};
+use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Snapshot, Wait};
 use ledgerline_value::{Result, Value, Volatility, apply_typmod};
 
 use super::long_key::{refuse_if_compressible, refuse_if_only_row_key_overflows};
@@ -26,6 +26,8 @@ pub struct TableWriter {
     row: Vec<Value>,
     state: RunState,
     in_catalog: bool,
+    /// Whether its snapshot is older than the table's trees, and so cannot read them.
+    has_older_snapshot: bool,
     _in_use: InUse,
 }
 
@@ -93,12 +95,22 @@ impl TableWriter {
             row: vec![Value::Null; table.columns.len()],
             state: RunState::default(),
             in_catalog: false,
+            has_older_snapshot: false,
             _in_use: cx.exec.tables_in_use.hold(&[table.oid]),
         })
     }
 
-    pub fn has_snapshot(&self) -> bool {
-        self.state.snapshot.is_some()
+    /// What its stable functions read with, if it has any.
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.state.snapshot.as_ref()
+    }
+
+    /// Goes on with the snapshot of an earlier writer of the same statement. `has_moved` says that the
+    /// table has been given new trees since.
+    pub fn inherit(&mut self, cx: &Context, snapshot: Snapshot, has_moved: bool) {
+        self.state.snapshot = Some(snapshot);
+        self.state.open = Some(cx.exec.open_statement());
+        self.has_older_snapshot = has_moved;
     }
 
     /// Takes values of the columns' types, and applies their modifiers. False if a trigger
@@ -118,7 +130,7 @@ impl TableWriter {
         }
         target.insert(run, &mut self.writing, row, &[]).await?;
         // No statement can be reading trees that the catalog does not name yet.
-        if !self.in_catalog || cx.exec.open_statements() == 0 {
+        if !self.in_catalog || cx.exec.open_statements() == usize::from(self.has_older_snapshot) {
             target.spill(cx).await?;
         }
         cx.breathe().await?;
