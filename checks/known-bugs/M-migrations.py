@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A migration must leave what PostgreSQL 15 leaves, or be refused. Each case of M-migrations.sql leaves something else.
 
-It prints each case that fails. CASES=M4a,M4b runs only those. ANSWERS_DSN=… runs them on that server instead, and empties
+It prints each case that fails. CASES=M10a,M10b runs only those. ANSWERS_DSN=… runs them on that server instead, and empties
 its database: on PostgreSQL 15 all pass. It needs psql and pg_dump.
 """
 import contextlib, re

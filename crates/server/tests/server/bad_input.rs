@@ -233,8 +233,8 @@ async fn a_change_that_a_view_over_a_row_type_cannot_follow_is_refused() {
     for (view, change) in [
         ("SELECT b FROM f()", "RENAME b TO c"),
         ("SELECT (m).b FROM m", "RENAME b TO c"),
-        ("SELECT *, 1 c FROM f()", "ADD c int"),
-        ("SELECT DISTINCT * FROM f()", "ADD c int"),
+        ("SELECT *, 1 c FROM f(), (SELECT) s", "ADD c int"),
+        ("SELECT DISTINCT * FROM f(), (SELECT) s", "ADD c int"),
         ("SELECT *, to_json(m) FROM m", "ADD c int"),
     ] {
         let text = format!("CREATE VIEW v AS {view}; ALTER TABLE m {change}");

@@ -11,7 +11,7 @@ use pg_query::protobuf::{ColumnRef, FuncCall};
 use super::coerce::involves_time;
 use super::scope::is_star;
 use super::{Binder, strings};
-use crate::catalog::{Namer, Oid};
+use crate::catalog::{ColumnId, Namer, Oid};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 
 /// An offset in the text that was parsed.
@@ -36,6 +36,25 @@ pub struct Choices {
     pub namesakes: BTreeSet<Location>,
     /// What each name meant, in the order of binding. Two texts that mean the same have the same list.
     pub meanings: Vec<Meaning>,
+    /// What the text reads, in terms that can be compared across DDL.
+    pub reads: Vec<Read>,
+    /// The names of the columns that each star stands for.
+    pub stars: BTreeMap<Location, Vec<String>>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Read {
+    Columns(Vec<ColId>),
+    /// It has whatever columns its relation has.
+    WholeRow,
+    /// A field that is taken by name from a value of a relation's row type.
+    Field {
+        relation: Oid,
+        column: ColumnId,
+        ty: Oid,
+    },
+    /// What a literal names.
+    Object(Oid),
 }
 
 pub struct RoutineCall {
@@ -103,6 +122,9 @@ impl Binder<'_> {
         let catalog = &self.cx.catalog;
         let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
         add_enums(ty, &mut choices.enums);
+        if let Value::Reg(oid, _) = value {
+            choices.reads.push(Read::Object(*oid));
+        }
         match value {
             Value::Reg(..) if *ty == Type::RegClass => {
                 choices.class_literals.insert(location);
@@ -131,11 +153,27 @@ impl Binder<'_> {
         let meant = mention(qualifier);
         let by_name_alone = qualifier.last().and_then(|name| mention(&[name]));
         let Some(choices) = self.choices() else { return };
-        choices
-            .meanings
-            .push(Meaning::Columns(ColumnSet::default().and_read_by(found).iter().collect()));
+        let found: Vec<_> = found.into_iter().collect();
+        let is_whole_row = matches!(found[..], [row] if row.is_whole_row());
+        let columns: Vec<_> = ColumnSet::default().and_read_by(found).iter().collect();
+        choices.meanings.push(Meaning::Columns(columns.clone()));
+        choices.reads.push(if is_whole_row { Read::WholeRow } else { Read::Columns(columns) });
         choices.qualifiers.extend(meant.map(|meant| (reference.location, meant)));
         choices.namesakes.extend(meant.filter(|_| meant != by_name_alone));
+    }
+
+    /// Call when a field is taken from a value by its name.
+    pub(super) fn note_named_field(&mut self, row_type: &Type, name: &str) {
+        self.note_field(row_type, name, None);
+        let catalog = &self.cx.catalog;
+        let Some(choices) = self.choices() else { return };
+        let definition = catalog.type_definition(row_type.oid());
+        if let Some(relation) = definition.and_then(|it| catalog.relation(it.oid()))
+            && let Some(column) = relation.column_id(name)
+        {
+            let ty = relation.columns[column].ty.oid();
+            choices.reads.push(Read::Field { relation: relation.oid, column, ty });
+        }
     }
 
     /// Call once a level has all its items. Relations of one name may stand in it, if their schemas differ.

@@ -326,7 +326,7 @@ impl Binder<'_> {
             value = match inner(step)? {
                 NodeEnum::AIndices(_) => self.subscript(value, &subscripts)?,
                 NodeEnum::String(name) => {
-                    self.note_field(&value.ty, &name.sval, None);
+                    self.note_named_field(&value.ty, &name.sval);
                     field_of(&value, &name.sval).ok_or_else(|| no_field(&value.ty, &name.sval))?
                 }
                 _ => return Err(SqlError::unsupported("row expansion via \"*\" here")),

@@ -26,7 +26,7 @@ mod write;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-pub use choices::{Choices, Location, RoutineCall};
+pub use choices::{Choices, Location, Read, RoutineCall};
 pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, error};
@@ -204,6 +204,12 @@ impl<'a> Binder<'a> {
     /// Checks no privileges.
     pub fn trusted(mut self) -> Binder<'a> {
         (self.reader, self.path) = (None, stored::path());
+        self
+    }
+
+    /// For SQL that is only examined, on behalf of a role that need not be allowed to run it.
+    pub fn calling_anything(mut self) -> Binder<'a> {
+        self.checks_execute = false;
         self
     }
 

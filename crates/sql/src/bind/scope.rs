@@ -342,6 +342,10 @@ impl Binder<'_> {
         self.count_nodes(columns.len())?;
         self.note_references(columns.iter().map(|(_, column)| column));
         self.note_column(reference, columns.iter().map(|(_, column)| column));
+        if let Some(choices) = self.choices() {
+            let names = columns.iter().map(|(name, _)| name.clone());
+            choices.stars.insert(reference.location, names.collect());
+        }
         Ok(columns)
     }
 

@@ -247,7 +247,22 @@ pub(super) async fn set_type(
         rewrite::rewrite(cx, &old, table, Some((id, &conversion))).await?;
     }
     cx.save(table.clone()).await?;
+    if !rewrites && old.columns[id].ty != table.columns[id].ty {
+        recheck_checks(cx, table, id).await?;
+    }
     recheck_foreign_keys(cx, table, id, rewrites).await
+}
+
+/// The values are the same, but a check may make something else of them in their new type.
+async fn recheck_checks(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {
+    for check in &table_of(table)?.checks {
+        if check.validated && check.expression.columns.contains(&id) {
+            let validate =
+                async |cx: &mut Context| constraint::validate_check(cx, table, check).await;
+            cx.as_owner(table.owner, validate).await?;
+        }
+    }
+    Ok(())
 }
 
 /// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
@@ -290,6 +305,12 @@ fn keeps_its_bytes(old: &Column, new: &Column) -> bool {
 /// Checks that what reads a column still makes sense with its new type.
 fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Result<()> {
     let retyped = table.clone();
+    for expression in table.expressions_mut() {
+        let calls_a_routine = expression.uses.iter().any(|oid| cx.catalog.function(*oid).is_some());
+        if calls_a_routine && expression.columns.contains(&id) {
+            *expression = stored::choose_again(cx, expression, &retyped)?;
+        }
+    }
     let column = &retyped.columns[id];
     let rebind = |stored: &StoredSql| stored::rebind(cx, stored, (Some(&retyped), None));
     if let Some(default) = column.default.as_ref().filter(|_| column.identity.is_none())

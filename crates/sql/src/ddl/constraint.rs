@@ -107,7 +107,11 @@ async fn add_check(
     Ok(())
 }
 
-async fn validate_check(cx: &mut Context, table: &Relation, check: &Check) -> Result<()> {
+pub(super) async fn validate_check(
+    cx: &mut Context,
+    table: &Relation,
+    check: &Check,
+) -> Result<()> {
     let scalar = Scalar::new(cx, &bind_stored(cx, table, &check.expression)?, Vec::new());
     let violation = error!(
         CHECK_VIOLATION,

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, index, rewrite, sequence, target, view_rows};
+use super::{extension, index, rewrite, sequence, stored, target, view_rows};
 use crate::catalog::{Column, Oid, Privileges, Relation};
 use crate::session::Severity;
 use crate::{Command, Context, EngineResult, routine};
@@ -155,17 +155,24 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
             view_rows::confirm_dependent(&cx.catalog, view, table, &doomed)?;
         }
     }
+    let mut changes_a_table = false;
     for item in &doomed {
         if let Item::Column(table, id) = *item
             && !doomed.contains(&Item::Relation(table))
         {
             index::refuse_if_on_whole_row(cx, &cx.draft(table)?, Some(id))?;
+            changes_a_table = true;
         }
     }
     if !cascaded.is_empty() {
         report(cx, &targets, &cascaded, cascade)?;
     }
-    remove_all(cx, doomed).await
+    let before = changes_a_table.then(|| cx.catalog.clone());
+    remove_all(cx, doomed).await?;
+    match before {
+        Some(before) => stored::follow_changes(cx, &before).await,
+        None => Ok(()),
+    }
 }
 
 /// The same with `CASCADE`, for what no client asked to drop.

@@ -117,7 +117,7 @@ pub(super) fn type_for_cast(namer: &Namer, ty: &Type) -> String {
     }
 }
 
-fn name(text: &str) -> Node {
+pub(super) fn name(text: &str) -> Node {
     Node { node: Some(NodeEnum::String(protobuf::String { sval: text.to_owned() })) }
 }
 

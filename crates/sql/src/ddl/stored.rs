@@ -10,7 +10,7 @@ use pg_query::protobuf::{Node, a_const};
 use super::deparse::deparse_expression;
 use super::pin::{confirm_same, pin, type_for_cast};
 use super::syntax::required;
-use super::{bound_body, view, view_rows};
+use super::{bound_body, meaning, view, view_rows};
 use crate::bind::{Binder, Choices};
 use crate::catalog::mentions::{self, Kind};
 use crate::catalog::{
@@ -113,6 +113,18 @@ pub(super) fn rebind(
 ) -> Result<Scalar> {
     let binder = Binder::new(cx, &[], variables).storing().for_stored_sql(&stored.uses);
     Scalar::compile_over(cx, binder, &parse_expression(&stored.sql)?, table, "a stored expression")
+}
+
+/// Has each call of a user's function choose among its overloads again, as the types in `table` now are.
+pub(super) fn choose_again(
+    cx: &Context,
+    stored: &StoredSql,
+    table: &Relation,
+) -> Result<StoredSql> {
+    let (node, binder) = (parse_expression(&stored.sql)?, Binder::new(cx, &[], None).trusted());
+    let scalar =
+        Scalar::compile_over(cx, binder.storing(), &node, Some(table), "a stored expression")?;
+    expression(cx, &node, &scalar, Some(table))
 }
 
 /// A CHECK or an index's predicate.
@@ -271,5 +283,5 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
             cx.save(new).await?;
         }
     }
-    Ok(())
+    meaning::confirm_kept(cx, before).await
 }

@@ -97,7 +97,7 @@ fn trigger_function(cx: &Context, Name { schema, name }: Name) -> Result<Oid> {
 }
 
 /// `old` and `new`, of one row type.
-struct Versions(Type);
+pub(super) struct Versions(pub Type);
 
 impl Variables for Versions {
     fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {

@@ -86,6 +86,11 @@ pub(super) fn define(
     }
     let columns = columns_of_query(&plan, aliases)?;
     let choices = required(&plan.choices)?;
+    if !required(&plan.references)?.row_types().is_empty()
+        && let Some(expanded) = view_rows::without_stars(query, choices)
+    {
+        return define(cx, &expanded, aliases);
+    }
     let mut pinned = pin(cx, query, choices)?;
     alias_namesakes(&mut pinned, choices)?;
     let uses = stored::all_uses(&plan.uses, choices);

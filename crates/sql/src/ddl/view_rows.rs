@@ -4,17 +4,19 @@
 //! a subquery. A row type has no name in the text to replace. So a change that would give such a
 //! view another meaning is refused.
 
+use std::collections::BTreeSet;
+
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
-use pg_query::protobuf::Node;
+use pg_query::protobuf::{Node, ResTarget};
 
 use super::dependency::Item;
-use super::syntax::required;
+use super::pin;
 use super::view::may_read;
-use crate::bind::References;
-use crate::catalog::mentions::{self, Kind, Mention};
+use crate::bind::{Choices, References};
+use crate::catalog::mentions::{self, Kind, Mention, with_walk_stack};
 use crate::catalog::{Catalog, Oid, Relation, View, ViewSource};
-use crate::parse::{Mode, parse};
+use crate::parse::Mode;
 
 /// What each relation looks like now whose row type the query takes fields from.
 pub(super) fn sources(catalog: &Catalog, references: &References) -> Vec<ViewSource> {
@@ -103,12 +105,11 @@ pub(super) fn confirm_unaffected(view: &View, before: &Catalog, after: &Catalog)
         let mut mentions = mentions::find(&view.original, Mode::Statements)?;
         mentions.retain(|mention| mention.kind == Kind::Column && !mention.is_whole_row);
         let count = |name: &str| mentions.iter().filter(|mention| mention.name() == name).count();
-        let stars_can_grow = count("*") == 0 || count("*") == 1 && ends_with_star(&view.original)?;
         for (id, column) in now.live_columns() {
             let is_affected = match source.columns.iter().find(|(old, _)| *old == id) {
                 Some((_, old)) if *old == column.name => false,
                 Some(_) => source.read.contains(&id) || count(&column.name) > 0,
-                None => !stars_can_grow || count(&column.name) > 0,
+                None => count("*") > 0 || count(&column.name) > 0,
             };
             if is_affected {
                 return Err(refusal(now));
@@ -118,27 +119,38 @@ pub(super) fn confirm_unaffected(view: &View, before: &Catalog, after: &Catalog)
     Ok(())
 }
 
-/// Whether it is `SELECT …, * FROM function(…)`. A new field is then only one more output at the
-/// end, which the view leaves out.
-fn ends_with_star(sql: &str) -> Result<bool> {
-    let statement = parse(sql)?.pop();
-    let NodeEnum::SelectStmt(select) = &required(&statement)?.node else { return Ok(false) };
-    let is_star = |node: &Node| match &node.node {
-        Some(NodeEnum::ColumnRef(reference)) => {
-            matches!(reference.fields.last(), Some(Node { node: Some(NodeEnum::AStar(_)) }))
-        }
-        _ => false,
+/// `SELECT …, * FROM function(…)` with the names of the columns in place of its stars, which would
+/// grow with the function's row type. `None` for any other query.
+pub(super) fn without_stars(query: &NodeEnum, choices: &Choices) -> Option<NodeEnum> {
+    let NodeEnum::SelectStmt(select) = query else { return None };
+    let [Node { node: Some(NodeEnum::RangeFunction(_)) }] = &select.from_clause[..] else {
+        return None;
     };
-    let last_is_star = matches!(
-        select.target_list.last(),
-        Some(Node { node: Some(NodeEnum::ResTarget(last)) }) if last.val.as_deref().is_some_and(is_star)
-    );
-    let reads_one_function = matches!(
-        &select.from_clause[..],
-        [Node { node: Some(NodeEnum::RangeFunction(from)) }] if from.functions.len() == 1 && !from.ordinality
-    );
-    Ok(last_is_star
-        && reads_one_function
-        && select.distinct_clause.is_empty()
-        && select.group_clause.is_empty())
+    let star = |target: &Node| {
+        let NodeEnum::ResTarget(target) = target.node.as_ref()? else { return None };
+        let NodeEnum::ColumnRef(reference) = target.val.as_ref()?.node.as_ref()? else {
+            return None;
+        };
+        let names = choices.stars.get(&reference.location)?;
+        let are_distinct = names.iter().collect::<BTreeSet<_>>().len() == names.len();
+        let is_star = matches!(reference.fields.last()?.node, Some(NodeEnum::AStar(_)));
+        (are_distinct && is_star).then(|| (reference.clone(), names))
+    };
+    select.target_list.iter().find_map(star)?;
+    let mut expanded = with_walk_stack(query.encoded_len(), || select.clone());
+    for target in std::mem::take(&mut expanded.target_list) {
+        let Some((reference, names)) = star(&target) else {
+            expanded.target_list.push(target);
+            continue;
+        };
+        for name in names {
+            let mut column = reference.clone();
+            column.fields.pop();
+            column.fields.push(pin::name(name));
+            let val = Some(Box::new(Node { node: Some(NodeEnum::ColumnRef(column)) }));
+            let target = ResTarget { val, ..Default::default() };
+            expanded.target_list.push(Node { node: Some(NodeEnum::ResTarget(Box::new(target))) });
+        }
+    }
+    Some(NodeEnum::SelectStmt(expanded))
 }

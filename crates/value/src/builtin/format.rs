@@ -9,7 +9,8 @@ use super::{Args, Registry, out_of_range};
 use crate::value::check_size;
 use crate::{Context, Result, Value, bail, error, wire};
 
-/// The key words that cannot be used bare as every kind of name.
+/// The key words that cannot be used bare as every kind of name: PostgreSQL 15's, and `system_user`,
+/// which our later parser reserves.
 const KEYWORDS: &str = "\
     all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
     boolean both case cast char character check coalesce collate collation column concurrently \
@@ -20,10 +21,10 @@ const KEYWORDS: &str = "\
     isnull join lateral leading least left like limit localtime localtimestamp national natural \
     nchar none normalize not notnull null nullif numeric offset on only or order out outer \
     overlaps overlay placing position precision primary real references returning right row \
-    select session_user setof similar smallint some substring symmetric table tablesample then \
-    time timestamp to trailing treat trim true union unique user using values varchar variadic \
-    verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest \
-    xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
+    select session_user setof similar smallint some substring symmetric system_user table \
+    tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement xmlexists \
+    xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
 pub(super) fn register(r: &mut Registry) {
     r.scalar("quote_ident(text) text", |_, a| Ok(quote_ident(a.str(0)?).into()));

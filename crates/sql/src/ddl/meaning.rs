@@ -1,0 +1,174 @@
+//! The last guard of stored SQL: DDL is refused unless all that it touched still binds, and means the same.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_value::{Result, SqlError, state};
+
+use super::dependency::Item;
+use super::syntax::required;
+use super::trigger::Versions;
+use crate::bind::{Binder, Read};
+use crate::catalog::{Catalog, Namer, Object, Oid, StoredSql};
+use crate::parse::{parse, parse_expression};
+use crate::session::is_refusal;
+use crate::statement::compile_bound;
+use crate::{Context, Scalar, Variables};
+
+/// What a step from one catalog to another did that stored SQL could notice.
+#[derive(Default)]
+struct Changes {
+    objects: BTreeSet<Oid>,
+    /// The names that were given up. A literal such as `'t'::regtype` is found by these alone.
+    names: Vec<String>,
+    /// Whether any object or column has a new name.
+    renames: bool,
+}
+
+impl Changes {
+    fn between(before: &Catalog, after: &Catalog) -> Changes {
+        let mut changes = Changes::default();
+        for old in before.objects() {
+            let Some(new) = after.object(old.oid()) else { continue };
+            let is_renamed = name(old) != name(new);
+            let is_reshaped = match (old, new) {
+                (Object::Relation(old), Object::Relation(new)) if !Arc::ptr_eq(old, new) => {
+                    let mut pairs = old.columns.iter().zip(&new.columns);
+                    changes.renames |= pairs.any(|(old, new)| old.name != new.name && !new.dropped);
+                    let columns = old.columns.iter().map(|it| (&it.name, &it.ty));
+                    !columns.eq(new.columns.iter().map(|it| (&it.name, &it.ty)))
+                }
+                (Object::Function(_), _) => old.types() != new.types(),
+                _ => false,
+            };
+            changes.objects.extend((is_renamed || is_reshaped).then_some(old.oid()));
+            if is_renamed {
+                changes.renames = true;
+                // A literal doubles the quotes in a name.
+                changes.names.extend(name(old).1.split(['"', '\'', '\\']).next().map(Into::into));
+            }
+        }
+        changes
+    }
+
+    fn touch(&self, stored: &StoredSql) -> bool {
+        let mut literals = stored.sql.split('\'').skip(1);
+        stored.uses.iter().any(|oid| self.objects.contains(oid))
+            || literals.any(|text| self.names.iter().any(|name| text.contains(name)))
+    }
+}
+
+/// With the schema, for what lives in one.
+fn name(object: &Object) -> (Option<Oid>, &str) {
+    match object {
+        Object::Database(it) => (None, &it.name),
+        Object::Schema(it) => (None, &it.name),
+        Object::Role(it) => (None, &it.name),
+        Object::Relation(it) => (Some(it.schema), &it.name),
+        Object::Function(it) => (Some(it.schema), &it.name),
+        Object::Enum(it) => (Some(it.schema), &it.name),
+    }
+}
+
+/// All of an object's stored SQL but a routine's body, each text with the part that holds it.
+fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
+    let (oid, mut all) = (object.oid(), Vec::new());
+    if let Object::Function(function) = object {
+        let defaults = function.parameters.iter().filter_map(|it| it.default.as_ref());
+        all.extend(defaults.map(|it| (Item::Function(oid), it)));
+    }
+    let Object::Relation(relation) = object else { return all };
+    all.extend(relation.definition().map(|view| (Item::Relation(oid), &view.query)));
+    for (id, column) in relation.live_columns() {
+        let item = if column.generated { Item::Column(oid, id) } else { Item::Default(oid, id) };
+        all.extend(column.default.as_ref().map(|it| (item, it)));
+    }
+    let Some(table) = relation.table() else { return all };
+    all.extend(table.checks.iter().map(|it| (Item::Check(oid, it.oid), &it.expression)));
+    for index in table.all_indexes() {
+        all.extend(index.expressions().map(|it| (Item::Index(oid, index.oid), it)));
+    }
+    for trigger in &table.triggers {
+        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
+    }
+    all
+}
+
+/// The part of a text's meaning that no DDL may change.
+#[derive(PartialEq)]
+struct Sense {
+    reads: Vec<Read>,
+    /// The types of a query's outputs.
+    outputs: Vec<Oid>,
+}
+
+fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
+    let table = item.relation().and_then(|oid| cx.catalog.relation(oid)).map(|it| &**it);
+    let versions =
+        table.filter(|_| matches!(item, Item::Trigger(..))).map(|it| Versions(it.row_type()));
+    let variables = versions.as_ref().map(|it| it as &dyn Variables);
+    let binder = Binder::new(cx, &[], variables).describing().calling_anything();
+    let binder = binder.for_stored_sql(&stored.uses);
+    if let Item::Relation(_) = item {
+        let plan = compile_bound(cx, binder, &required(&parse(&stored.sql)?.pop())?.node)?;
+        let mut reads = required(&plan.choices)?.reads.clone();
+        // A query numbers its columns afresh, and `view.rs` keeps them from changing places.
+        reads.retain(|read| !matches!(read, Read::Columns(_) | Read::WholeRow));
+        let outputs = plan.columns.iter().flatten().map(|column| column.ty.oid()).collect();
+        return Ok(Sense { reads, outputs });
+    }
+    let row = table.filter(|_| !matches!(item, Item::Trigger(..) | Item::Default(..)));
+    let node = parse_expression(&stored.sql)?;
+    let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
+    Ok(Sense { reads: required(&scalar.choices)?.reads.clone(), outputs: Vec::new() })
+}
+
+/// Whether the error speaks of the moment, as a cancel does, and not of the text.
+fn is_passing(error: &SqlError) -> bool {
+    is_refusal(error) && error.state != state::FEATURE_NOT_SUPPORTED
+}
+
+/// Call once stored SQL has been brought up to date with all that was done since `before`.
+pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
+    let after = cx.catalog.clone();
+    let changes = Changes::between(before, &after);
+    if changes.objects.is_empty() {
+        return Ok(());
+    }
+    for object in after.objects() {
+        let oid = object.oid();
+        let mut earlier = before.object(oid).map(texts).unwrap_or_default();
+        for (item, new) in texts(object) {
+            let Some(at) = earlier.iter().position(|(it, _)| *it == item) else { continue };
+            let (_, old) = earlier.remove(at);
+            // A view's own columns are no part of its query.
+            let is_query = item == Item::Relation(oid);
+            let is_on_changed = changes.objects.contains(&oid) && !is_query;
+            if !is_on_changed && !changes.touch(new) {
+                continue;
+            }
+            cx.breathe().await?;
+            let was = match cx.with_catalog(before.clone(), |cx| sense(cx, item, old)) {
+                Err(error) if is_passing(&error) => return Err(error),
+                // What is broken already must not keep DDL from mending it.
+                Err(_) => continue,
+                Ok(was) => was,
+            };
+            // Only `SET DEFAULT` and a column's new type change an expression's text otherwise.
+            let is_redefined = !changes.renames && !is_query && old.sql != new.sql;
+            let why = match sense(cx, item, new) {
+                Ok(is) if is == was || is_redefined => continue,
+                Ok(_) => "It would mean something else.".to_owned(),
+                Err(error) if is_passing(&error) => return Err(error),
+                Err(error) => format!("It would fail: {}.", error.message),
+            };
+            let what = item.describe(&Namer::qualifying(before));
+            return Err(SqlError::unsupported(format_args!("changing what {what} refers to"))
+                .with_detail(why)
+                .with_hint(
+                    "Drop that first, and create it again afterwards, in one transaction.",
+                ));
+        }
+    }
+    Ok(())
+}
