@@ -41,12 +41,6 @@ alter table transfer alter src type int using src::int, alter dst type int using
 select * from transfer;
 -- expect: 1|2
 
--- case Q16: pg_catalog's place in the search path is ignored for functions, as when tests fix the clock
-create function public.now() returns timestamptz language sql as $$ select timestamptz '2001-01-01 00:00+00' $$;
-set search_path = public, pg_catalog;
-select extract(year from now()) = 2001;
--- expect: t
-
 -- case Q23a: A parameter BETWEEN two columns of different types
 create table rate (starts date, ends timestamp); insert into rate values ('2024-01-01', '2024-02-01');
 prepare on_day as select count(*) from rate where $1 between starts and ends;
@@ -76,9 +70,4 @@ select g(1);
 create function f() returns int[] language plpgsql as $$ declare a int[] := '{1,2,3}'; begin a[2:3] := '{8,9}'; return a; end $$;
 select f();
 -- expect: {1,8,9}
--- also: ERROR 0A000
-
--- case Q25: The parser, a later version's, reads \v as a vertical tab
-select ascii(E'\v');
--- expect: 118
 -- also: ERROR 0A000

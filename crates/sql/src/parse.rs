@@ -75,6 +75,7 @@ pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
 fn parse_here(sql: &str, mode: Mode) -> Result<ParseResult> {
     let mut reservation = Reservation::for_parsing(sql)?;
     check_numbers(sql)?;
+    check_escapes(sql)?;
     reservation.add_copies(multiple_assignment::check_copies(sql)?)?;
     let stack = (LEAST_STACK + sql.len() * STACK_PER_BYTE).min(MOST_STACK);
     stacker::maybe_grow(stack, MOST_STACK, || pure(|| raw_parse(sql, mode)))
@@ -95,6 +96,24 @@ fn check_numbers(sql: &str) -> Result<()> {
         {
             let message = format!("trailing junk after numeric literal at or near \"{text}\"");
             return Err(SqlError::new(state::SYNTAX_ERROR, message).at(token.start));
+        }
+    }
+    Ok(())
+}
+
+/// It also reads `E'\v'` as a vertical tab, where PostgreSQL 15 reads a `v`.
+fn check_escapes(sql: &str) -> Result<()> {
+    if !sql.contains("\\v") {
+        return Ok(());
+    }
+    for token in pg_query::scan_tokens(sql).unwrap_or_default() {
+        let text = sql.get(token.start as usize..token.end as usize).unwrap_or_default();
+        if token.token() == Token::Sconst
+            && text.starts_with(['e', 'E'])
+            && text.split("\\\\").any(|part| part.contains("\\v"))
+        {
+            let hint = "Write v for the letter, or \\013 for a vertical tab.";
+            return Err(SqlError::unsupported("the escape \\v").with_hint(hint).at(token.start));
         }
     }
     Ok(())

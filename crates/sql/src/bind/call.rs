@@ -272,6 +272,12 @@ impl Binder<'_> {
                 defaults: params.len() - order.len(),
                 ..Signature::new(types, returns)
             };
+            if schema.is_empty() && self.path.before_builtins().contains(&function.schema) {
+                candidates.retain(|(callee, other)| {
+                    !matches!(callee, Some(Callee::Builtin(_) | Callee::System(_)))
+                        || other.params.get(..args.len()) != signature.params.get(..args.len())
+                });
+            }
             candidates.push((Some(Callee::Routine(function, order)), Cow::Owned(signature)));
         }
 
@@ -369,7 +375,7 @@ impl Binder<'_> {
         if let ([row], "") = (&args[..], schema)
             && let Some(field) = field_of(row, name)
         {
-            self.note_field(&row.ty, name, None);
+            self.note_named_field(&row.ty, name);
             return Ok(Some(field));
         }
         match (args.pop(), self.cx.catalog.find_type(&self.path, schema, name)?) {

@@ -98,7 +98,7 @@ impl Catalog {
 
     /// The stored objects that `object` names, once for each mention. It must cover every edge of
     /// `ddl/dependency.rs`, and all that keeps a role from being dropped.
-    pub(super) fn references(&self, object: &Object) -> Vec<Oid> {
+    pub(crate) fn references(&self, object: &Object) -> Vec<Oid> {
         let types = object.types().into_iter().filter_map(|ty| self.type_definition(ty.oid()));
         let mut named: Vec<Oid> = types.map(Object::oid).collect();
         match object {

@@ -38,6 +38,11 @@ impl SearchPath {
         let implicit = self.temporary.into_iter().chain([PG_CATALOG]);
         implicit.filter(|schema| !self.schemas.contains(schema)).chain(self.schemas.iter().copied())
     }
+
+    /// The schemas that the setting puts before `pg_catalog`, whose names hide the built-in ones.
+    pub fn before_builtins(&self) -> &[Oid] {
+        &self.schemas[..self.schemas.iter().position(|it| *it == PG_CATALOG).unwrap_or(0)]
+    }
 }
 
 /// The names in one schema.

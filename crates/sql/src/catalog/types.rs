@@ -161,6 +161,14 @@ impl Catalog {
     pub fn find_type(&self, path: &SearchPath, schema: &str, name: &str) -> Result<Option<Type>> {
         if schema.is_empty() || schema == self.schema_name(PG_CATALOG) {
             if let Some(ty) = Type::from_name(name) {
+                let hides = |&it: &Oid| {
+                    self.enum_in(it, name).is_some()
+                        || self.class_in(it, name).is_some_and(|oid| self.relation(oid).is_some())
+                };
+                if schema.is_empty() && path.before_builtins().iter().any(hides) {
+                    let what = format_args!("hiding the built-in type {name} by the search path");
+                    return Err(SqlError::unsupported(what).with_hint("Give the type its schema."));
+                }
                 return Ok(Some(ty));
             }
             if REFUSED_TYPES.split_whitespace().any(|refused| refused == name) {

@@ -32,6 +32,13 @@ impl Context {
 
     async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
+        // A session outlives its role. Every other role that DDL uses is looked up by name.
+        for role in [self.path.role, self.session.settings.session_role] {
+            if self.catalog.role(role).is_none() && self.catalog.references(&object).contains(&role)
+            {
+                bail!(UNDEFINED_OBJECT, "role with OID {role} does not exist");
+            }
+        }
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
