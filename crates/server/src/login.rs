@@ -40,7 +40,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Door {
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
-    /// Makes up a steady salt for each name that is no role's.
+    /// Makes up a steady salt for each name that is no role's, if the volume has no key for that.
     decoy_key: RandomState,
     last_warning: Mutex<Option<Instant>>,
 }
@@ -81,13 +81,20 @@ impl Door {
     }
 
     /// A role that does not exist fails as late, and in the same way, as a wrong password.
-    fn secret(&self, user: &str, verifier: Option<ScramVerifier>) -> ScramSecret {
+    fn secret(
+        &self,
+        session: &Session,
+        user: &str,
+        verifier: Option<ScramVerifier>,
+    ) -> ScramSecret {
+        let own_salt = || {
+            (0..2).flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes()).collect()
+        };
+        let decoy_salt = session.decoy_salt(user).map_or_else(own_salt, Vec::from);
         let ScramVerifier { iterations, salt, stored_key, server_key } =
             verifier.unwrap_or_else(|| ScramVerifier {
                 iterations: SCRAM_ITERATIONS as u32,
-                salt: (0..2)
-                    .flat_map(|half| self.decoy_key.hash_one((half, user)).to_le_bytes())
-                    .collect(),
+                salt: decoy_salt,
                 stored_key: rand::random(),
                 server_key: rand::random(),
             });
@@ -241,7 +248,7 @@ impl Visitor {
             session.verifier(&startup.user).await
         };
         let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
-        let secret = shared.door.secret(&startup.user, verifier);
+        let secret = shared.door.secret(&session, &startup.user, verifier);
         if !self.authenticate(shared.door.scram.clone(), secret).await? {
             home.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
             shared.door.warn_of_failure(peer);

@@ -4,8 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use ledgerline_host::real::crypto_provider;
 use ledgerline_server::Tls;
+use postgres_protocol::message::frontend;
 use rustls::pki_types::PrivateKeyDer;
 
 use crate::node::{Node, code, connect, psql, until};
@@ -34,6 +36,28 @@ async fn only_a_login_role_with_its_password_gets_in() {
     let settings = "SELECT concat_ws(' ', current_user, current_setting('lock_timeout'), current_setting('search_path'))";
     assert_eq!(teller.query_one(settings, &[]).await.unwrap().get::<_, &str>(0), "teller 3s a,b");
     assert_eq!(node.server.stats().failed_logins, 3);
+}
+
+#[tokio::test]
+async fn nodes_agree_on_the_salt_of_a_role_that_does_not_exist() {
+    let salt = async |node: &Node, user: &str| {
+        let (mut raw, mut out) = (Raw::connect(node.server.local_addr()).await, BytesMut::new());
+        frontend::startup_message([("user", user), ("database", "ledgerline")], &mut out).unwrap();
+        frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut out).unwrap();
+        raw.send(&out).await;
+        raw.next().await.unwrap();
+        let challenge = String::from_utf8(raw.next().await.unwrap().1[4..].to_vec()).unwrap();
+        challenge.split_once(",s=").unwrap().1.to_owned()
+    };
+    let writer = Node::writer();
+    writer.client().await;
+    let replica = writer.replica();
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
+    let absent = salt(&writer, "absent").await;
+    assert_eq!(absent, salt(&replica, "absent").await);
+    assert_eq!(absent.len(), salt(&writer, "admin").await.len());
+    assert_ne!(absent, salt(&writer, "other").await);
+    assert_ne!(absent, salt(&Node::writer(), "absent").await);
 }
 
 #[tokio::test]

@@ -47,6 +47,10 @@ pub struct Database {
     pub owner: Oid,
     pub acl: Acl,
     pub comment: Option<String>,
+    /// The secret from which every node makes up the same salt for a name that has no password.
+    /// Volumes that an earlier build made have none.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub decoy_key: Option<[u8; 32]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -237,6 +237,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         comment: None,
         default_grants: Vec::new(),
         settings: Vec::new(),
+        decoy_key: Some(rand::random()),
     };
     for object in [Object::from(superuser), Schema::public().into(), database.into()] {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail};
+use ring::hmac;
 
 use super::settings::table::REPORTED;
 use super::{Block, Node, Session, Severity, State};
@@ -47,6 +48,12 @@ impl Session {
         self.cx.roll_back();
         refreshed?;
         Ok(self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone()))
+    }
+
+    /// What to show a stranger as the salt of a name that has no password. Call after [`Session::verifier`].
+    pub fn decoy_salt(&self, user: &str) -> Option<[u8; 16]> {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.cx.catalog.database().decoy_key?);
+        hmac::sign(&key, user.as_bytes()).as_ref().first_chunk().copied()
     }
 
     /// Call once the client has proved that it is `user`.

@@ -1,0 +1,19 @@
+# X13: a stranger could tell which roles exist
+
+## How it showed
+Two nodes offered the same SCRAM salt for a real role, and different ones for any other name.
+
+## Cause
+Each process drew its own key for the made-up salts.
+
+## Fix
+A new volume gets a random `decoy_key` in its catalog, and a made-up salt is the HMAC of the name under that. The key is not derived
+from a password's verifier, since the salts would then let a stranger test guesses of that password at home.
+
+A volume that an earlier build made has no key, and behaves as before until it is dumped and restored.
+
+## Cost
+The catalog's `Database` has a new field, which new volumes store at once. The wire version was already raised for such fields.
+
+## Test
+`nodes_agree_on_the_salt_of_a_role_that_does_not_exist` in `crates/server/tests/server/login.rs`.
