@@ -23,6 +23,9 @@ Three of the voters so chosen may all lack a commit, where one holds a seat that
 
 The folder of a node that is declared lost is skipped if it cannot be read, or has no assignment.
 
+One doubt remains. If all that is left of a group names a disk that was emptied earlier, nothing shows whether that disk had been
+replaced. Its node must be declared lost, and with a zone and another node that takes `--stopped-together`.
+
 ## Test
 `the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice`, in `crates/sim/tests/scenarios/seeds.rs`,
 stops random seeds after their faults, and rebuilds without each zone and node in turn. Each result must seat every commit, and

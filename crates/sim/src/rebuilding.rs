@@ -67,6 +67,7 @@ async fn phases(chaos: &Chaos) {
         let is_left = |it: &&Witness| gone.iter().all(|node| node.name() != it.description.name);
         let left = Vec::from_iter(witnesses.iter().filter(is_left).cloned());
         let lost = declare_lost(world, &left);
+        check_no_word_is_needed(world, &left, &lost);
         check_commits_are_seated(world, &left, &lost);
         fleets.push((left, lost));
     }
@@ -117,6 +118,20 @@ fn declare_lost(world: &World, left: &[Witness]) -> Vec<LostNode> {
         let mut node = lost_node(nodes.iter().find(is_missed).expect("it is some node's disk"));
         node.address = address.map_or(node.address, str::to_owned);
         lost.push(node);
+    }
+}
+
+/// The rebuild may ask for an operator's word only about a node that it cannot tell from a lost one:
+/// it has yet to be given a disk or an assignment, or an earlier disk of its own may have had a seat.
+fn check_no_word_is_needed(world: &World, left: &[Witness], lost: &[LostNode]) {
+    let looks_lost = |node: &LostNode| {
+        let disks = world.referee().disks_of(&node.name).len();
+        let witness = left.iter().find(|it| it.description.name == node.name);
+        disks == 0 || witness.is_some_and(|it| it.description.assignment.is_none() || disks > 1)
+    };
+    if let Err(refusal) = check_fleet(left, lost, [], false) {
+        let is_excused = lost.iter().any(looks_lost);
+        ensure!(is_excused, Progress, "no rebuild without {lost:?}: {refusal}");
     }
 }
 

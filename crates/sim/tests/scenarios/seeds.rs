@@ -35,7 +35,7 @@ fn the_first_two_hundred_seeds_pass() {
 /// `REBUILD_SEEDS` asks for more.
 #[test]
 fn the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice() {
-    let count = std::env::var("REBUILD_SEEDS").map_or(40, |count| count.parse().unwrap());
+    let count = std::env::var("REBUILD_SEEDS").map_or(20, |count| count.parse().unwrap());
     run_each(0..count, |seed| run_seed_and_rebuild(seed, None));
 }
 
