@@ -9,8 +9,11 @@ A newcomer is seated once it has reached its group's last slice. In a group with
 six seats went to the empty folders.
 
 ## Fix
-No seat of an empty group changes hands while some group that has pages has no voter that answers. If those copies never
-return, the volume is lost whatever becomes of its empty groups.
+No seat of an empty group changes hands while some group that has pages has fewer than four voters that answer. At first the rule
+applied only if none answered. But nodes are restarted one after another, and the first seats then moved before the last node had fallen silent.
+
+## Cost
+After the loss of a zone and a node, empty groups get their fourth copy only once the groups with pages have theirs.
 
 ## Test
-`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks`, in `crates/sim/tests/scenarios/disks.rs`.
+`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the test after it, in `crates/sim/tests/scenarios/disks.rs`.

@@ -9,6 +9,7 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::history::Cut;
+use crate::layout::WRITE_QUORUM;
 use crate::message::{Ask, CatchUp};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
@@ -118,10 +119,12 @@ impl Holder {
                 let recent = self.recent.front().unwrap_or(target);
                 // Any disk has all of an empty group, so a fleet that has started on the wrong folders
                 // would take every seat of it, and the real disks could not open the volume again.
+                // Its nodes need not all start at once, so groups with pages get their fourth copy first.
                 let is_empty = |group| target.of(group) == Lsn::ZERO;
                 let are_pages_away = next.iter().any(|(group, seats)| {
-                    !is_empty(group)
-                        && seats.iter().all(|seat| !self.roster.answers(now, seat.voter.node))
+                    let answering =
+                        seats.iter().filter(|seat| self.roster.answers(now, seat.voter.node));
+                    !is_empty(group) && answering.count() < WRITE_QUORUM
                 });
                 let is_held_back = |group| are_pages_away && is_empty(group);
                 self.changes.advance(

@@ -255,3 +255,26 @@ fn a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks() {
         assert!(stage.last_cut() >= acknowledged);
     });
 }
+
+#[test]
+fn a_fleet_that_was_restarted_on_empty_folders_node_by_node_opens_again_on_its_disks() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.append([0]);
+        stage.until("the batch is durable", || stage.is_kept(acknowledged)).await;
+        stage.wait(2 * SECOND).await;
+        let (storage, mut disks) = (stage.of_kind(Kind::Storage), Vec::new());
+        for node in &storage {
+            node.power_off();
+            disks.push(node.drive().image());
+            node.drive().wipe();
+            stage.boot(node);
+            stage.wait(SECOND / 6).await;
+        }
+        stage.wait(8 * SECOND).await;
+
+        stage.power_off(&stage.all());
+        storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
