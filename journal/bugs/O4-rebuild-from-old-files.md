@@ -13,8 +13,9 @@ Until its first cut is recorded, the rebuilt state keeps each witness's assignme
 
 - A disk that differs from its account does not start, and changes nothing. Boots from before the rebuild are outdated,
   so a node that was left running does not count either.
-- Recovery makes no cut until every witness has reported, or the silent ones and the lost are together within P1. So one
-  old file among new ones cannot hide the only current disk.
+- Recovery makes no cut until every witness has reported, or the silent ones and the lost together could have two seats of a
+  group at most. So one old file among new ones cannot hide the only current disk. Three seats were allowed at first, but a
+  former voter could then give the fourth reply that R9 wants, and one old disk among the rest lost a commit.
 - No node is sent an assignment before there is a cut, so a rebuild that fails deletes nothing and can be done again.
 
 We considered counting no report that lacks the group's segment. But a voter that was away when its group was made lacks
@@ -23,8 +24,9 @@ assignment. With the accounts checked, a report lacks a segment only if the rebu
 
 ## Cost
 The volume's value has a new field, `rebuilt_from`, between a rebuild and its first cut. Older builds cannot read it in
-that time. After the loss of a zone and a node, recovery waits for every node that is left, and not just
+that time. Recovery waits for nearly every node that is left, and not just
 for three copies of each group; `status` names them.
 
 ## Test
-`a_rebuild_from_old_accounts_opens_nothing_and_harms_no_disk`, in `crates/sim/tests/scenarios/rebuilding.rs`.
+`a_rebuild_from_old_accounts_opens_nothing_and_harms_no_disk`, in `crates/sim/tests/scenarios/rebuilding.rs`, and
+`an_old_disk_and_a_former_voter_do_not_outvote_a_late_witness_after_a_rebuild` beside it.

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use ledgerline_log::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::could_hide_a_commit;
+use super::most_seats;
 use crate::NodeId;
+use crate::layout::WRITE_QUORUM;
 use crate::message::AssignmentId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,7 +54,8 @@ impl Evidence {
         let silent = self.accounts.iter().filter(|(id, _)| !has_reported(**id));
         let silent = silent.map(|(_, account)| (&*account.name, &*account.zone));
         let lost = self.lost.iter().map(|(name, zone)| (&**name, &**zone));
-        if could_hide_a_commit(silent.clone().chain(lost)) {
+        // No mark vouches for those that have reported, so one of them may be an old disk (R9).
+        if most_seats(silent.clone().chain(lost)) + 1 >= WRITE_QUORUM {
             silent.map(|(name, _)| name).collect()
         } else {
             Vec::new()

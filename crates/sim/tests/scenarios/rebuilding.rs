@@ -57,18 +57,24 @@ fn a_rebuild_from_old_accounts_opens_nothing_and_harms_no_disk() {
     });
 }
 
+/// Gives the voters of before, and the node that has taken the third one's seat.
+async fn seat_a_newcomer_unheard(stage: &Stage) -> (Vec<Node>, Node) {
+    stage.commit().await;
+    let voters = stage.voters(0);
+    admin::drain(&*stage.bystander, voters[2].name()).await.unwrap();
+    stage.until("a newcomer is recorded", || !stage.newcomers().is_empty()).await;
+    let heir = stage.newcomers()[0].clone();
+    let told = stage.recorded().unwrap().layout.version;
+    let is_later = move |sent: &Sent| matches!(sent.ask(), Some(Ask::Assign(assign)) if assign.id.layout_version > told);
+    stage.lose(is_later);
+    stage.until("it is seated", || stage.voters(0).contains(&heir)).await;
+    (voters, heir)
+}
+
 #[test]
 fn a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild() {
     play(spare_nodes, async |stage| {
-        stage.commit().await;
-        let voters = stage.voters(0);
-        admin::drain(&*stage.bystander, voters[2].name()).await.unwrap();
-        stage.until("a newcomer is recorded", || !stage.newcomers().is_empty()).await;
-        let heir = stage.newcomers()[0].clone();
-        let told = stage.recorded().unwrap().layout.version;
-        let is_later = move |sent: &Sent| matches!(sent.ask(), Some(Ask::Assign(assign)) if assign.id.layout_version > told);
-        stage.lose(is_later);
-        stage.until("it is seated", || stage.voters(0).contains(&heir)).await;
+        let (voters, heir) = seat_a_newcomer_unheard(stage).await;
         stage.power_off(&[&voters[2..3], &voters[4..]].concat());
         let acknowledged = stage.commit().await;
         stage.power_off(&stage.all());
@@ -86,6 +92,29 @@ fn a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild() {
         let blockage = stage.blockage().unwrap();
         assert_eq!(blockage.reason, Reason::WitnessesMissing);
         assert_eq!(blockage.nodes, [heir.name()]);
+
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
+
+#[test]
+fn an_old_disk_and_a_former_voter_do_not_outvote_a_late_witness_after_a_rebuild() {
+    play(spare_nodes, async |stage| {
+        let (voters, heir) = seat_a_newcomer_unheard(stage).await;
+        let (late, old_image) = (&voters[1], voters[3].drive().image());
+        stage.power_off(&[&voters[2..3], &voters[4..]].concat());
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+
+        // Of the commit's four copies two are lost and one goes back, which P1 covers.
+        voters[3].drive().restore(&old_image);
+        let lost = [voters[0].clone(), heir];
+        rebuild_from(stage, &witnesses(stage).await, &lost).await;
+        stage.wipe(&lost);
+        let others = stage.all().into_iter().filter(|node| node != late && !node.is_running());
+        stage.restart(&Vec::from_iter(others));
+        stage.always("nothing opens", 10 * SECOND, || stage.writer().is_none()).await;
 
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged);
