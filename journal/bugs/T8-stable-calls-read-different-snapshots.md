@@ -27,7 +27,8 @@ parts of an assignment have a call or a query, they are now compiled as one row 
 
 ## Cost
 
-A trigger function that is declared `STABLE` and writes now fails with 0A000, as in PostgreSQL.
+A trigger function that is declared `STABLE` and writes now fails with 0A000, as in PostgreSQL. So does `a[f()] := g()`
+if either call returns an empty set, where PostgreSQL sets all of `a` to null (`assigning_an_empty_set…` in `bad_input.rs`).
 
 ## Test
 

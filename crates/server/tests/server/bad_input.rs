@@ -241,3 +241,10 @@ async fn a_change_that_a_view_over_a_row_type_cannot_follow_is_refused() {
         assert_eq!(code(client.batch_execute(&text).await), "0A000", "{text}");
     }
 }
+
+#[tokio::test]
+async fn assigning_an_empty_set_to_a_computed_element_is_refused() {
+    let node = Node::writer();
+    let block = "DO 'DECLARE a int[]; BEGIN a[abs(1)] := generate_series(1, 0); END'";
+    assert_eq!(code(node.client().await.batch_execute(block).await), "0A000");
+}

@@ -214,7 +214,11 @@ impl<'a> Frame<'a> {
         row: &Fragment,
     ) -> Result<()> {
         let (Value::Record(row), _) = self.evaluate(cx, row).await? else {
-            bail!(INTERNAL_ERROR, "a row constructor gave no row");
+            // PostgreSQL would set the whole variable to null.
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "an empty set in an element's assignment is not supported"
+            );
         };
         let Record { fields, values } = Arc::unwrap_or_clone(row);
         for ((target, value), field) in targets.iter().zip(values).zip(&*fields) {
