@@ -7,7 +7,7 @@ use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, check_fleet, rebuild};
 use ledgerline_protocol::{History, Layout, NodeId, placement};
 
-use crate::{layout, registrations};
+use crate::{layout, lsn, registrations};
 
 fn nodes_of(layout: &Layout, group: GroupId) -> Vec<NodeId> {
     layout.groups[group.index()].iter().map(|seat| seat.voter.node).collect()
@@ -167,4 +167,70 @@ fn a_group_that_only_lost_disks_had_heard_of_is_made_anew() {
     let witnesses: Vec<_> = left.map(account).collect();
     let lost: Vec<_> = voters[..3].iter().map(|&id| declare(&after, id)).collect();
     assert_eq!(rebuild(&witnesses, &lost).unwrap().state.layout.groups.len(), 4);
+}
+
+/// Follows the runbook: declares lost each node that is missed, and gives `--stopped-together`.
+fn rebuild_as_told(configured: &Layout, witnesses: &[Witness]) -> Result<(), Unsafe> {
+    let mut unnamed = Vec::from_iter(configured.nodes.keys().map(|&id| declare(configured, id)));
+    let names = Vec::from_iter(unnamed.iter().map(|node| node.name.clone()));
+    let mut lost = Vec::new();
+    loop {
+        let checked = check_fleet(witnesses, &lost, &names, true);
+        let outcome = checked.and_then(|()| rebuild(witnesses, &lost).map(drop));
+        let Err(Unsafe::Missing(missed)) = &outcome else { return outcome };
+        let is_missed =
+            |it: &LostNode| *missed == it.name || *missed == format!("the node at {}", it.address);
+        let Some(index) = unnamed.iter().position(is_missed) else { return outcome };
+        lost.push(unnamed.remove(index));
+    }
+}
+
+/// A known limit: no disk that is left has heard that the emptied disks gave up their seats.
+#[test]
+#[should_panic(expected = "a fleet with every commit is refused: TooManyLost")]
+fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
+    // Nodes 1 and 4 have started on empty folders, and their new disks have caught up.
+    let configured = layout(6, 1);
+    let (mut layout, new_disks) = (configured.clone(), [NodeId(11), NodeId(14)]);
+    for (old, new) in [NodeId(1), NodeId(4)].into_iter().zip(new_disks) {
+        layout.nodes.insert(new, configured.nodes[&old].clone());
+    }
+    let newcomer = layout.new_segment(new_disks[0]);
+    let named = Vec::from_iter(layout.nodes.keys().copied());
+    let account = |id: NodeId| {
+        let mut witness = witness(&layout, id);
+        let voter = layout.groups[0].iter().map(|seat| seat.voter).find(|it| it.node == id);
+        let (segment, voting) = (voter.unwrap_or(newcomer).id, voter.is_some());
+        let peers = Vec::from_iter(named.iter().copied().filter(|peer| *peer != id));
+        let assign = witness.description.assignment.as_mut().unwrap();
+        assign.addresses = peers.iter().map(|it| (*it, layout.nodes[it].address.clone())).collect();
+        assign.segments = vec![Assigned { group: GroupId(0), segment, voting, peers }];
+        witness.complete.insert(segment, lsn("1/100"));
+        witness
+    };
+
+    // They are seated, and before any disk is told, zone 2 and node 4 are lost.
+    let witnesses = [NodeId(0), NodeId(3), new_disks[0]].map(account);
+    rebuild_as_told(&configured, &witnesses).expect("a fleet with every commit is refused");
+}
+
+/// A known limit: a disk without an assignment may stand in for one that is not mounted, so its
+/// node counts as lost.
+#[test]
+#[should_panic(expected = "a fleet with every commit is refused: GroupMayBeLost")]
+fn a_zone_and_a_node_may_be_lost_just_after_three_nodes_have_joined() {
+    let (mut layout, joined) = (layout(6, 1), [7, 8, 11].map(NodeId));
+    for (name, entry) in registrations(12).iter().filter(|(_, it)| joined.contains(&it.id)) {
+        placement::enrol(&mut layout, name, entry);
+    }
+    let unassigned = |id| {
+        let mut witness = witness(&layout, id);
+        witness.description.assignment = None;
+        witness
+    };
+
+    // Zone 0 and node 1 are lost.
+    let voters = [2, 4, 5].map(|id| witness(&layout, NodeId(id)));
+    let witnesses = [voters, joined.map(unassigned)].concat();
+    rebuild_as_told(&layout, &witnesses).expect("a fleet with every commit is refused");
 }
