@@ -148,6 +148,32 @@ fn two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six()
     });
 }
 
+/// A known limit: the two see each other, so each finds the other stuck when the third does, and
+/// the third then gives them a start.
+#[test]
+#[should_panic(expected = "the node that reaches six copies is kept out")]
+fn two_nodes_that_each_reach_three_copies_do_not_keep_out_a_last_resort_that_reaches_six() {
+    play(
+        |plan| plan.last_resorts = 1,
+        async |stage| {
+            let (sound, net) = (stage.named("db1"), stage.sim.net());
+            let follows = || stage.writer().is_some_and(|writer| writer != sound);
+            stage.until("another node is the writer", follows).await;
+            stage.commit().await;
+            for (database, away) in [("db2", "a1 b1 c1"), ("db3", "a2 b2 c2")] {
+                let database = stage.named(database);
+                stage.nodes(away).iter().for_each(|node| net.cut(database.id(), node.id()));
+            }
+            let leads = || stage.writer().as_ref() == Some(&sound);
+            assert!(
+                stage.within(300 * SECOND, leads).await,
+                "the node that reaches six copies is kept out: {}",
+                stage.describe()
+            );
+        },
+    );
+}
+
 #[test]
 fn a_writer_with_five_copies_is_not_deposed_by_a_replica_that_sees_only_three_of_them() {
     play(six_nodes, async |stage| {
