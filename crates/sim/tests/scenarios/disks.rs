@@ -278,3 +278,36 @@ fn a_fleet_that_was_restarted_on_empty_folders_node_by_node_opens_again_on_its_d
         assert!(stage.last_cut() >= acknowledged);
     });
 }
+
+/// A known limit: small groups move to the wrong folders while a large one stays on the real disks.
+#[test]
+#[should_panic(expected = "the real disks do not open the volume")]
+fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks() {
+    play(six_nodes, async |stage| {
+        let mut acknowledged = stage.commit().await;
+        for _ in 0..100 {
+            acknowledged = stage.append((0..20).map(|page| page * u64::from(stage.plan.groups)));
+            stage.until("the batch is durable", || stage.is_kept(acknowledged)).await;
+        }
+        stage.wait(2 * SECOND).await;
+        // The large group stands for one that takes longer to copy than the restart does.
+        stage.lose(|sent| matches!(sent.answer(), Some(Answer::Peer(bytes)) if bytes.len() > 2000));
+        let (storage, mut disks) = (stage.of_kind(Kind::Storage), Vec::new());
+        for node in &storage {
+            node.power_off();
+            disks.push(node.drive().image());
+            node.drive().wipe();
+            stage.boot(node);
+            stage.wait(SECOND).await;
+        }
+        stage.wait(8 * SECOND).await;
+
+        stage.power_off(&stage.all());
+        stage.stop_steering();
+        storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
+        stage.restart(&stage.all());
+        let opens = stage.within(60 * SECOND, || stage.is_serving()).await;
+        assert!(opens, "the real disks do not open the volume: {}", stage.describe());
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
