@@ -28,3 +28,17 @@ select count(*) from log;
 create table t (v varchar(9)); create index on t (v varchar_pattern_ops);
 alter table t alter v type char(9);
 -- expect: ERROR 42804
+
+-- case M12f: A column under ROW(old.*) in a trigger's condition can be dropped
+create table t (id int primary key, a int);
+create function note() returns trigger language plpgsql as 'begin return new; end';
+create trigger watch after update on t for each row when (row(old.*) is distinct from row(new.*)) execute function note();
+alter table t drop a;
+-- expect: ERROR 2BP01
+
+-- case M13: No column's type can be changed under a check that passes the whole row to a function
+create table t (id int primary key, a int);
+create function is_sound(t) returns bool immutable language sql as 'select true';
+alter table t add check (is_sound(t));
+alter table t alter a type bigint;
+-- expect: ok
