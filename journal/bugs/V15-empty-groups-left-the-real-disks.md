@@ -17,3 +17,7 @@ After the loss of a zone and a node, empty groups get their fourth copy only onc
 
 ## Test
 `a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the test after it, in `crates/sim/tests/scenarios/disks.rs`.
+
+## What remains
+A related case is still open, and is among the [known issues](../../README.md#known-issues) as V15. It is shown by
+`a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks`, which is expected to fail.

@@ -32,3 +32,7 @@ that gives way is in fact the only one left, it claims 5 s later, or up to 33 s 
 `crates/sim/tests/scenarios/failover.rs`. The two tests after it guard against needless failovers. Two random seeds in five now
 cut single links for as long as it takes, and demand commits (`demand_commits_despite_cuts`).
 `two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six` shows the relative.
+
+## What remains
+A related case is still open, and is among the [known issues](../../README.md#known-issues) as V5. It is shown by
+`two_nodes_that_each_reach_three_copies_do_not_keep_out_a_last_resort_that_reaches_six`, which is expected to fail.

@@ -31,3 +31,7 @@ replaced. Its node must be declared lost, and with a zone and another node that 
 stops random seeds after their faults, and rebuilds without each zone and node in turn. Each result must seat every commit, and
 the cluster is started on one. `a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild` is in `rebuilding.rs` beside
 it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above.
+
+## What remains
+A related case is still open, and is among the [known issues](../../README.md#known-issues) as V7. It is shown by
+the two tests of fleets that are refused just after a repair or a join, in `crates/protocol/tests/rules/rebuilding.rs`, which are expected to fail.
