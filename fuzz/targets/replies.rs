@@ -23,7 +23,7 @@ use libfuzzer_sys::fuzz_target;
 const NODES: u64 = 8;
 const EPOCH: Epoch = Epoch(2);
 const GEOMETRY: Geometry = Geometry { stripe_groups: 2, group_pages: 16 };
-const BOOT: Boot = Boot { number: 1, position: 0 };
+const BOOT: Boot = Boot { number: 1, position: 0, author: 0 };
 
 struct Writer {
     now: Instant,

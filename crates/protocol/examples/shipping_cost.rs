@@ -21,7 +21,7 @@ use ledgerline_protocol::{Geometry, NodeId, SegmentId, codec, placement};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 20 };
-const BOOT: Boot = Boot { number: 1, position: 0 };
+const BOOT: Boot = Boot { number: 1, position: 0, author: 0 };
 /// 5 ms of Farepath at 60,000 payments a second.
 const PACE: Duration = Duration::from_millis(5);
 const RECORDS: u64 = 1200;

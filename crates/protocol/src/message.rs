@@ -154,11 +154,21 @@ pub struct Shipment {
 
 /// One start of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Boot {
     /// As in the node's registration.
     pub number: u64,
     /// The journal position that the disk held.
     pub position: u64,
+    /// The boot that wrote the frame at `position`, or zero if its build did not say.
+    pub author: u64,
+}
+
+impl Boot {
+    /// The boot that wrote the last frame, when this one has come to `position`.
+    pub fn author_at(self, position: u64) -> u64 {
+        if position > self.position { self.number } else { self.author }
+    }
 }
 
 /// Sent after each fsync that moves a complete point, whether by an append or by filling a hole.

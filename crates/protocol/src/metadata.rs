@@ -73,6 +73,21 @@ pub struct Mark {
     pub boot: u64,
     /// Whether that boot is known to have lost nothing that still matters.
     pub checked: bool,
+    /// The boot that wrote the frame at `position`: `boot`, or an earlier one.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub author: u64,
+}
+
+impl Mark {
+    /// Whether a disk whose journal ends at `position`, in a frame that `author` wrote, has the marked
+    /// frame. Two copies of one disk count their frames alike, so the position alone cannot say.
+    ///
+    /// A boot writes only once a holder has admitted it. So a boot from `self.boot` on has been held
+    /// against this mark or a later one, and any other author wrote on another copy of the disk.
+    pub fn is_reached(self, author: u64, position: u64) -> bool {
+        let is_same_life = author == self.author || author >= self.boot;
+        self.position == 0 || is_same_life && position >= self.position
+    }
 }
 
 /// Written by a storage node at each start, before it listens, and by operators' commands.

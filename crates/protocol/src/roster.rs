@@ -123,16 +123,18 @@ impl Roster {
         contact.regressed |= boot.number == contact.mark.boot && position < contact.inherited;
         contact.condemned |= position < contact.inherited;
         contact.condemned |=
-            boot.number > contact.mark.boot && boot.position < contact.mark.position;
+            boot.number > contact.mark.boot && !contact.mark.is_reached(boot.author, boot.position);
         if contact.condemned {
             return Verdict::Condemned;
         }
         if boot.number > contact.mark.boot {
-            contact.mark =
-                Mark { position: boot.position, boot: boot.number, checked: self.vouching };
+            let Boot { number, position, author } = boot;
+            contact.mark = Mark { position, boot: number, checked: self.vouching, author };
             contact.assignment = None;
         }
-        contact.mark.position = contact.mark.position.max(position);
+        if position > contact.mark.position {
+            (contact.mark.position, contact.mark.author) = (position, boot.author_at(position));
+        }
         contact.heard = Some(now);
         Verdict::Sound
     }

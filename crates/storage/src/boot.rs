@@ -196,7 +196,8 @@ impl Process {
             Some(sound) => sound,
             None => self.format(cluster, NodeId(host.random()), here, volume.as_ref()).await?,
         };
-        let boot = self.register(&key, identity.id, volume.as_ref()).await?;
+        let last_admitted = loaded.orders.admitted.number;
+        let boot = self.register(&key, identity.id, last_admitted, volume.as_ref()).await?;
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, boot).await?;
@@ -297,10 +298,15 @@ impl Process {
         {
             return Err(StartError::Misdescribed);
         }
+        let author = loaded.orders.admitted.author_at(position);
         Ok(match volume.marks.get(&identity.id) {
             Some(mark) if position < mark.position => Verdict::Condemned(format!(
                 "its journal ends at frame {position}, and it has acknowledged frame {}",
                 mark.position
+            )),
+            Some(mark) if !mark.is_reached(author, position) => Verdict::Condemned(format!(
+                "boot {author} wrote its last frame, and boot {} has since run on another copy of it",
+                mark.boot
             )),
             _ => Verdict::Sound(loaded),
         })
@@ -322,11 +328,13 @@ impl Process {
         }
     }
 
-    /// Returns the number of this boot.
+    /// Returns the number of this boot. It is above the disk's `last_admitted`, even if the metadata
+    /// is an old copy, since a number tells the disk's frames from those of its other boots (R9).
     async fn register(
         &self,
         key: &str,
         id: NodeId,
+        last_admitted: u64,
         volume: Option<&VolumeState>,
     ) -> Result<u64, StartError> {
         // A registration that the writer put back may have missed the last start.
@@ -335,7 +343,7 @@ impl Process {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
             Some(Registration {
-                boot: old.boot.max(marked_boot) + 1,
+                boot: old.boot.max(marked_boot).max(last_admitted) + 1,
                 lost_commits: old.unacknowledged_loss(),
                 condemned: old.condemned,
                 draining: old.draining,

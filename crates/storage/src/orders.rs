@@ -12,9 +12,9 @@ use std::sync::Arc;
 
 use ledgerline_host::{Disk, File, Host};
 use ledgerline_log::Epoch;
-use ledgerline_protocol::History;
-use ledgerline_protocol::message::Assign;
+use ledgerline_protocol::message::{Assign, Boot};
 use ledgerline_protocol::rollback::Revision;
+use ledgerline_protocol::{History, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Identity, LoadError, read_sealed, seal, synced};
@@ -29,6 +29,9 @@ pub struct Orders {
     pub epoch: Epoch,
     pub history: History,
     pub assignment: Option<Assign>,
+    /// The last boot that was admitted. It wrote every frame after the position that it found (R9).
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub admitted: Boot,
 }
 
 impl Orders {

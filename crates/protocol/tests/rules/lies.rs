@@ -55,7 +55,11 @@ fn a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut() {
         Holder::new(at(0), state(), registrations(6), FanOut::Direct, Default::default(), true);
     for node in 0..6 {
         let durable = lsn(if node == 0 { "2/1" } else { "1/5" });
-        let report = Report { boot: Boot { number: 1, position: 0 }, durable, ..Report::default() };
+        let report = Report {
+            boot: Boot { number: 1, position: 0, author: 0 },
+            durable,
+            ..Report::default()
+        };
         let reply = Reply { from: NodeId(node), view: holder.view(), body: Answer::Report(report) };
         holder.handle_reply(at(1), reply);
     }

@@ -16,7 +16,7 @@ fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout
     let mut roster = Roster::new(at(0), &BTreeMap::new());
     roster.set_layout(layout);
     for &node in layout.nodes.keys().filter(|node| !silent(node.0)) {
-        roster.check(at(millis), node, Boot { number: 1, position: 0 }, 0);
+        roster.check(at(millis), node, Boot { number: 1, position: 0, author: 0 }, 0);
     }
     let mut next = layout.clone();
     Repair::new(at(0), RepairPolicy::default()).plan(

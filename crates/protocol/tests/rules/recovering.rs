@@ -14,8 +14,8 @@ use ledgerline_protocol::{History, Layout, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
-const CHECKED: Boot = Boot { number: 1, position: 0 };
-const RESTARTED: Boot = Boot { number: 2, position: 10 };
+const CHECKED: Boot = Boot { number: 1, position: 0, author: 0 };
+const RESTARTED: Boot = Boot { number: 2, position: 10, author: 1 };
 
 /// Six nodes and two groups. Epoch 1 wrote 1/1 to both groups, 1/2 to group 0, and 1/3 to group 1.
 struct Script {
@@ -32,8 +32,10 @@ impl Script {
             (layout(6, 2), History::default(), Quorum::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
         quorum.set_layout(&layout);
-        let marks =
-            layout.nodes.keys().map(|&node| (node, Mark { position: 10, boot: 1, checked: true }));
+        let marks = layout
+            .nodes
+            .keys()
+            .map(|&node| (node, Mark { position: 10, boot: 1, checked: true, author: 1 }));
         Self {
             roster: Roster::new(at(0), &marks.collect()),
             layout,
@@ -171,10 +173,19 @@ fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
 fn a_rolled_back_disk_is_condemned_for_good_and_an_old_boot_is_not_heard() {
     let (mut roster, node) = (Script::new().roster, NodeId(0));
     assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
-    assert_eq!(roster.check(at(1), node, Boot { number: 2, position: 20 }, 25), Verdict::Sound);
+    assert_eq!(
+        roster.check(at(1), node, Boot { number: 2, position: 20, author: 1 }, 25),
+        Verdict::Sound
+    );
     assert_eq!(roster.check(at(2), node, CHECKED, 30), Verdict::Outdated);
-    assert_eq!(roster.check(at(3), node, Boot { number: 3, position: 24 }, 99), Verdict::Condemned);
-    assert_eq!(roster.check(at(4), node, Boot { number: 4, position: 99 }, 99), Verdict::Condemned);
+    assert_eq!(
+        roster.check(at(3), node, Boot { number: 3, position: 24, author: 2 }, 99),
+        Verdict::Condemned
+    );
+    assert_eq!(
+        roster.check(at(4), node, Boot { number: 4, position: 99, author: 3 }, 99),
+        Verdict::Condemned
+    );
 }
 
 #[test]
@@ -184,7 +195,10 @@ fn the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address() {
     for (number, position, verdict) in [(2, 19, Verdict::Condemned), (3, 20, Verdict::Sound)] {
         layout.nodes.get_mut(&node).unwrap().address = format!("elsewhere-{number}");
         roster.set_layout(&layout);
-        assert_eq!(roster.check(at(1), node, Boot { number, position }, position), verdict);
+        assert_eq!(
+            roster.check(at(1), node, Boot { number, position, author: 1 }, position),
+            verdict
+        );
     }
 }
 
@@ -200,6 +214,20 @@ fn a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving() {
 
     layout.nodes.get_mut(&node).unwrap().address = "elsewhere".to_owned();
     roster.set_layout(&layout);
-    let grown = Boot { number: 2, position: 21 };
+    let grown = Boot { number: 2, position: 21, author: 1 };
     assert_eq!(roster.check(at(2), node, grown, 21), Verdict::Condemned);
+}
+
+/// Boot 1 wrote up to frame 400. Boot 2 ran on a copy that was taken at frame 10.
+#[test]
+fn a_disk_with_more_frames_is_condemned_if_another_copy_of_it_has_acknowledged_since() {
+    let verdict = |copy_reached, author| {
+        let (mut roster, node) = (Script::new().roster, NodeId(0));
+        assert_eq!(roster.check(at(0), node, RESTARTED, copy_reached), Verdict::Sound);
+        roster.check(at(1), node, Boot { number: 4, position: 400, author }, 400)
+    };
+    assert_eq!(verdict(11, 1), Verdict::Condemned);
+    assert_eq!(verdict(10, 1), Verdict::Sound, "the copy wrote nothing");
+    assert_eq!(verdict(11, 2), Verdict::Sound, "it is the copy itself");
+    assert_eq!(verdict(11, 3), Verdict::Sound, "a later holder admitted boot 3");
 }

@@ -121,7 +121,7 @@ impl Node {
         let position = store.ring.lock().position();
         store.orders_generation.store(orders.generation, SeqCst);
         Self {
-            boot: Boot { number: boot, position },
+            boot: Boot { number: boot, position, author: orders.admitted.author_at(position) },
             orders,
             orders_files,
             admitted: false,

@@ -238,7 +238,8 @@ impl Node {
         if assign.boot != self.boot.number || stale || !distinct {
             return;
         }
-        let orders = Orders { assignment: Some(assign.clone()), ..self.orders.clone() };
+        let (assignment, admitted) = (Some(assign.clone()), self.boot);
+        let orders = Orders { assignment, admitted, ..self.orders.clone() };
         if !self.store_orders(orders).await {
             return;
         }

@@ -70,6 +70,35 @@ fn a_disk_older_than_its_mark_is_condemned_for_good() {
 }
 
 #[test]
+fn a_disk_with_more_frames_than_its_mark_is_condemned_if_the_mark_is_of_another_copy() {
+    simulate(2, 1, async |fleet| {
+        fleet.commit(1, &[0]).await;
+        let copy = fleet.machines[0].drive().image();
+        fleet.commit(10, &[0]).await;
+        fleet.machines[0].kill();
+        let (first, frames) = (fleet.machines[0].drive().image(), fleet.last_ack(0).position);
+
+        fleet.machines[0].drive().restore(&copy);
+        assert!(!condemned_at_start(fleet).await);
+        fleet.assign(0).await;
+        let found = fleet.fresh_ack(0).await.boot.position;
+        // It journals the durable point that it is told.
+        while fleet.fresh_ack(0).await.position == found {}
+        assert!(fleet.last_ack(0).position < frames);
+        fleet.record_mark(0).await;
+        for _ in 0..2 {
+            fleet.machines[0].kill();
+            assert!(!condemned_at_start(fleet).await);
+            fleet.assign(0).await;
+        }
+
+        fleet.machines[0].kill();
+        fleet.machines[0].drive().restore(&first);
+        assert!(condemned_at_start(fleet).await);
+    });
+}
+
+#[test]
 fn a_bad_last_frame_is_damage_only_at_or_below_the_mark() {
     for marked in [false, true] {
         simulate(3, 1, async |fleet| {

@@ -161,7 +161,9 @@ impl Holder {
 
     pub async fn record_mark(&mut self, node: usize) {
         let Ack { boot, position, .. } = self.last_ack(node);
-        self.marks.insert(self.id(node), Mark { position, boot: boot.number, checked: true });
+        let author = boot.author_at(position);
+        let mark = Mark { position, boot: boot.number, checked: true, author };
+        self.marks.insert(self.id(node), mark);
         self.record().await;
     }
 
