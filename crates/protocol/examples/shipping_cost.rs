@@ -83,6 +83,7 @@ impl Writer {
             history,
             layout,
             marks,
+            durable: Default::default(),
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,

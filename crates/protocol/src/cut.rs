@@ -3,6 +3,9 @@
 //! An acknowledged batch is within the complete points of four segments of each group that it
 //! touches, so some replier has each of its slices, and the same goes for every batch before it.
 //! The walk below therefore cannot stop short of it (P1, P3).
+//!
+//! Old disks break that argument. The walk takes only whole batches, and starts only from a point whose
+//! slices are all there, so even then a cut holds no part of a transaction without the rest (R17).
 
 use std::collections::BTreeMap;
 
@@ -10,51 +13,85 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 
 use crate::message::Report;
-use crate::{History, Layout, NodeId, SegmentId};
+use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
 pub type Reports = BTreeMap<NodeId, Report>;
 
-pub fn find_cut(layout: &Layout, history: &History, reports: &Reports) -> Tails {
-    let voters: BTreeMap<(NodeId, SegmentId), GroupId> = layout
-        .iter()
-        .flat_map(|(group, seats)| {
-            seats.iter().map(move |seat| ((seat.voter.node, seat.voter.id), group))
-        })
-        .collect();
+/// `None` if the repliers lack some slice of the highest durable point, which is `recorded` at least.
+pub fn find_cut(
+    layout: &Layout,
+    history: &History,
+    recorded: DurablePoint,
+    reports: &Reports,
+) -> Option<Tails> {
+    let known = recorded.max(DurablePoint::without_digest(history.last_cut()));
+    let start = reports.values().map(Report::durable_point).fold(known, Ord::max);
+    let found = Found::gather(layout, history, reports);
+    let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
+    (!start.contradicts(&tails)).then(|| found.walk(tails))
+}
 
-    let mut tails = Tails { lsn: history.last_cut(), groups: vec![Lsn::ZERO; layout.groups.len()] };
-    // For each batch that some replier has not been told is durable, the groups that hold a slice.
-    let mut found: BTreeMap<Lsn, Vec<GroupId>> = BTreeMap::new();
-    let mut successors: BTreeMap<Lsn, BatchHeader> = BTreeMap::new();
-    for (&node, report) in reports {
-        tails.lsn = tails.lsn.max(report.durable);
-        let live =
-            |batch: &&BatchHeader| batch.previous < batch.lsn && !history.is_annulled(batch.lsn);
-        successors.extend(report.batches.iter().filter(live).map(|batch| (batch.previous, *batch)));
-        for segment in &report.segments {
-            let Some(&group) = voters.get(&(node, segment.segment)) else { continue };
-            tails.set(group, tails.of(group).max(segment.settled));
-            for &lsn in segment.above.iter().filter(|&&lsn| !history.is_annulled(lsn)) {
-                found.entry(lsn).or_default().push(group);
+/// What the reports of the voters hold between them.
+struct Found {
+    /// By group, the last slice that some replier has and knows to be durable.
+    settled: Vec<Lsn>,
+    /// For each batch that some replier has not been told is durable, the groups that hold a slice.
+    slices: BTreeMap<Lsn, Vec<GroupId>>,
+    successors: BTreeMap<Lsn, BatchHeader>,
+}
+
+impl Found {
+    fn gather(layout: &Layout, history: &History, reports: &Reports) -> Self {
+        let voters: BTreeMap<(NodeId, SegmentId), GroupId> = layout
+            .iter()
+            .flat_map(|(group, seats)| {
+                seats.iter().map(move |seat| ((seat.voter.node, seat.voter.id), group))
+            })
+            .collect();
+
+        let mut settled = vec![Lsn::ZERO; layout.groups.len()];
+        let mut slices: BTreeMap<Lsn, Vec<GroupId>> = BTreeMap::new();
+        let mut successors = BTreeMap::new();
+        for (&node, report) in reports {
+            let live = |batch: &&BatchHeader| {
+                batch.previous < batch.lsn && !history.is_annulled(batch.lsn)
+            };
+            successors
+                .extend(report.batches.iter().filter(live).map(|batch| (batch.previous, *batch)));
+            for segment in &report.segments {
+                let Some(&group) = voters.get(&(node, segment.segment)) else { continue };
+                settled[group.index()] = settled[group.index()].max(segment.settled);
+                for &lsn in segment.above.iter().filter(|&&lsn| !history.is_annulled(lsn)) {
+                    slices.entry(lsn).or_default().push(group);
+                }
             }
         }
-    }
-    for groups in found.values_mut() {
-        groups.sort_unstable();
-        groups.dedup();
-    }
-
-    // Going by the link, not by the next LSN found, stops at a batch that is wholly lost.
-    while let Some(next) = successors.get(&tails.lsn)
-        && found.get(&next.lsn).is_some_and(|groups| groups.len() == next.groups as usize)
-    {
-        tails.lsn = next.lsn;
-    }
-
-    for (&lsn, groups) in found.range(..=tails.lsn) {
-        for &group in groups {
-            tails.set(group, tails.of(group).max(lsn));
+        for groups in slices.values_mut() {
+            groups.sort_unstable();
+            groups.dedup();
         }
+        Self { settled, slices, successors }
     }
-    tails
+
+    /// Takes the batches that follow `tails`, for as long as they are whole.
+    fn walk(&self, tails: Tails) -> Tails {
+        let mut end = tails.lsn;
+        // Going by the link, not by the next LSN found, stops at a batch that is wholly lost.
+        while let Some(next) = self.successors.get(&end)
+            && self.slices.get(&next.lsn).is_some_and(|groups| groups.len() == next.groups as usize)
+        {
+            end = next.lsn;
+        }
+        self.advance(tails, end)
+    }
+
+    /// Moves `tails` on to `end`, with the slices that were found up to there.
+    fn advance(&self, mut tails: Tails, end: Lsn) -> Tails {
+        for (&lsn, groups) in self.slices.range(..=end) {
+            for &group in groups {
+                tails.set(group, tails.of(group).max(lsn));
+            }
+        }
+        Tails { lsn: end, ..tails }
+    }
 }

@@ -128,6 +128,7 @@ impl Holder {
         no_lease: bool,
     ) -> Self {
         let mut recovery = Recovery::new(now, no_lease || state.history.cuts().is_empty());
+        recovery.set_recorded(state.durable);
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut holder = Self {
             phase: Phase::Recovering(recovery),

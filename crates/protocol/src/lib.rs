@@ -6,6 +6,7 @@ pub mod batching;
 pub mod catch_up;
 pub mod codec;
 pub mod cut;
+pub mod durable;
 pub mod failover;
 pub mod feed;
 pub mod freshness;
@@ -31,5 +32,6 @@ pub mod shipping;
 pub mod status;
 pub mod succession;
 
+pub use durable::DurablePoint;
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};

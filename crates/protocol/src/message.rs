@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoding, Message};
 use crate::rollback::Revision;
-use crate::{Geometry, History, NodeId, SegmentId, View};
+use crate::{DurablePoint, Geometry, History, NodeId, SegmentId, View};
 
 /// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
 /// older epoch stores the new one; and one with a shorter history takes the one in the body, if
@@ -136,6 +136,8 @@ pub struct Append {
     /// Echoed, to confirm the epoch (R10, R11).
     pub round: u64,
     pub durable: Lsn,
+    /// That of `durable`, as in [`DurablePoint`].
+    pub digest: u64,
     /// No reader needs a state before this. It never falls: a lower one says nothing.
     pub floor: Lsn,
     /// The holder has had a reply from this node lately.
@@ -233,6 +235,9 @@ pub struct Report {
     pub position: u64,
     /// The highest durable point that the node has been told.
     pub durable: Lsn,
+    /// That of `durable`, as in [`DurablePoint`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub digest: u64,
     /// The assignment on its disk (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub assignment: Option<AssignmentId>,
@@ -242,6 +247,10 @@ pub struct Report {
 }
 
 impl Report {
+    pub fn durable_point(&self) -> DurablePoint {
+        DurablePoint { lsn: self.durable, digest: self.digest }
+    }
+
     /// The latest batch that it names.
     pub fn highest(&self) -> Lsn {
         let slices = self.segments.iter().flat_map(|it| it.above.iter().chain([&it.settled]));

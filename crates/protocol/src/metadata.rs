@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode_only_if_sound;
 use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
-use crate::{History, Layout, NodeId};
+use crate::{DurablePoint, History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
 /// A `u64`, drawn by the first storage node. A disk that bears another is refused.
@@ -31,6 +31,9 @@ pub struct VolumeState {
     pub history: History,
     pub layout: Layout,
     pub marks: BTreeMap<NodeId, Mark>,
+    /// The durable point when the marks were recorded. No cut is made below it, whatever the disks say.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub durable: DurablePoint,
     /// A copy of the value under [`CLUSTER_KEY`], so that whoever has the volume's value can put that
     /// one back. A volume that was made without it gains it with the next claim.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
@@ -50,6 +53,7 @@ impl VolumeState {
     /// Whether the next epoch can be claimed, and its cut recorded.
     fn is_sound(&self) -> bool {
         self.epoch < Lsn::MAX.epoch()
+            && self.durable.lsn.epoch() <= self.epoch
             && self.history.cuts().last().is_none_or(|cut| cut.epoch <= self.epoch)
     }
 }

@@ -20,7 +20,7 @@ pub use self::evidence::{Account, Evidence};
 use crate::layout::{COPIES, COPIES_PER_ZONE, WRITE_QUORUM};
 use crate::message::{AssignmentId, Description};
 use crate::metadata::{Claimant, Mark, Registration, VolumeState, boots_before};
-use crate::{Layout, NodeId, SegmentId, placement};
+use crate::{DurablePoint, Layout, NodeId, SegmentId, placement};
 
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
 /// resumes this far above the highest seen, so that none is used twice.
@@ -224,6 +224,7 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         history: history.clone(),
         marks: witnesses.iter().map(|witness| (witness.id, mark)).collect(),
         layout,
+        durable: DurablePoint::default(),
         cluster: Some(*cluster),
         inherited_layout: None,
         rebuilt_from: Some(evidence),

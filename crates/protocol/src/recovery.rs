@@ -17,7 +17,7 @@ use crate::message::Report;
 use crate::quorum::Quorum;
 use crate::rebuild::Evidence;
 use crate::roster::Roster;
-use crate::{History, Layout, NodeId};
+use crate::{DurablePoint, History, Layout, NodeId};
 
 /// How long to wait for further reports when some come from doubtful disks (R9).
 const DOUBT_GRACE: Duration = Duration::from_millis(200);
@@ -60,6 +60,8 @@ pub struct Recovery {
     applied: Tails,
     /// The highest durable point that any node has named, even one whose report came too late.
     told_durable: Lsn,
+    /// The durable point that the claim read from the metadata store.
+    recorded: DurablePoint,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
 }
@@ -84,6 +86,7 @@ impl Recovery {
             leases_end: no_lease.then_some(now),
             applied: Tails::default(),
             told_durable: Lsn::ZERO,
+            recorded: DurablePoint::default(),
             evidence: None,
         }
     }
@@ -91,6 +94,11 @@ impl Recovery {
     /// No cut is made below this durable point.
     pub fn set_applied(&mut self, applied: Tails) {
         self.applied = applied;
+    }
+
+    /// No cut is made below this one either.
+    pub fn set_recorded(&mut self, durable: DurablePoint) {
+        self.recorded = durable;
     }
 
     /// A node has been told that `durable` is durable. Sound disks always yield a cut at or above it.
@@ -155,11 +163,12 @@ impl Recovery {
                 if in_grace && tallies().any(|tally| tally.doubtful && tally.replies < COPIES) {
                     return;
                 }
-                let cut = find_cut(facts.layout, facts.history, reports);
-                *lacking = groups_below(&cut, &self.applied, facts.layout);
-                if cut.lsn < self.told_durable {
+                let cut = find_cut(facts.layout, facts.history, self.recorded, reports);
+                let Some(cut) = cut.filter(|cut| cut.lsn >= self.told_durable) else {
                     *lacking = facts.layout.iter().map(|(group, _)| group).collect();
-                }
+                    return;
+                };
+                *lacking = groups_below(&cut, &self.applied, facts.layout);
                 if !lacking.is_empty() {
                     return;
                 }

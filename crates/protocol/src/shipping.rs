@@ -15,7 +15,7 @@ use crate::batching::Batch;
 use crate::layout::{Seat, Segment};
 use crate::message::Shipment;
 use crate::quorum::Quorum;
-use crate::{Layout, NodeId};
+use crate::{DurablePoint, Layout, NodeId};
 
 /// Batches are sent together only up to this size, so that a message stays within bounds.
 const PARCEL_BYTES: usize = 4 << 20;
@@ -59,6 +59,8 @@ pub struct Shipping {
     /// When the batch that is out alone, for being larger than the window, was sent.
     oversize_since: Option<Instant>,
     durable: Tails,
+    /// That of `durable`, kept in step with it.
+    point: DurablePoint,
     highest_page: PageId,
     mean_wait: Duration,
     longest_wait: Duration,
@@ -74,6 +76,7 @@ impl Shipping {
             sent_weight: 0,
             window: journal_bytes / WINDOWS_PER_JOURNAL,
             oversize_since: None,
+            point: DurablePoint::of(&cut),
             durable: cut,
             highest_page: PageId(0),
             mean_wait,
@@ -110,8 +113,9 @@ impl Shipping {
         assert_eq!(batch.header.lsn, lsn);
         self.unsent = self.unsent.min(self.in_flight.len());
         (self.sent_weight, self.oversize_since) = (self.sent_weight.saturating_sub(weight), None);
-        self.durable.lsn = lsn;
+        (self.durable.lsn, self.point.lsn) = (lsn, lsn);
         for group in groups {
+            self.point.move_tail(self.durable.of(group), lsn);
             self.durable.set(group, lsn);
         }
         let wait = now.since(appended);
@@ -190,6 +194,10 @@ impl Shipping {
 
     pub fn durable(&self) -> &Tails {
         &self.durable
+    }
+
+    pub fn durable_point(&self) -> DurablePoint {
+        self.point
     }
 
     pub fn highest_page(&self) -> PageId {

@@ -219,7 +219,7 @@ impl fmt::Display for Blockage {
         if self.reason == Reason::AppliedCommitsMissing {
             write!(
                 f,
-                "; restarting this node before such a copy answers would lose those commits"
+                "; restarting this node before such a copy answers could lose those commits"
             )?;
         }
         Ok(())

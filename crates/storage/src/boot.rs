@@ -408,11 +408,12 @@ impl Process {
             segments,
             headers,
             durable,
+            digest,
             floor,
             ..
         } = loaded;
         let history = Arc::new(orders.history.clone());
-        let known = Known { epoch: orders.epoch, history, durable, floor };
+        let known = Known { epoch: orders.epoch, history, durable, digest, floor };
         let (host, disk, limits) =
             (self.host.clone(), self.disk.clone(), self.config.limits.clone());
         let store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);

@@ -49,6 +49,8 @@ pub struct Manifest {
     pub generation: u64,
     /// No layer holds anything later.
     pub durable: Lsn,
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub digest: u64,
     pub floor: Lsn,
     /// The first frame that is still needed.
     pub replay_from: Place,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_host::Disk;
 use ledgerline_log::{BatchHeader, Lsn, Malformed};
-use ledgerline_protocol::{History, SegmentId};
+use ledgerline_protocol::{DurablePoint, History, SegmentId};
 use rustc_hash::FxHashMap;
 
 use crate::files::{Identity, LoadError, Manifest, StoredLayer, read_small};
@@ -26,6 +26,7 @@ pub struct Loaded {
     /// Of the batches above `durable`.
     pub headers: BTreeMap<Lsn, BatchHeader>,
     pub durable: Lsn,
+    pub digest: u64,
     pub floor: Lsn,
     /// The history as the disk has it, and the durable point that it was told under that history. If
     /// the volume's history contradicts these, the rest must not be served from (R13).
@@ -82,8 +83,11 @@ pub async fn load(
     if stamp.orders > orders.generation || stamp.manifest > manifest.generation {
         return Err(LoadError::Damaged("the journal is newer than the files beside it".into()));
     }
-    let told = manifest.durable.max(stamp.durable).max(own_history.last_cut());
-    let durable = told.max(orders.history.last_cut());
+    let told = DurablePoint { lsn: manifest.durable, digest: manifest.digest }
+        .max(DurablePoint { lsn: stamp.durable, digest: stamp.digest })
+        .max(DurablePoint::without_digest(own_history.last_cut()));
+    let DurablePoint { lsn: durable, digest } =
+        told.max(DurablePoint::without_digest(orders.history.last_cut()));
     let floor = manifest.floor.max(stamp.floor);
     headers.retain(|&lsn, _| lsn > durable);
     segments.iter().for_each(|segment| segment.set_complete(segment.end()));
@@ -95,9 +99,10 @@ pub async fn load(
         segments,
         headers,
         durable,
+        digest,
         floor,
         own_history,
-        told_durable: told,
+        told_durable: told.lsn,
     })
 }
 

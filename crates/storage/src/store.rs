@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_host::{BadFrames, Disk, Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Answer, Reply};
-use ledgerline_protocol::{History, View, codec};
+use ledgerline_protocol::{DurablePoint, History, View, codec};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -43,10 +43,21 @@ pub struct Known {
     pub epoch: Epoch,
     pub history: Arc<History>,
     pub durable: Lsn,
+    /// That of `durable`. It goes wherever that goes: to the disk, to peers and into reports (R17).
+    pub digest: u64,
     pub floor: Lsn,
 }
 
 impl Known {
+    pub fn durable_point(&self) -> DurablePoint {
+        DurablePoint { lsn: self.durable, digest: self.digest }
+    }
+
+    pub fn raise_durable(&mut self, point: DurablePoint) {
+        let DurablePoint { lsn, digest } = self.durable_point().max(point);
+        (self.durable, self.digest) = (lsn, digest);
+    }
+
     /// Whether a flush leaves nothing needed in a frame whose highest slice is `highest`. If that is
     /// annulled, each of the others is too, or is before the cut.
     pub fn is_settled(&self, highest: Lsn) -> bool {
@@ -265,7 +276,7 @@ impl Store {
             Some((_, stack)) => (segment.id, stored_layers(stack)),
             None => (segment.id, stored_layers(&segment.stack())),
         };
-        let Known { durable, floor, .. } = self.known();
+        let Known { durable, digest, floor, .. } = self.known();
         let position = self.ring.lock().position();
         // In this order, so that the orders are no older than the segments.
         let segments = self.segments().values().map(stored).collect();
@@ -273,6 +284,7 @@ impl Store {
         let manifest = Manifest {
             generation: self.manifest_generation() + 1,
             durable,
+            digest,
             floor,
             replay_from: replay_from.unwrap_or(installed.replay_from),
             position,

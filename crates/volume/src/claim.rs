@@ -8,7 +8,7 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{Geometry, History, Layout, placement};
+use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, placement};
 
 use crate::failed_writes::Write;
 use crate::node::Node;
@@ -118,6 +118,7 @@ pub async fn claim(
                     history,
                     layout,
                     marks,
+                    durable: DurablePoint::default(),
                     cluster,
                     inherited_layout: None,
                     rebuilt_from: None,

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::Instant;
-use ledgerline_log::Lsn;
 
 use super::{Action, Holder, Phase, is_due};
 use crate::failover::STALL_NOTICE_EVERY;
 use crate::message::{Append, Ask, Fence, Request};
 use crate::relay::Frames;
 use crate::shipping::Parcels;
-use crate::{NodeId, codec};
+use crate::{DurablePoint, NodeId, codec};
 
 /// Renews the lease ten times over, and bounds how long a replica's probe waits for its round.
 const HEARTBEAT: Duration = Duration::from_millis(50);
@@ -158,22 +157,16 @@ impl Holder {
     /// One round of appends.
     fn appends(&mut self, now: Instant, parcels: Parcels, ack_all: bool) -> Frames {
         let round = self.rounds.begin(now);
-        let (durable, floor) = match &self.phase {
-            Phase::Open(shipping) => {
-                (shipping.durable().lsn, self.floor.min(shipping.durable().lsn))
-            }
+        let DurablePoint { lsn: durable, digest } = match &self.phase {
+            Phase::Open(shipping) => shipping.durable_point(),
             // R7: until it is recorded, the cut is no durable point.
-            Phase::Recovering(_) => (Lsn::ZERO, Lsn::ZERO),
+            Phase::Recovering(_) => DurablePoint::default(),
         };
+        let floor = self.floor.min(durable);
         let append = |(node, batches)| {
             let hears_you = self.roster.has_just_answered(now, node);
-            (
-                node,
-                self.frame(
-                    node,
-                    Ask::Append(Append { round, durable, floor, hears_you, ack_all, batches }),
-                ),
-            )
+            let append = Append { round, durable, digest, floor, hears_you, ack_all, batches };
+            (node, self.frame(node, Ask::Append(append)))
         };
         parcels.into_iter().map(append).collect()
     }

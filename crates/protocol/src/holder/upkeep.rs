@@ -15,7 +15,7 @@ use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
 use crate::roster::Condition;
-use crate::{Geometry, History, Layout, catch_up, placement};
+use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
 
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
@@ -187,12 +187,18 @@ impl Holder {
             self.state.inherited_layout.filter(|_| history == self.state.history);
         let rebuilt_from =
             self.state.rebuilt_from.clone().filter(|_| history == self.state.history);
+        let durable = match (&self.phase, self.phase.target()) {
+            (Phase::Open(shipping), _) => shipping.durable_point(),
+            (_, Some(cut)) if history != self.state.history => DurablePoint::of(cut),
+            _ => self.state.durable,
+        };
         let next = VolumeState {
             epoch: self.state.epoch,
             holder: self.state.holder.clone(),
             history,
             layout,
             marks,
+            durable,
             cluster: self.state.cluster,
             inherited_layout,
             rebuilt_from,

@@ -23,6 +23,7 @@ fn state() -> VolumeState {
         history,
         layout: layout(6, 2),
         marks,
+        durable: Default::default(),
         cluster: None,
         inherited_layout: None,
         rebuilt_from: None,

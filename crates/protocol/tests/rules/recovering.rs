@@ -10,7 +10,7 @@ use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
 use ledgerline_protocol::roster::{Roster, Verdict};
-use ledgerline_protocol::{History, Layout, NodeId};
+use ledgerline_protocol::{DurablePoint, History, Layout, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
@@ -24,6 +24,8 @@ struct Script {
     roster: Roster,
     quorum: Quorum,
     recovery: Recovery,
+    /// What the nodes that report from now on have been told.
+    told: DurablePoint,
 }
 
 impl Script {
@@ -42,6 +44,7 @@ impl Script {
             history,
             quorum,
             recovery: Recovery::new(at(0), false),
+            told: DurablePoint::default(),
         }
     }
 
@@ -52,6 +55,8 @@ impl Script {
         let mut report = Report {
             attempt: self.recovery.wants_report(node).unwrap_or(0),
             boot,
+            durable: self.told.lsn,
+            digest: self.told.digest,
             ..Report::default()
         };
         for (seats, slices) in self.layout.groups.iter().zip(slices) {
@@ -112,6 +117,36 @@ fn an_idle_group_is_told_from_a_lost_slice() {
 fn a_batch_after_one_that_is_wholly_lost_is_not_taken() {
     let cut = cut_of([[&["1/1"], &["1/1", "1/3"]]; 3]);
     assert_eq!(cut, Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] });
+}
+
+/// Group 1's part of 1/1 is on no replier's disk, so some of those are old.
+#[test]
+fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
+    let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
+    for is_recorded in [false, true] {
+        let mut script = Script::new();
+        if is_recorded {
+            script.recovery.set_recorded(DurablePoint::of(&whole));
+        } else {
+            script.told = DurablePoint::of(&whole);
+        }
+        (0..5).for_each(|node| script.report(0, node, CHECKED, [&["1/1", "1/2"], &[]]));
+        assert_eq!(script.cut(500), None);
+        let unfenced = script.ask(500, |recovery, facts| recovery.unfenced(facts));
+        assert_eq!(unfenced[&GroupId(1)], Shortfall::BelowApplied);
+
+        script.told = DurablePoint::default();
+        script.report(500, 5, CHECKED, [&[], &["1/1"]]);
+        assert_eq!(script.cut(500).as_ref(), Some(&whole));
+    }
+}
+
+#[test]
+fn a_durable_point_that_an_older_build_stored_without_a_digest_is_believed() {
+    let mut script = Script::new();
+    script.told = DurablePoint::without_digest(lsn("1/1"));
+    (0..3).for_each(|node| script.report(0, node, CHECKED, [&["1/1"], &["1/1"]]));
+    assert_eq!(script.cut(0), Some(Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] }));
 }
 
 #[test]

@@ -311,3 +311,28 @@ fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks()
         assert!(stage.last_cut() >= acknowledged);
     });
 }
+
+/// No count of replies can notice four old disks. Zone c was told that the batch is durable, but has
+/// none of it, and no mark was recorded in time.
+#[test]
+fn the_volume_never_opens_on_a_durable_point_whose_slices_no_disk_has() {
+    play(six_nodes, async |stage| {
+        let (old, databases) = (stage.nodes("a1 a2 b1 b2"), stage.of_kind(Kind::Database));
+        let (writer, meta) = (stage.writer().unwrap().id(), stage.named("meta").id());
+        stage.sim.net().cut(writer, meta);
+        let images: Vec<_> = old.iter().map(|node| node.drive().image()).collect();
+        stage.commit_without(&stage.nodes("c1 c2")).await;
+        stage.wait(100 * MILLISECOND).await;
+
+        let (cuts, down) =
+            (stage.recorded().unwrap().history.clone(), [&old[..], &databases].concat());
+        stage.power_off(&down);
+        old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+        stage.sim.net().mend(writer, meta);
+        stage.stop_steering();
+        stage.restart(&down);
+        let is_uncut = || stage.recorded().unwrap().history == cuts;
+        stage.always("no cut is recorded", 20 * SECOND, is_uncut).await;
+        assert_eq!(stage.blockage().unwrap().reason, Reason::AppliedCommitsMissing);
+    });
+}

@@ -98,6 +98,7 @@ impl Writer {
         let geometry = Geometry { stripe_groups: GROUPS as u32, group_pages: 1 << 30 };
         let (nodes, groups, next_segment) = (BTreeMap::new(), Vec::new(), SegmentId(0));
         let volume = VolumeState {
+            durable: Default::default(),
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
@@ -203,6 +204,7 @@ impl Writer {
         self.link.send(self.encode(Ask::Append(Append {
             round: 0,
             durable: self.durable.lsn,
+            digest: 0,
             floor,
             hears_you: true,
             ack_all: false,

@@ -13,11 +13,17 @@ const LSN_ONLY: u64 = 0;
 const WHOLE_HEADER: u64 = 1;
 /// Higher tags are slices, and name their segment.
 const FIRST_SEGMENT: u64 = 2;
+/// A body starts with these bytes and the stamp's digest, unless an older build wrote it. They would
+/// name a batch at LSN zero, which there never is.
+const DIGEST_TAG: [u8; 2] = [LSN_ONLY as u8, 0];
+const EMPTY_BYTES: usize = HEADER_BYTES + DIGEST_TAG.len() + size_of::<u64>();
 
 /// What the node knew when it wrote a frame.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stamp {
     pub durable: Lsn,
+    /// That of `durable`. It is in the body, as the header has no room.
+    pub digest: u64,
     pub floor: Lsn,
     /// What was acknowledged with this frame may rest on these generations of the other files, so
     /// an older one shows that the disk has been partly rolled back.
@@ -42,7 +48,7 @@ fn header_checksum(disk: NodeId, fields: &[u8]) -> u64 {
 
 impl Header {
     pub fn encode(&self, disk: NodeId) -> [u8; HEADER_BYTES] {
-        let Stamp { durable, floor, orders, manifest } = self.stamp;
+        let Stamp { durable, floor, orders, manifest, .. } = self.stamp;
         let body = u64::from(self.body_bytes) << 32 | u64::from(self.body_checksum);
         let mut bytes = [0; HEADER_BYTES];
         let words = [self.position, durable.0, floor.0, orders, manifest, body];
@@ -61,7 +67,7 @@ impl Header {
             std::array::from_fn(|at| u64::from_le_bytes(words[at]));
         (checksum == header_checksum(disk, &bytes[8..])).then_some(Self {
             position,
-            stamp: Stamp { durable: Lsn(durable), floor: Lsn(floor), orders, manifest },
+            stamp: Stamp { durable: Lsn(durable), digest: 0, floor: Lsn(floor), orders, manifest },
             body_bytes: (body >> 32) as u32,
             body_checksum: body as u32,
         })
@@ -70,7 +76,7 @@ impl Header {
 
 /// A frame that is being filled. Only slices that link to their segment's end are put in one.
 pub struct Frame {
-    /// Room for the header, and then the body.
+    /// Room for the header and the digest, and then the entries.
     pub(super) bytes: Vec<u8>,
     batch: Lsn,
     pub(super) highest: Lsn,
@@ -78,7 +84,7 @@ pub struct Frame {
 
 impl Default for Frame {
     fn default() -> Self {
-        Self { bytes: vec![0; HEADER_BYTES], batch: Lsn::ZERO, highest: Lsn::ZERO }
+        Self { bytes: vec![0; EMPTY_BYTES], batch: Lsn::ZERO, highest: Lsn::ZERO }
     }
 }
 
@@ -87,8 +93,14 @@ impl Frame {
         self.bytes.len()
     }
 
+    pub(super) fn set_digest(&mut self, digest: u64) {
+        let (tag, value) = self.bytes[HEADER_BYTES..EMPTY_BYTES].split_at_mut(DIGEST_TAG.len());
+        tag.copy_from_slice(&DIGEST_TAG);
+        value.copy_from_slice(&digest.to_le_bytes());
+    }
+
     pub(super) fn clear(&mut self, keep_bytes: usize) {
-        self.bytes.truncate(HEADER_BYTES);
+        self.bytes.truncate(EMPTY_BYTES);
         self.bytes.shrink_to(keep_bytes);
         (self.batch, self.highest) = (Lsn::ZERO, Lsn::ZERO);
     }
@@ -119,6 +131,12 @@ pub struct Linked<'a> {
     /// Needed only above the durable point, where a recovery may ask for it (R4).
     pub header: Option<BatchHeader>,
     pub records: &'a [u8],
+}
+
+/// A body's digest, or zero if it has none, and its entries.
+pub fn split_digest(body: &[u8]) -> (u64, &[u8]) {
+    let split = body.strip_prefix(&DIGEST_TAG).and_then(|rest| rest.split_first_chunk());
+    split.map_or((0, body), |(digest, entries)| (u64::from_le_bytes(*digest), entries))
 }
 
 pub fn read_body(

@@ -162,6 +162,7 @@ impl Journal {
         let length = self.frame.len();
         let padded = (length as u64).next_multiple_of(block);
         let place = store.ring.lock().place(padded).ok_or(NotSaved::RingFull)?;
+        self.frame.set_digest(stamp.digest);
         let bytes = &mut self.frame.bytes;
         let header = Header {
             position: place.position,

@@ -7,7 +7,7 @@ use ledgerline_host::{Disk, File};
 use ledgerline_log::{Lsn, Malformed};
 use ledgerline_protocol::SegmentId;
 
-use super::frame::{HEADER_BYTES, Header, read_body};
+use super::frame::{HEADER_BYTES, Header, read_body, split_digest};
 use super::{Frame, Journal, Linked, Place, Ring, Stamp};
 use crate::files::{Identity, LoadError};
 
@@ -56,14 +56,15 @@ pub async fn replay(
     let mut stamp = Stamp::default();
     while let Some((place, header)) = reader.frame(ring.next).await? {
         let mut highest = Lsn::ZERO;
-        let read = read_body(&reader.bytes, |segment, slice| {
+        let (digest, entries) = split_digest(&reader.bytes);
+        let read = read_body(entries, |segment, slice| {
             highest = highest.max(slice.lsn);
             visit(segment, slice)
         });
         let position = place.position;
         read.map_err(|cause| LoadError::Damaged(format!("frame {position} has a {cause}")))?;
         ring.push(place, reader.padded(&header), highest);
-        stamp = header.stamp;
+        stamp = Stamp { digest, ..header.stamp };
     }
     let torn = reader.examine_end(ring.next).await?;
     let journal = Journal { file, file_bytes: size, frame: Frame::default() };

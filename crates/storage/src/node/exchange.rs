@@ -12,6 +12,7 @@ use super::holes::Yield;
 use super::intake::Taken;
 use crate::journal::Linked;
 use crate::peer::{self, CopyStep, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
+use crate::store::Known;
 
 /// Bounds a reply to a pull, and so how long serving it or taking it keeps commits waiting.
 const STEPS_PER_PULL: usize = 4;
@@ -27,8 +28,8 @@ impl Node {
                 peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
             }
             Ok(PeerAsk::Copy { call, step }) => {
-                if let CopyStep::Open { group, after, until, durable, .. } = step {
-                    self.raise_durable(durable, Lsn::ZERO);
+                if let CopyStep::Open { group, after, until, durable, digest, .. } = step {
+                    self.raise_durable(durable, digest, Lsn::ZERO);
                     self.hasten_flush(group, after, until);
                 }
                 store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
@@ -38,15 +39,12 @@ impl Node {
     }
 
     /// A peer wants layers from `after`, either to replace one that ends at `until` or as far as
-    /// there are any, and ours may not reach there yet.
+    /// there are any, and ours may not reach there yet. No layer of its own is above the durable point
+    /// that came with the request.
     fn hasten_flush(&self, group: GroupId, after: Lsn, until: Lsn) {
         let Some(ours) = self.store.segment(group) else { return };
         let (flushed, complete) = (ours.stack().upto(), ours.complete());
-        if flushed < until && until <= complete {
-            // Only what is durable is ever in a layer.
-            self.raise_durable(until, Lsn::ZERO);
-            self.store.flush_wanted.notify_one();
-        } else if flushed <= after && after < complete {
+        if flushed < until && until <= complete || flushed <= after && after < complete {
             self.store.flush_wanted.notify_one();
         }
     }
@@ -69,9 +67,9 @@ impl Node {
             (group, Gift::Slices { after, slices: slices.into() })
         };
         let gifts = groups.iter().map(gift).collect();
-        let durable = self.store.known().durable;
+        let Known { durable, digest, .. } = self.store.known();
         let headers = self.intake.headers.values().filter(|it| it.lsn > durable).copied().collect();
-        Pulled { durable, headers, gifts }
+        Pulled { durable, digest, headers, gifts }
     }
 
     pub(super) async fn handle_peer_reply(&mut self, reply: Reply) {
@@ -94,9 +92,9 @@ impl Node {
             // We may hold slices that the peer knows to be annulled. Its next answer will say which.
             _ if reply.view.history_len > self.store.view().history_len => {}
             Ok(PeerAnswer::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
-            Ok(offer @ PeerAnswer::Offer { call, durable, .. }) => {
+            Ok(offer @ PeerAnswer::Offer { call, durable, digest, .. }) => {
                 // Before the layers come, since none may be above the node's durable point.
-                self.raise_durable(durable, Lsn::ZERO);
+                self.raise_durable(durable, digest, Lsn::ZERO);
                 self.store.calls.complete(reply.from, call, offer);
             }
             _ => {}
@@ -107,7 +105,7 @@ impl Node {
         if !self.admitted {
             return;
         }
-        let durable = self.raise_durable(pulled.durable, Lsn::ZERO);
+        let durable = self.raise_durable(pulled.durable, pulled.digest, Lsn::ZERO);
         self.intake.measure_room();
         let headers = pulled.headers.iter().map(|header| (header.lsn, *header)).collect();
         for (group, gift) in pulled.gifts {

@@ -18,11 +18,11 @@ use holes::Holes;
 use intake::Intake;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
-use ledgerline_protocol::NodeId;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
+use ledgerline_protocol::{DurablePoint, NodeId};
 
 use crate::door;
 use crate::journal::{Journal, NotSaved, Stamp};
@@ -90,7 +90,7 @@ pub struct Node {
     /// When each message of slices was read that has been taken since the last try at saving.
     arrivals: Vec<Instant>,
     /// The durable point in the last frame, or at boot.
-    stamped_durable: Lsn,
+    stamped_durable: DurablePoint,
 }
 
 /// A new epoch starts afresh.
@@ -136,7 +136,7 @@ impl Node {
             fsync: Duration::ZERO,
             last_save: store.host.now(),
             arrivals: Vec::new(),
-            stamped_durable: store.known().durable,
+            stamped_durable: store.known().durable_point(),
             store,
         }
     }
@@ -199,14 +199,15 @@ impl Node {
         self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
         self.intake.unsaved |= self.admitted
             && started.since(self.last_save) > STAMP_DURABLE_AFTER
-            && store.known().durable > self.stamped_durable
+            && store.known().durable_point() > self.stamped_durable
             && self.intake.measure_room() > 0;
         if self.intake.unsaved {
-            let Known { durable, floor, .. } = store.known();
+            let Known { durable, digest, floor, .. } = store.known();
             let (orders, manifest) = (self.orders.generation, store.manifest_generation());
-            match self.intake.save(Stamp { durable, floor, orders, manifest }).await {
+            match self.intake.save(Stamp { durable, digest, floor, orders, manifest }).await {
                 Ok(()) => {
-                    (self.last_save, self.stamped_durable) = (store.host.now(), durable);
+                    self.last_save = store.host.now();
+                    self.stamped_durable = DurablePoint { lsn: durable, digest };
                     let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
                     for &read in &self.arrivals {
@@ -235,10 +236,11 @@ impl Node {
         let store = &*self.store;
         let position = store.ring.lock().position();
         if let Some((link, attempt)) = self.holder.fence.take() {
-            let (boot, durable) = (self.boot, store.known().durable);
+            let (boot, Known { durable, digest, .. }) = (self.boot, store.known());
             let (segments, batches) = self.intake.report(durable);
             let assignment = self.orders.assignment.as_ref().map(|it| it.id);
-            let report = Report { attempt, boot, position, durable, assignment, batches, segments };
+            let report =
+                Report { attempt, boot, position, durable, digest, assignment, batches, segments };
             store.reply(&link, Answer::Report(report));
         }
         let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));

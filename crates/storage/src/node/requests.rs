@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
-use ledgerline_protocol::History;
 use ledgerline_protocol::failover::STALL_NOTICE_LIFE;
 use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
 use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::{DurablePoint, History};
 
 use super::intake::Taken;
 use super::{Ending, Node, OwedToHolder};
@@ -146,7 +146,7 @@ impl Node {
         let mut known = self.store.known.lock();
         known.epoch = self.orders.epoch;
         known.history = Arc::new(self.orders.history.clone());
-        known.durable = known.durable.max(self.orders.history.last_cut());
+        known.raise_durable(DurablePoint::without_digest(self.orders.history.last_cut()));
         true
     }
 
@@ -165,11 +165,11 @@ impl Node {
     }
 
     /// The teller's history must be no longer than ours, or an annulled slice could pass for durable.
-    pub(super) fn raise_durable(&self, durable: Lsn, floor: Lsn) -> Lsn {
+    pub(super) fn raise_durable(&self, durable: Lsn, digest: u64, floor: Lsn) -> Lsn {
         let mut known = self.store.known.lock();
         // A peer that has yet to learn of a cut which lost commits still calls them durable.
         if !known.history.is_annulled(durable) {
-            known.durable = known.durable.max(durable);
+            known.raise_durable(DurablePoint { lsn: durable, digest });
         }
         known.floor = known.floor.max(floor.min(known.durable));
         known.durable
@@ -182,7 +182,7 @@ impl Node {
         if append.hears_you {
             self.heard = self.store.host.now();
         }
-        self.raise_durable(append.durable, append.floor);
+        self.raise_durable(append.durable, append.digest, append.floor);
         if !self.admitted {
             return;
         }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::{CopyStep, Offered, PeerAnswer, answer};
 use crate::layer::Layer;
-use crate::store::Store;
+use crate::store::{Known, Store};
 
 /// Long enough for a copy's node to restart and go on. A pin keeps merged layers on the disk, so it
 /// should not outlive a copy that has died by more.
@@ -54,8 +54,14 @@ pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
         let given = match step {
             CopyStep::Open { pin, group, after, until, .. } => {
                 let offer = pins.open(&store, pin, group, (after, until));
-                let durable = store.known().durable;
-                offer.map(|(layers, serving)| PeerAnswer::Offer { call, durable, layers, serving })
+                let Known { durable, digest, .. } = store.known();
+                offer.map(|(layers, serving)| PeerAnswer::Offer {
+                    call,
+                    durable,
+                    digest,
+                    layers,
+                    serving,
+                })
             }
             CopyStep::Read { pin, file, offset, length } => match pins.find(now, pin, file, offset)
             {

@@ -41,6 +41,8 @@ pub enum CopyStep {
         /// recovery nobody else tells the source that it may put them in a layer.
         #[serde(default, skip_serializing_if = "codec::is_default")]
         durable: Lsn,
+        #[serde(default, skip_serializing_if = "codec::is_default")]
+        digest: u64,
     },
     /// Bytes of one pinned layer, by their place in the source's file.
     Read { pin: u64, file: u64, offset: u64, length: u32 },
@@ -56,6 +58,8 @@ pub enum PeerAnswer {
     Offer {
         call: u64,
         durable: Lsn,
+        #[serde(default, skip_serializing_if = "codec::is_default")]
+        digest: u64,
         layers: Vec<Offered>,
         /// The other copies that the source is serving.
         serving: u32,
@@ -82,6 +86,8 @@ pub struct Offered {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pulled {
     pub durable: Lsn,
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub digest: u64,
     /// Of the batches above `durable`.
     pub headers: Vec<BatchHeader>,
     pub gifts: Vec<(GroupId, Gift)>,

@@ -133,3 +133,40 @@ fn a_journal_full_of_annulled_slices_makes_room_for_the_next_epoch() {
         fleet.commit(10, &[0]).await;
     });
 }
+
+#[test]
+fn a_durable_point_keeps_its_digest_through_the_journal_and_through_a_flush() {
+    for is_flushed in [false, true] {
+        simulate(20, 1, async |fleet| {
+            fleet.commit(5, &[0]).await;
+            if is_flushed {
+                fleet.fresh_ack(0).await;
+                fleet.until_flushed(0).await;
+            } else {
+                fleet.ship(1, &[0]).await;
+            }
+            fleet.machines[0].power_off();
+            fleet.start(0).await;
+            assert_eq!(fleet.fence(0).await.durable_point(), fleet.durable_point());
+        });
+    }
+}
+
+#[test]
+fn a_durable_point_that_comes_from_a_peer_brings_its_digest() {
+    for is_flushed in [false, true] {
+        simulate(21, 2, async |fleet| {
+            fleet.commit(5, &[0]).await;
+            fleet.fresh_ack(0).await;
+            if is_flushed {
+                fleet.until_flushed(0).await;
+            }
+            // A holder in recovery names no durable point.
+            let (point, head) = (fleet.durable_point(), std::mem::take(&mut fleet.durable));
+            fleet.claim().await;
+            fleet.until_caught_up(1, true).await;
+            assert_eq!(point.lsn, head);
+            assert_eq!(fleet.fence(1).await.durable_point(), point);
+        });
+    }
+}

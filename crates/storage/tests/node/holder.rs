@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Host, Link};
+use ledgerline_log::port::Tails;
 use ledgerline_log::{Epoch, GroupId, Lsn, Page, PageId};
 use ledgerline_meta::Store;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::*;
 use ledgerline_protocol::metadata::{Mark, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
-use ledgerline_protocol::{Geometry, History, Layout, NodeId, SegmentId, View, codec};
+use ledgerline_protocol::{
+    DurablePoint, Geometry, History, Layout, NodeId, SegmentId, View, codec,
+};
 use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
 
@@ -147,6 +150,7 @@ impl Holder {
             history,
             layout,
             marks,
+            durable: Default::default(),
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
@@ -254,9 +258,15 @@ impl Holder {
         self.until("an assignment", || self.send(node, Ask::Assign(assign.clone())), taken).await;
     }
 
+    pub fn durable_point(&self) -> DurablePoint {
+        let groups = groups().map(|group| self.model.tail(group, self.durable)).collect();
+        DurablePoint::of(&Tails { lsn: self.durable, groups })
+    }
+
     pub fn append(&self, batches: Vec<Shipment>) -> Ask {
         let (durable, floor, ack_all) = (self.durable, self.floor, batches.is_empty());
-        Ask::Append(Append { round: 0, durable, floor, hears_you: true, ack_all, batches })
+        let digest = self.durable_point().digest;
+        Ask::Append(Append { round: 0, durable, digest, floor, hears_you: true, ack_all, batches })
     }
 
     pub fn last_ack(&self, node: usize) -> Ack {

@@ -30,7 +30,7 @@ use crate::layer::{Layer, Output};
 use crate::node::Event;
 use crate::queue::Queue;
 use crate::segment::Segment;
-use crate::store::Store;
+use crate::store::{Known, Store};
 
 /// However small, a copy costs a new file, a manifest and several fsyncs. It pays the budget for
 /// this many steps more, or hundreds of small ones would all go at once.
@@ -224,8 +224,8 @@ impl Copier {
     ) -> Result<(Offer, Drawing<'_>), CopyError> {
         let store = &*self.store;
         let (after, until) = job.damaged.unwrap_or((job.segment.stack().upto(), Lsn::MAX));
-        let (group, durable) = (job.segment.group, store.known().durable);
-        let open = CopyStep::Open { pin, group, after, until, durable };
+        let (group, Known { durable, digest, .. }) = (job.segment.group, store.known());
+        let open = CopyStep::Open { pin, group, after, until, durable, digest };
         let first = sources::ask_for_offer(store, &job.source, open).await?;
         if !self.is_of_use(job, &first.layers) {
             return Err(CopyError::Failed);

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use ledgerline_log::Lsn;
+use ledgerline_protocol::DurablePoint;
 
 use super::plan::{CopyPlan, bytes_of};
 use super::{Copier, CopyError, CopyJob, budget, sources};
@@ -104,8 +105,8 @@ impl Transfer<'_> {
         let Some(next) = self.plan.layers.get(whole) else { return Ok(()) };
         let (pin, group) = (self.plan.pin, self.job.segment.group);
         let until = self.job.damaged.map_or(Lsn::MAX, |(_, until)| until);
-        let durable = self.copier.store.known().durable;
-        let open = CopyStep::Open { pin, group, after: next.info.after, until, durable };
+        let DurablePoint { lsn: durable, digest } = self.copier.store.known().durable_point();
+        let open = CopyStep::Open { pin, group, after: next.info.after, until, durable, digest };
         let offer = sources::ask_for_offer(&self.copier.store, source, open).await;
         let offered = offer.map_err(Stop::Source)?.layers;
         let kept = self.plan.layers[whole..].iter().take_while(|it| offered.contains(it)).count();
