@@ -147,6 +147,9 @@ impl Binder<'_> {
             xmax = (event == Command::Insert).then(|| self.new_column("xmax"));
             self.level().items[0].xmax = xmax;
             let outputs = self.outputs(Place::plain("RETURNING"), &clause.exprs)?;
+            if outputs.is_empty() {
+                bail!(SYNTAX_ERROR, "RETURNING must have at least one column");
+            }
             returned =
                 Some(self.settled(super::Query { logical: Logical::unit(), outputs })?.outputs);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
-use ledgerline_value::{Coercion, Result, Type, Volatility, bail, error, wire};
+use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, a_const};
 
@@ -121,6 +121,18 @@ pub(super) fn choose_again(
     stored: &StoredSql,
     table: &Relation,
 ) -> Result<StoredSql> {
+    // A stored call names its schema, whereas PostgreSQL would look along the search path again.
+    for called in stored.uses.iter().filter_map(|oid| cx.catalog.function(*oid)) {
+        let visible = cx.catalog.find_functions(&cx.path, "", &called.name)?;
+        if visible.iter().any(|it| it.oid == called.oid)
+            && visible.iter().any(|it| it.schema != called.schema)
+        {
+            return Err(SqlError::unsupported(format!(
+                "changing the type of a column that is passed to function {}, which has overloads in several schemas of the search path,",
+                called.name
+            )));
+        }
+    }
     let (node, binder) = (parse_expression(&stored.sql)?, Binder::new(cx, &[], None).trusted());
     let scalar =
         Scalar::compile_over(cx, binder.storing(), &node, Some(table), "a stored expression")?;
