@@ -7,6 +7,8 @@ mod expression;
 mod generated;
 mod isolation;
 mod literal;
+mod migration;
+mod migrations;
 mod pattern;
 mod query;
 mod schedules;
