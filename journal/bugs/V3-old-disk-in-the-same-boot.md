@@ -19,11 +19,30 @@ as well. The other has written as many frames as it lost before any holder hears
 But a cut that such a disk has made too low needs a fourth copy, and that node has the commits. So acknowledgments now carry the durable
 point that the node was told. If one of them, or a late report, names a point above the cut, recovery fences afresh and makes no cut below it.
 
-What remains is a commit that the fourth copy holds without having been told that it is durable. It looks like one that was never acknowledged.
+The fourth copy may also hold a commit without having been told that it is durable. So a copy now counts towards the cut only once its
+node has reported, and recovery goes on asking for reports while it copies. A late report takes the cut on over the whole batches that it
+adds (`extend_cut`). Four reports of every group thus go into each cut. They meet a commit's four copies in two, and only one of those was put
+back. This holds for a group without slices too, as the commit may have been its first.
+
+The writer also records its durable point with the marks (R17). So a commit that is older than the marks is safe, however far an old disk
+has grown past its own.
+
+## What remains, and why
+The fourth copy can be a newcomer, whose report says nothing. That takes a group in which all three other holders of the commit are silent, and
+one of them has been replaced. Take two worlds. In the first, commit 10 is never written, and the writer, zone b and node a2 are lost. In the second,
+commit 10 is on zones a and b, the same machines are lost, and a1 is put back with its memory to just after commit 9. The metadata, zone c and
+every byte of a1 are the same in both. P1 requires the first to open by itself, so the second opens too, without commit 10.
+
+Asking for four of the *old* voters would close it, and would make every loss of a zone and a node wait for an operator. Otherwise each commit
+would have to be written to a place that cannot be put back, or the hypervisor would have to tell the guest. A commit that a replier, the metadata or the
+claimant knows to be durable is not lost even here.
 
 ## Cost
 `Ack` is positional and gains a field of a few bytes, which needs a new wire version.
 
+Recovery keeps more of the batches that were in flight, and has to copy them. A group without slices now needs four live voters before the volume
+opens, like any other, where three used to do.
+
 ## Test
-`crates/protocol/tests/rules/resuming.rs` has one test for each of the three rules. Its last two tests show what remains, and are
-expected to fail.
+`crates/protocol/tests/rules/resuming.rs` has a test for each rule. Its last test shows what remains, and is expected to fail.
+`a_cut_waits_for_the_report_of_its_fourth_copy_and_takes_in_what_that_has` in `recovering.rs` has the group without slices.

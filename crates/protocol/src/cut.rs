@@ -31,6 +31,11 @@ pub fn find_cut(
     (!start.contradicts(&tails)).then(|| found.walk(tails))
 }
 
+/// Takes `cut` on over the whole batches that `reports` have after it.
+pub fn extend_cut(layout: &Layout, history: &History, cut: &Tails, reports: &Reports) -> Tails {
+    Found::gather(layout, history, reports).walk(cut.clone())
+}
+
 /// What the reports of the voters hold between them.
 struct Found {
     /// By group, the last slice that some replier has and knows to be durable.

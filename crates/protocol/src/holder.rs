@@ -360,10 +360,10 @@ impl Holder {
     fn recover(&mut self, now: Instant) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let (layout, history) = (&self.state.layout, &self.state.history);
-        let had_cut = recovery.cut().is_some();
+        let last_cut = recovery.cut().map(|cut| cut.lsn);
         recovery
             .advance(now, Facts { layout, history, roster: &self.roster, quorum: &self.quorum });
-        if recovery.cut().is_some() != had_cut {
+        if recovery.cut().map(|cut| cut.lsn) != last_cut {
             self.changes.abandon(&mut self.quorum);
             self.recent.clear();
             self.due.review = now;

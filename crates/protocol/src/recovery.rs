@@ -10,8 +10,8 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::cut::{Reports, find_cut};
-use crate::layout::{COPIES, READ_QUORUM, Seats};
+use crate::cut::{Reports, extend_cut, find_cut};
+use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
@@ -41,7 +41,14 @@ enum Step {
         lacking: Vec<GroupId>,
     },
     /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
-    Copying { cut: Tails },
+    Copying {
+        cut: Tails,
+        /// Only these nodes' copies count. One of the first three repliers may have been put back
+        /// unseen, and the fourth copy then has a commit that they lack (R9).
+        reports: Reports,
+        /// Some report has come since the cut was last held against them.
+        has_news: bool,
+    },
     /// The cut has gone to the metadata store, and can no longer be taken back.
     Recording { cut: Tails },
     /// The old writer may still be answering reads (R11).
@@ -120,13 +127,16 @@ impl Recovery {
 
     /// The attempt number to send in a fence, if this node's report is still wanted.
     pub fn wants_report(&self, node: NodeId) -> Option<u32> {
-        matches!(&self.step, Step::Fencing { reports, .. } if !reports.contains_key(&node))
+        matches!(&self.step, Step::Fencing { reports, .. } | Step::Copying { reports, .. } if !reports.contains_key(&node))
             .then_some(self.attempt)
     }
 
     /// The caller has checked that the report is of this view and of a sound boot.
     pub fn handle_report(&mut self, from: NodeId, report: Report) {
-        if let Step::Fencing { reports, .. } = &mut self.step
+        if let Step::Copying { has_news, .. } = &mut self.step {
+            *has_news = true;
+        }
+        if let Step::Fencing { reports, .. } | Step::Copying { reports, .. } = &mut self.step
             && report.attempt == self.attempt
         {
             reports.entry(from).or_insert(report);
@@ -137,7 +147,7 @@ impl Recovery {
     pub fn cut(&self) -> Option<&Tails> {
         match &self.step {
             Step::Fencing { .. } => None,
-            Step::Copying { cut } | Step::Recording { cut } | Step::WaitingOutLease { cut } => {
+            Step::Copying { cut, .. } | Step::Recording { cut } | Step::WaitingOutLease { cut } => {
                 Some(cut)
             }
         }
@@ -173,15 +183,19 @@ impl Recovery {
                     return;
                 }
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
-                self.step = Step::Copying { cut };
+                self.step =
+                    Step::Copying { cut, reports: std::mem::take(reports), has_news: false };
             }
-            Step::Copying { cut } if cut.lsn < self.told_durable => {
+            Step::Copying { cut, .. } if cut.lsn < self.told_durable => {
                 let durable = self.told_durable;
                 tracing::warn!(cut = %cut.lsn, %durable, "an old disk gave too low a cut; fencing afresh");
                 self.attempt += 1;
                 self.step = Step::fencing();
             }
-            Step::Copying { cut } => {
+            Step::Copying { cut, reports, has_news } => {
+                if std::mem::take(has_news) {
+                    *cut = extend_cut(facts.layout, facts.history, cut, reports);
+                }
                 if short_groups(cut, facts)
                     .any(|group| !has_source(now, group, cut.of(group), facts))
                 {
@@ -194,12 +208,25 @@ impl Recovery {
         }
     }
 
-    /// The cut to record, once four segments of every group are complete up to it.
+    /// The groups that keep the cut from being recorded.
+    pub fn uncopied(&self, facts: Facts<'_>) -> Vec<GroupId> {
+        let Step::Copying { cut, reports, .. } = &self.step else { return Vec::new() };
+        let is_short = |&(group, seats): &(GroupId, &Seats)| {
+            let copies = seats.iter().map(|seat| seat.voter).filter(|voter| {
+                reports.contains_key(&voter.node)
+                    && facts.quorum.complete(voter.id) >= cut.of(group)
+            });
+            copies.count() < WRITE_QUORUM || !facts.quorum.holds(group, cut.of(group))
+        };
+        facts.layout.iter().filter(is_short).map(|(group, _)| group).collect()
+    }
+
+    /// The cut to record, once four segments of every group have reported, and are complete up to it.
     pub fn poll_record(&mut self, facts: Facts<'_>) -> Option<Lsn> {
-        let Step::Copying { cut } = &mut self.step else { return None };
-        if short_groups(cut, facts).next().is_some() {
+        if !self.uncopied(facts).is_empty() {
             return None;
         }
+        let Step::Copying { cut, has_news: false, .. } = &mut self.step else { return None };
         let lsn = cut.lsn;
         self.step = Step::Recording { cut: std::mem::take(cut) };
         Some(lsn)

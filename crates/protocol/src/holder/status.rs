@@ -9,7 +9,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 use super::{Holder, Phase};
 use crate::NodeId;
 use crate::layout::{Seats, WRITE_QUORUM};
-use crate::recovery::{Shortfall, short_groups};
+use crate::recovery::Shortfall;
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
 
@@ -139,11 +139,9 @@ impl Holder {
             Phase::Recovering(recovery) => recovery,
         };
         if let Some(cut) = recovery.cut() {
-            return lacking(
-                Reason::CutShortOfCopies,
-                short_groups(cut, self.facts()).collect(),
-                &|group| cut.of(group),
-            );
+            return lacking(Reason::CutShortOfCopies, recovery.uncopied(self.facts()), &|group| {
+                cut.of(group)
+            });
         }
         let awaited = recovery.awaited_witnesses();
         if !awaited.is_empty() {

@@ -168,6 +168,19 @@ fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
     assert!(script.recovery.poll_open(at(700)).is_some());
 }
 
+/// A group in which the cut has no slice is held by any disk, but the commit may have been its first.
+#[test]
+fn a_cut_waits_for_the_report_of_its_fourth_copy_and_takes_in_what_that_has() {
+    let mut script = Script::new();
+    (0..3).for_each(|node| script.report(0, node, CHECKED, [&[], &[]]));
+    assert_eq!(script.ask(0, Recovery::poll_record), None);
+    let first: [&[&str]; 2] = [&["1/1"], &["1/1"]];
+    (3..6).for_each(|node| script.report(10, node, CHECKED, first));
+    assert_eq!(script.ask(10, Recovery::poll_record), None, "three copies are not enough");
+    script.report(20, 0, CHECKED, first);
+    assert_eq!(script.ask(20, Recovery::poll_record), Some(lsn("1/1")));
+}
+
 #[test]
 fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
     let mut script = Script::new();
