@@ -57,7 +57,9 @@ int fdatasync(int fd) { return sync_badly(real_fdatasync, fd, false); }
 static void tear(int fd, const char *bytes, size_t length, off64_t offset) {
     static _Alignas(BLOCK) char torn[BLOCK];
     char path[PATH_MAX + 1] = {0};
-    if (length < BLOCK || !bytes[TORN_AT] || !find_path(fd, path) || !strstr(path, "-journal")) return;
+    static const char zeros[BLOCK];
+    if (length < BLOCK || !memcmp(bytes + TORN_AT, zeros, BLOCK - TORN_AT)) return;
+    if (!find_path(fd, path) || !strstr(path, "-journal")) return;
     memcpy(torn, bytes, TORN_AT);
     real_pwrite64(fd, torn, BLOCK, offset);
     raise(SIGKILL);
