@@ -3,9 +3,12 @@
 //!
 //! A read goes to the member that last answered, and to the others too if that one is slow. A write
 //! is sent once only, since a repeat could report a conflict with its own first copy; so a read goes
-//! ahead of it, to find a member that works.
+//! ahead of it, to find a member that works. `unity` keeps out a member that has become a cluster of
+//! its own.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+mod unity;
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -78,7 +81,11 @@ pub struct Client {
 
 struct Member {
     endpoint: String,
-    connection: OnceCell<KvClient>,
+    connection: OnceCell<etcd_client::Client>,
+    /// As of when it was last found to belong with the others.
+    trusted: Mutex<Option<unity::Term>>,
+    /// It was last found not to, and the log says so.
+    is_stray: AtomicBool,
 }
 
 #[derive(Default)]
@@ -102,7 +109,12 @@ impl Client {
             }
             options = options.with_tls(tls);
         }
-        let member = |endpoint| Member { endpoint, connection: OnceCell::new() };
+        let member = |endpoint| Member {
+            endpoint,
+            connection: OnceCell::new(),
+            trusted: Mutex::default(),
+            is_stray: AtomicBool::default(),
+        };
         Self {
             members: config.endpoints.into_iter().map(member).collect(),
             options,
@@ -118,19 +130,22 @@ impl Client {
         format!("{}{key}", self.prefix)
     }
 
+    async fn connect<'a>(&self, member: &'a Member) -> Result<&'a etcd_client::Client, String> {
+        let connect =
+            || etcd_client::Client::connect([&member.endpoint], Some(self.options.clone()));
+        member.connection.get_or_try_init(connect).await.map_err(|error| gist(&error))
+    }
+
     async fn read_from(
         &self,
         member: &Member,
         key: &str,
         options: GetOptions,
-    ) -> Result<(KvClient, GetResponse), etcd_client::Error> {
-        let connect = || async {
-            let options = Some(self.options.clone());
-            let client = etcd_client::Client::connect([&member.endpoint], options).await;
-            client.map(|client| client.kv_client().max_decoding_message_size(usize::MAX))
-        };
-        let mut connection = member.connection.get_or_try_init(connect).await?.clone();
-        let response = connection.get(key, Some(options)).await?;
+    ) -> Result<(KvClient, GetResponse), String> {
+        let connection = self.connect(member).await?;
+        let mut connection = connection.kv_client().max_decoding_message_size(usize::MAX);
+        let response = connection.get(key, Some(options)).await.map_err(|error| gist(&error))?;
+        self.check_unity(member, response.header().ok_or("etcd gave no header")?).await?;
         Ok((connection, response))
     }
 
@@ -162,7 +177,7 @@ impl Client {
                     return Ok(answer);
                 }
                 Ok(Some((index, _, Err(error)))) => {
-                    complaint = format!("{}: {}", self.members[index].endpoint, gist(&error));
+                    complaint = format!("{}: {error}", self.members[index].endpoint);
                 }
                 Ok(None) => return Err(Unavailable(complaint)),
                 Err(_) => *self.hedge_after.lock() = hedge_after * 2,

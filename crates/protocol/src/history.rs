@@ -31,6 +31,9 @@ pub struct View {
     /// Part of the last cut's nonce. Histories of one length differ in it only after a restore from
     /// old copies, and their logs must then not be mixed (R13).
     pub lineage: u32,
+    /// Part of the nonce of the epoch's claim, or zero if the sender does not know it. A metadata store
+    /// that has been split can grant one epoch twice, and a node serves only one of the claims (R13).
+    pub claim: u32,
 }
 
 impl View {
@@ -53,7 +56,13 @@ impl History {
 
     pub fn view(&self, epoch: Epoch) -> View {
         let lineage = self.0.last().map_or(0, |cut| cut.nonce as u32);
-        View { epoch, history_len: self.0.len() as u32, lineage }
+        let claim = self.opener(epoch).unwrap_or(0);
+        View { epoch, history_len: self.0.len() as u32, lineage, claim }
+    }
+
+    /// The claim that made the last cut, if that is `epoch`'s, as in a [`View`].
+    pub fn opener(&self, epoch: Epoch) -> Option<u32> {
+        self.0.last().filter(|cut| cut.epoch == epoch).map(|cut| cut.nonce as u32)
     }
 
     /// Whether the view's last cut is not the one that this history has in its place.

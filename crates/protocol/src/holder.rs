@@ -35,6 +35,9 @@ use crate::{NodeId, View, codec};
 pub const TICK: Duration = Duration::from_millis(10);
 /// A longer gap between ticks means that we were paused, and that the nodes' silence proves nothing.
 const PAUSE: Duration = Duration::from_millis(500);
+/// A claimant that meets another of its own epoch goes on for one to three times this, in case it has
+/// nodes enough. That is too short for repair to replace the other's nodes.
+const RIVAL_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -61,6 +64,8 @@ pub enum Action {
     Deposed,
     /// The claim was made on an old copy of the metadata (R13). Drop this holder.
     Refuted(OldMetadata),
+    /// Some nodes serve another claim of this epoch, and no cut came of the rest (R13). Drop this holder.
+    Rivalled,
 }
 
 #[derive(Clone, Debug)]
@@ -96,6 +101,8 @@ pub struct Holder {
     floor: Lsn,
     /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
     working_until: Instant,
+    /// When to give up without a cut, once a node has said that it serves another claim of this epoch.
+    yields_at: Option<Instant>,
     due: Due,
     actions: VecDeque<Action>,
 }
@@ -150,6 +157,7 @@ impl Holder {
             caught_up: BTreeMap::new(),
             floor: Lsn::ZERO,
             working_until: now,
+            yields_at: None,
             due: Due { last_tick: now, ..Due::default() },
             actions: VecDeque::new(),
         };
@@ -174,7 +182,7 @@ impl Holder {
     }
 
     pub fn view(&self) -> View {
-        self.state.history.view(self.state.epoch)
+        View { claim: self.state.holder.nonce as u32, ..self.state.history.view(self.state.epoch) }
     }
 
     pub fn is_open(&self) -> bool {
@@ -261,6 +269,11 @@ impl Holder {
         }
         match body {
             Answer::Behind => self.send_direct(from, Ask::Learn(self.state.history.clone())),
+            Answer::Fenced if view.epoch == self.state.epoch => {
+                // Two that gave up together would claim the next epoch together too.
+                let share = 1.0 + f64::from(self.view().claim % 1024) / 512.0;
+                self.yields_at.get_or_insert(now + RIVAL_PATIENCE.mul_f64(share));
+            }
             // R1: only what a node said while in our epoch, and knowing our history, counts.
             _ if view != self.view() => {}
             Answer::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
@@ -349,6 +362,11 @@ impl Holder {
     pub fn tick(&mut self, now: Instant) {
         if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
             self.roster.resume_after_pause(now);
+        }
+        if self.yields_at.is_some_and(|at| now >= at)
+            && self.latest_state().history.opener(self.state.epoch).is_none()
+        {
+            return self.actions.push_back(Action::Rivalled);
         }
         self.recover(now);
         self.upkeep(now);

@@ -36,7 +36,8 @@ impl Message for Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ask {
-    // From the epoch's holder. From an older epoch these do nothing, and get `Answer::Fenced`.
+    // From the epoch's holder. From an older epoch, or from a second claim of the node's epoch, these
+    // do nothing, and get `Answer::Fenced`.
     Append(Append),
     Fence(Fence),
     /// Answered by an [`Ack`] of every segment.
@@ -67,6 +68,20 @@ pub enum Ask {
     /// The epoch's holder has been unable to commit for this long. Repeated while that lasts, and
     /// passed on in [`Answer::Hearing`], since a replica may not hear the holder itself. Has no answer.
     Stalled(Duration),
+}
+
+impl Ask {
+    /// Whether only the epoch's holder may ask this.
+    pub fn is_holders(&self) -> bool {
+        matches!(
+            self,
+            Self::Append(_)
+                | Self::Fence(_)
+                | Self::Assign(_)
+                | Self::CatchUp(_)
+                | Self::Condemn { .. }
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

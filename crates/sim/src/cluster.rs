@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::Engine;
-use ledgerline_host::{Host, Metrics};
+use ledgerline_host::{Disk, Host, Metrics};
 use ledgerline_log::port::Compute;
 use ledgerline_meta::{Patience, Store, embedded};
 use ledgerline_protocol::metadata::VolumeState;
@@ -26,6 +26,7 @@ use crate::workload::{PageClient, Workloads};
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
 const META_ADDRESS: &str = "meta:1";
+const SECOND_STORE_ADDRESS: &str = "operator:1";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -52,6 +53,7 @@ struct NodeState {
     port: u32,
     /// The name that it runs under, if that is not its machine's.
     alias: Option<String>,
+    uses_second_store: bool,
     database: Option<Database>,
 }
 
@@ -75,6 +77,7 @@ pub struct World {
     pub events: Arc<Events>,
     pub workloads: Workloads,
     pub bystander_host: Host,
+    bystander_disk: Arc<dyn Disk>,
     /// Unwatched, and spared every fault but the store's own.
     pub bystander: Arc<dyn Store>,
     pub(crate) rule: Mutex<Option<Rule>>,
@@ -100,12 +103,14 @@ impl Cluster {
         let sim = Sim::new(plan.seed);
         sim.set_scheduling(plan.scheduling);
         let bystander = Node::new(sim.machine("operator"), Kind::Bystander, 0);
-        let host = bystander.start().host();
+        let process = bystander.start();
+        let host = process.host();
         let world = Arc::new(World {
             events: Events::listen(&sim, shown),
             workloads: Workloads::draw(&mut sim.rng()),
             bystander: Arc::new(embedded::Client::new(&host, META_ADDRESS)),
             bystander_host: host,
+            bystander_disk: process.disk(),
             rule: Mutex::default(),
             write_fault: Mutex::default(),
             excused: Mutex::default(),
@@ -275,7 +280,24 @@ impl World {
         }
     }
 
+    /// Starts a copy of the metadata store, which `node` uses from its next start. The referee does
+    /// not watch it.
+    pub async fn split_store(&self, node: &Node) -> Arc<dyn Store> {
+        let host = &self.bystander_host;
+        embedded::serve(host, self.bystander_disk.clone(), SECOND_STORE_ADDRESS)
+            .expect("the address is free");
+        let copy = Arc::new(embedded::Client::new(host, SECOND_STORE_ADDRESS));
+        for (key, stored) in self.bystander.list("").await.expect("the store is up") {
+            while copy.put_if(&key, None, stored.value.clone()).await.is_err() {}
+        }
+        node.0.state.lock().uses_second_store = true;
+        copy
+    }
+
     fn store_for(self: &Arc<Self>, node: &Node, host: &Host) -> Arc<dyn Store> {
+        if node.0.state.lock().uses_second_store {
+            return Arc::new(embedded::Client::new(host, SECOND_STORE_ADDRESS));
+        }
         let inner = Arc::new(embedded::Client::new(host, META_ADDRESS));
         let inner = Arc::new(WatchedStore { world: self.clone(), machine: node.id(), inner });
         let Some(costs) = self.plan.costs else { return inner };

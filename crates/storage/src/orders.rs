@@ -32,9 +32,18 @@ pub struct Orders {
     /// The last boot that was admitted. It wrote every frame after the position that it found (R9).
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub admitted: Boot,
+    /// The latest epoch in which a holder has been heard, and the first claim of it that was.
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub first_claim: Option<(Epoch, u32)>,
 }
 
 impl Orders {
+    /// The one claim of the epoch that the node serves: the first that it heard, until a cut names one.
+    pub fn claim(&self) -> Option<u32> {
+        let first = self.first_claim.filter(|(epoch, _)| *epoch == self.epoch);
+        self.history.opener(self.epoch).or(first.map(|(_, claim)| claim))
+    }
+
     pub fn layout_version(&self) -> u64 {
         self.assignment.as_ref().map_or(0, |assign| assign.id.layout_version)
     }

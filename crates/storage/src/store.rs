@@ -41,6 +41,7 @@ const DEFAULT_COPY_BYTES_PER_SECOND: u64 = 32 << 20;
 #[derive(Clone)]
 pub struct Known {
     pub epoch: Epoch,
+    pub claim: Option<u32>,
     pub history: Arc<History>,
     pub durable: Lsn,
     /// That of `durable`. It goes wherever that goes: to the disk, to peers and into reports (R17).
@@ -174,7 +175,7 @@ impl Store {
 
     pub fn view(&self) -> View {
         let known = self.known.lock();
-        known.history.view(known.epoch)
+        View { claim: known.claim.unwrap_or(0), ..known.history.view(known.epoch) }
     }
 
     pub fn segments(&self) -> Segments {

@@ -49,6 +49,8 @@ enum Input {
     Looked {
         outcome: Result<Option<Box<VolumeState>>, meta::Error>,
         thoroughly: bool,
+        /// What the fleet was known to have seen when the look began.
+        seen: Revision,
     },
     Hearing {
         about: ClaimId,
@@ -152,7 +154,7 @@ impl Follower<'_> {
                 Ok(notice) => self.handle_notice(now, from, notice).await,
                 Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
-            Input::Looked { outcome, thoroughly } => {
+            Input::Looked { outcome, thoroughly, seen } => {
                 let took = self.looking_since.take().map_or(Duration::ZERO, |at| now.since(at));
                 // A failed call is no measure of the store's load, and a failover may be waiting.
                 let rest = if outcome.is_ok() { pacing::rest_after(took) } else { LOOK_AT_LEISURE };
@@ -162,7 +164,11 @@ impl Follower<'_> {
                 }
                 match outcome {
                     Ok(_) if self.is_successor => {}
-                    Ok(Some(state)) => self.handle_state(now, *state, thoroughly).await,
+                    Ok(Some(state)) => {
+                        let known = self.old_metadata().map(|old| old.seen).unwrap_or_default();
+                        self.node.set_old_metadata(OldMetadata::find(seen.join(known), &state));
+                        self.handle_state(now, *state, thoroughly).await;
+                    }
                     Ok(None) if self.node.reader.map().is_none() => {
                         let nodes = self.node.config.creation.storage_nodes;
                         self.complain(now, &format!("waiting for {nodes} storage nodes in three zones, to make the volume"));
@@ -289,9 +295,6 @@ impl Follower<'_> {
     }
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
-        if let Some(old) = self.old_metadata() {
-            self.node.set_old_metadata(OldMetadata::find(old.seen, &state));
-        }
         self.halt_if_contradicted(&state.history).await;
         let claim = ClaimId::of(&state);
         let VolumeState { epoch, holder, history, layout, .. } = state;
@@ -417,7 +420,7 @@ impl Follower<'_> {
     /// `thoroughly` also finds storage nodes that have moved while there was no writer.
     fn look(&mut self, thoroughly: bool) {
         self.looking_since = Some(self.node.host.now());
-        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
         self.node.host.spawn(async move {
             let look = async {
                 let Some(mut state) = meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await?
@@ -432,7 +435,7 @@ impl Follower<'_> {
                 }
                 Ok(Some(Box::new(state.value)))
             };
-            let _ = inputs.send(Input::Looked { outcome: look.await, thoroughly });
+            let _ = inputs.send(Input::Looked { outcome: look.await, thoroughly, seen });
         });
     }
 

@@ -360,6 +360,9 @@ impl Holding<'_> {
                     self.node.bulletin.lock().recorded = old.seen;
                     break Flow::Break("it was claimed on an old copy of the metadata");
                 }
+                Some(Action::Rivalled) => {
+                    break Flow::Break("another node holds it too, so the metadata store is split");
+                }
                 Some(Action::Send { to, frame }) => {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);

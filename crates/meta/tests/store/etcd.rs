@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use ledgerline_meta::etcd::{Client, Config, Tls};
-use ledgerline_meta::{Store, update};
+use ledgerline_meta::{Error, Store, read, update};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -168,6 +168,52 @@ async fn a_member_without_its_quorum_answers_no_read() {
     put(&client, "key", None, "value").await;
     etcd.members[1..].iter_mut().for_each(Member::kill);
     assert!(client.get("key").await.is_err());
+}
+
+#[tokio::test]
+async fn a_member_that_has_become_a_cluster_of_its_own_is_not_believed() {
+    let mut etcd = Etcd::start(false).await;
+    let only = |index: usize| vec![etcd.config.endpoints[index].clone()];
+    let lone = Client::new(Config { endpoints: only(0), ..etcd.config.clone() });
+    let rest = Client::new(Config { endpoints: only(1), ..etcd.config.clone() });
+    let early = etcd.client();
+    until(async || early.get("key").await.is_ok()).await;
+
+    let member = &mut etcd.members[0];
+    member.kill();
+    // At another address for peers, or the others would still reach it.
+    let (host, _) = etcd.config.endpoints[0].rsplit_once(':').unwrap();
+    let elsewhere = format!("--listen-peer-urls={host}:{}", FIRST_PORT + 2 * MEMBERS);
+    member.process = member.command.args(["--force-new-cluster", &elsewhere]).spawn().unwrap();
+    until(async || update(&lone, "key", |_| Some(1u8)).await.is_ok()).await;
+    until(async || update(&rest, "key", |_| Some(2u8)).await.is_ok()).await;
+    let stray = Ok(Some(1u8));
+    let value =
+        async |client: &Client| Ok::<_, Error>(read(client, "key").await?.map(|it| it.value));
+    for client in [&early, &etcd.client()] {
+        until(async || {
+            let found = value(client).await;
+            assert_ne!(found, stray);
+            found.is_ok()
+        })
+        .await;
+    }
+
+    // The others may only be out of this client's reach.
+    etcd.members[1..].iter_mut().for_each(Member::kill);
+    assert!(value(&early).await.is_err() && value(&etcd.client()).await.is_err());
+}
+
+#[tokio::test]
+async fn endpoints_of_two_clusters_are_refused() {
+    let (one, other) = join(Etcd::start(false), Etcd::start(false)).await;
+    let endpoints = [&one, &other].map(|etcd| etcd.config.endpoints[0].clone()).to_vec();
+    // An endpoint that is too slow to object is not waited for, so each try has a client of its own.
+    until(async || {
+        let client = Client::new(Config { endpoints: endpoints.clone(), ..one.config.clone() });
+        client.get("key").await.is_err_and(|error| error.0.contains("not one cluster"))
+    })
+    .await;
 }
 
 #[tokio::test]

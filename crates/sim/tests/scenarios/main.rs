@@ -15,6 +15,7 @@ mod overload;
 mod planted;
 mod rebuilding;
 mod recovery;
+mod rivals;
 mod rollback;
 mod seeds;
 mod stage;

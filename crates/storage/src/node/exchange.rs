@@ -87,7 +87,7 @@ impl Node {
         match answer {
             Err(cause) => self.store.bad_frames.record::<PeerAnswer>(&cause),
             Ok(PeerAnswer::History(history)) => {
-                _ = self.learn(reply.view.epoch, Some(&history)).await
+                _ = self.learn(reply.view.epoch, None, Some(&history)).await
             }
             // We may hold slices that the peer knows to be annulled. Its next answer will say which.
             _ if reply.view.history_len > self.store.view().history_len => {}

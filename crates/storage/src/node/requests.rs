@@ -47,19 +47,20 @@ impl Node {
             }
             return;
         }
-        if !self.learn(view.epoch, history).await {
+        // Whoever has claimed a later epoch knows all our cuts, unless its metadata is an old copy or
+        // has been split off. It could recover nothing, and must not depose the writer (R13).
+        let lacks_cuts = view.history_len < self.store.view().history_len;
+        let epoch = if lacks_cuts { view.epoch.min(self.orders.epoch) } else { view.epoch };
+        let claim = (body.is_holders() && !lacks_cuts).then_some(view.claim);
+        if !self.learn(epoch, claim, history).await {
             return;
         }
         if view.history_len > self.store.view().history_len {
             return self.store.reply(&link, Answer::Behind);
         }
-        if let Ask::Append(_)
-        | Ask::Fence(_)
-        | Ask::Assign(_)
-        | Ask::CatchUp(_)
-        | Ask::Condemn { .. } = body
-        {
-            if view.epoch < self.orders.epoch {
+        let is_served = view.epoch == self.orders.epoch && self.orders.claim() == Some(view.claim);
+        if body.is_holders() {
+            if !is_served {
                 return self.store.reply(&link, Answer::Fenced);
             }
             self.holder.link = Some(link.clone());
@@ -84,7 +85,7 @@ impl Node {
                 let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
                 self.store.reply(&link, Answer::Hearing { id, silent_for, seen, stalled_for });
             }
-            Ask::Stalled(_) if view.epoch < self.orders.epoch => {}
+            Ask::Stalled(_) if !is_served => {}
             Ask::Stalled(time) => self.holder.stalled = Some((self.store.host.now(), time)),
             Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
@@ -114,9 +115,17 @@ impl Node {
         lost.is_some()
     }
 
-    /// Stores a newer epoch and a longer history, and only then acts on them. False if the disk
-    /// refused or contradicts them, in which case the message that brought them must be dropped.
-    pub(super) async fn learn(&mut self, epoch: Epoch, history: Option<&History>) -> bool {
+    /// Stores a newer epoch, its first claim and a longer history, and only then acts on them. False if
+    /// the disk refused or contradicts them, in which case the message that brought them must be dropped.
+    pub(super) async fn learn(
+        &mut self,
+        epoch: Epoch,
+        claim: Option<u32>,
+        history: Option<&History>,
+    ) -> bool {
+        let is_unclaimed = epoch > self.orders.epoch
+            || epoch == self.orders.epoch && self.orders.claim().is_none();
+        let first_claim = claim.filter(|_| is_unclaimed).map(|claim| (epoch, claim));
         let ours = self.orders.history.cuts();
         let longer =
             history.filter(|it| it.cuts().len() > ours.len() && it.cuts().starts_with(ours));
@@ -126,16 +135,18 @@ impl Node {
         let epoch =
             longer.and_then(|it| it.cuts().last()).map_or(epoch, |cut| cut.epoch.max(epoch));
         let rises = epoch > self.orders.epoch;
-        if !rises && longer.is_none() {
+        if !rises && longer.is_none() && first_claim.is_none() {
             return true;
         }
         let mut orders = self.orders.clone();
         orders.epoch = orders.epoch.max(epoch);
         orders.history = longer.cloned().unwrap_or(orders.history);
+        orders.first_claim = first_claim.or(orders.first_claim);
+        let is_overruled = self.orders.claim().is_some_and(|claim| orders.claim() != Some(claim));
         if !self.store_orders(orders).await {
             return false;
         }
-        if rises {
+        if rises || is_overruled {
             (self.holder, self.heard) = (OwedToHolder::default(), self.store.host.now());
         }
         if let Some(history) = longer {
@@ -144,7 +155,7 @@ impl Node {
             self.holder.wants_all = true;
         }
         let mut known = self.store.known.lock();
-        known.epoch = self.orders.epoch;
+        (known.epoch, known.claim) = (self.orders.epoch, self.orders.claim());
         known.history = Arc::new(self.orders.history.clone());
         known.raise_durable(DurablePoint::without_digest(self.orders.history.last_cut()));
         true

@@ -2,7 +2,7 @@
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Answer, Request};
+use ledgerline_protocol::message::{Answer, Ask, Assign, Fence, Request};
 
 use crate::fleet::simulate;
 use crate::holder::segment_of;
@@ -169,4 +169,27 @@ fn a_durable_point_that_comes_from_a_peer_brings_its_digest() {
             assert_eq!(fleet.fence(1).await.durable_point(), point);
         });
     }
+}
+
+#[test]
+fn a_node_serves_one_claim_of_an_epoch_even_after_a_restart() {
+    simulate(7, 1, async |fleet| {
+        fleet.commit(3, &[0]).await;
+        fleet.claim().await;
+        let before = fleet.fence(0).await;
+        let fence = Fence { attempt: 0, history: fleet.history.clone(), layout_version: u64::MAX };
+        let assign = Assign { segments: Vec::new(), ..fleet.assignment(0) };
+        for _ in 0..2 {
+            for ask in
+                [Ask::Fence(fence.clone()), Ask::Assign(assign.clone()), fleet.append(vec![])]
+            {
+                let mut request = fleet.request(0, ask);
+                request.view.claim += 1;
+                fleet.call(0, request, is(Answer::Fenced)).await;
+            }
+            fleet.machines[0].power_off();
+            fleet.start(0).await;
+        }
+        assert_eq!(fleet.fence(0).await.segments, before.segments);
+    });
 }

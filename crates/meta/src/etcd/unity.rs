@@ -1,0 +1,101 @@
+//! Believing only those endpoints that are one etcd cluster.
+//!
+//! A member that is restored from a snapshot, or started with `--force-new-cluster`, answers by itself
+//! at its old address, and would grant the epochs that the others grant too. It may even keep the
+//! cluster's id. But it has a list of members of its own, and must have held an election. So an
+//! endpoint is held against the others whenever it answers in a new term.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use etcd_client::ResponseHeader;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Client, Member, gist};
+
+/// How long to wait for the others, unless most have agreed sooner.
+const SURVEY_LIMIT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Term {
+    cluster: u64,
+    member: u64,
+    number: u64,
+}
+
+/// What an endpoint says of its cluster.
+struct Roll {
+    cluster: u64,
+    member: u64,
+    members: BTreeSet<u64>,
+}
+
+impl Roll {
+    fn agrees_with(&self, other: &Self) -> bool {
+        self.cluster == other.cluster
+            && self.members.contains(&other.member)
+            && other.members.contains(&self.member)
+    }
+}
+
+impl Client {
+    /// Fails unless an answer with this header is to be believed.
+    pub(super) async fn check_unity(
+        &self,
+        member: &Member,
+        header: &ResponseHeader,
+    ) -> Result<(), String> {
+        let (cluster, number) = (header.cluster_id(), header.raft_term());
+        let term = Some(Term { cluster, member: header.member_id(), number });
+        if self.members.len() == 1 || *member.trusted.lock() == term {
+            return Ok(());
+        }
+        let objection = self.find_objection(member, &self.roll(member).await?).await;
+        let was_stray = member.is_stray.swap(objection.is_some(), Relaxed);
+        let Some(objection) = objection else {
+            *member.trusted.lock() = term;
+            return Ok(());
+        };
+        if !was_stray {
+            tracing::error!("etcd at {} is not used: {objection}", member.endpoint);
+        }
+        Err(objection)
+    }
+
+    async fn find_objection(&self, member: &Member, own: &Roll) -> Option<String> {
+        let (count, deadline) = (self.members.len(), Instant::now() + SURVEY_LIMIT);
+        let others = self.members.iter().filter(|other| !std::ptr::eq(*other, member));
+        let ask = async |other| (other, self.roll(other).await);
+        let mut answers = FuturesUnordered::from_iter(others.map(ask));
+        let (mut agreeing, mut stranger) = (1, None);
+        while let Ok(Some((other, answer))) = timeout_at(deadline, answers.next()).await {
+            match answer {
+                Ok(roll) if roll.agrees_with(own) => agreeing += 1,
+                Ok(_) => stranger = Some(&other.endpoint),
+                Err(_) => {}
+            }
+            if 2 * agreeing > count {
+                return None;
+            }
+        }
+        if let Some(stranger) = stranger {
+            return Some(format!("it is not one cluster with {stranger}"));
+        }
+        // The silent ones could then be a quorum without it.
+        let members = own.members.len();
+        (2 * members < count).then(|| {
+            format!("its cluster is too small for {count} endpoints; add members, or list only its {members}")
+        })
+    }
+
+    async fn roll(&self, member: &Member) -> Result<Roll, String> {
+        let mut connection = self.connect(member).await?.cluster_client();
+        let list = connection.member_list().await.map_err(|error| gist(&error))?;
+        let header = list.header().ok_or("etcd gave no header")?;
+        let members = list.members().iter().map(|member| member.id()).collect();
+        Ok(Roll { cluster: header.cluster_id(), member: header.member_id(), members })
+    }
+}
