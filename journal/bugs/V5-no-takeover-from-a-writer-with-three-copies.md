@@ -23,16 +23,18 @@ A relative remained. Two nodes that could not see each other, and each reached a
 1.3 s. A third that reached everything heard each holder say that it was recovering, and never for long enough to call it stuck. Now a
 node whose own recovery was cut short, and that reaches only three copies of some group, waits out that time before it claims again.
 
+If the two could see each other, each found the other stuck at the same moment as the third did. The third won only by chance, and as a
+`last_resort` replica, which gives the others half a second, never. Now a node that reaches only three copies of some group waits 1.5 s
+longer before it claims against a holder that is stuck.
+
 ## Cost
 There is one new message, and one new field, both of which older builds can ignore. This failover takes about four seconds. If a node
-that gives way is in fact the only one left, it claims 5 s later, or up to 33 s after a run of recoveries that failed.
+that gives way is in fact the only one left, it claims 5 s later, or up to 33 s after a run of recoveries that failed. One that has
+three copies and spare nodes replaces a stuck holder 1.5 s later.
 
 ## Test
 `a_writer_that_is_left_with_three_copies_is_replaced_by_a_replica_that_reaches_five`, in
 `crates/sim/tests/scenarios/failover.rs`. The two tests after it guard against needless failovers. Two random seeds in five now
 cut single links for as long as it takes, and demand commits (`demand_commits_despite_cuts`).
-`two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six` shows the relative.
-
-## What remains
-A related case is still open, and is among the [known issues](../../README.md#known-issues) as V5. It is shown by
-`two_nodes_that_each_reach_three_copies_do_not_keep_out_a_last_resort_that_reaches_six`, which is expected to fail.
+`two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six` shows the relative, and the test after it the
+case of a last resort.

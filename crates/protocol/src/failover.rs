@@ -43,6 +43,9 @@ const DEFERENCE: Duration = Duration::from_millis(500);
 /// It gives that start anew while the metadata store is in trouble, since the others cannot use it
 /// then; but a store that is merely slow must not leave the volume without a writer.
 const MOST_DEFERENCE: Duration = Duration::from_secs(30);
+/// The start that a node with only three copies gives the others against a holder that is stuck, as it
+/// would probably be stuck itself. It must cover [`DEFERENCE`].
+const SHORT_DEFERENCE: Duration = Duration::from_millis(1500);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
 
@@ -196,14 +199,19 @@ impl Suspicion {
         };
         // Two nodes that each reach their own three copies would oust each other for ever, always
         // before a third, which reaches four and hears both, has found either stuck.
+        let is_short = || tallies().any(|(answering, _)| answering < WRITE_QUORUM);
         let gives_way = self.ousted
             && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
-            && tallies().any(|(answering, _)| answering < WRITE_QUORUM);
+            && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
         let guilty = (gone || stuck && tallies().any(lost_to_holder))
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
+        let evidence = match gone {
+            true => Duration::ZERO,
+            false if guilty && is_short() => STUCK_EVIDENCE + SHORT_DEFERENCE,
+            false => STUCK_EVIDENCE,
+        };
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
-        let evidence = if gone { Duration::ZERO } else { STUCK_EVIDENCE };
         let deference = match self.store_trouble {
             _ if !self.last_resort => Duration::ZERO,
             Some(at) if now.since(at) < DEFERENCE => MOST_DEFERENCE,

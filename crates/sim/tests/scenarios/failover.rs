@@ -148,10 +148,9 @@ fn two_nodes_that_each_reach_three_copies_do_not_keep_out_one_that_reaches_six()
     });
 }
 
-/// A known limit: the two see each other, so each finds the other stuck when the third does, and
-/// the third then gives them a start.
+/// The two see each other, so each finds the other stuck when the third does, and the third gives
+/// them a start.
 #[test]
-#[should_panic(expected = "the node that reaches six copies is kept out")]
 fn two_nodes_that_each_reach_three_copies_do_not_keep_out_a_last_resort_that_reaches_six() {
     play(
         |plan| plan.last_resorts = 1,
