@@ -82,7 +82,7 @@ impl Writer {
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();
         let (layout, mut history) =
             (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
         let (now, holder, marks) = Default::default();
         let state = VolumeState {
             epoch: EPOCH,

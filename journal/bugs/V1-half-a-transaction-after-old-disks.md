@@ -19,15 +19,13 @@ do not matter.
 batches. So no number of old disks can tear a transaction. Sound disks always agree, since three replies of a group meet the four copies of
 each durable slice.
 
-The writer also records its durable point and digest with the marks and with each cut, and no cut starts below that. This supplies the
-digest of a cut, which nodes learn from the history without one. It also protects every commit that is older than the marks without
-relying on any disk's check.
+Each cut in the history has its digest, so it survives a rebuild of the metadata. The writer also records its durable point and digest with the
+marks, and no cut starts below that. This protects every commit that is older than the marks without relying on any disk's check.
 
-Two kinds of point have no digest, and are believed as before. One was stored by an older build, and lasts until the first cut of this one.
-The other is the last cut of rebuilt metadata, if no replier was told any durable point in the epoch that began with it.
+A point that an older build stored has no digest, and is believed as before. That lasts until this build's first cut.
 
 ## Cost
-An append grows by up to ten bytes, and so does a journal frame. The writer does one subtraction and one addition for each slice.
+An append grows by up to ten bytes, and so does a journal frame. The history grows by up to 16 bytes a cut. The writer does one subtraction and one addition for each slice.
 A fleet that really has lost part of a durable transaction now stays closed, and `vouch` does not open it.
 
 ## Test

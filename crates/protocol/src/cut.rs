@@ -24,7 +24,7 @@ pub fn find_cut(
     recorded: DurablePoint,
     reports: &Reports,
 ) -> Option<Tails> {
-    let known = recorded.max(DurablePoint::without_digest(history.last_cut()));
+    let known = recorded.max(history.durable_point());
     let start = reports.values().map(Report::durable_point).fold(known, Ord::max);
     let found = Found::gather(layout, history, reports);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);

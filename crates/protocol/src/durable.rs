@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct DurablePoint {
     pub lsn: Lsn,
-    /// The sum of the groups' last slices at `lsn`, or zero if it is not known. A disk can lack slices
-    /// but never have others, so tails that fall short anywhere have a smaller sum.
+    /// The sum of the groups' last slices at `lsn`, or zero if an older build stored the point. A disk
+    /// can lack slices but never have others, so tails that fall short have a smaller sum.
     pub digest: u64,
 }
 
@@ -20,10 +20,6 @@ impl DurablePoint {
     pub fn of(tails: &Tails) -> Self {
         let digest = tails.groups.iter().fold(0, |sum: u64, tail| sum.wrapping_add(tail.0));
         Self { lsn: tails.lsn, digest }
-    }
-
-    pub fn without_digest(lsn: Lsn) -> Self {
-        Self { lsn, digest: 0 }
     }
 
     /// A group's last slice goes from `old` to `new`.

@@ -3,6 +3,7 @@
 use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::DurablePoint;
 use crate::codec::decode_only_if_sound;
 
 /// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
@@ -15,6 +16,9 @@ pub struct Cut {
     /// again, and cut at the same point; this tells the two apart (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub nonce: u64,
+    /// That of `at`, as in [`DurablePoint`].
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub digest: u64,
 }
 
 /// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
@@ -77,9 +81,14 @@ impl History {
         self.0.iter().zip(&other.0).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
     }
 
-    /// A recorded cut is a durable point.
     pub fn last_cut(&self) -> Lsn {
-        self.0.last().map_or(Lsn::ZERO, |cut| cut.at)
+        self.durable_point().lsn
+    }
+
+    /// A recorded cut is a durable point.
+    pub fn durable_point(&self) -> DurablePoint {
+        let point = |cut: &Cut| DurablePoint { lsn: cut.at, digest: cut.digest };
+        self.0.last().map(point).unwrap_or_default()
     }
 
     pub fn is_annulled(&self, lsn: Lsn) -> bool {
@@ -106,10 +115,10 @@ mod tests {
     fn a_slice_is_judged_by_the_first_cut_after_its_epoch() {
         let lsn = |text: &str| text.parse::<Lsn>().unwrap();
         let mut history = History::default();
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
-        history.push(Cut { epoch: Epoch(3), at: lsn("1/7"), nonce: 0 });
-        history.push(Cut { epoch: Epoch(4), at: lsn("1/7"), nonce: 0 });
-        history.push(Cut { epoch: Epoch(6), at: lsn("4/2"), nonce: 0 });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
+        history.push(Cut { epoch: Epoch(3), at: lsn("1/7"), nonce: 0, digest: 0 });
+        history.push(Cut { epoch: Epoch(4), at: lsn("1/7"), nonce: 0, digest: 0 });
+        history.push(Cut { epoch: Epoch(6), at: lsn("4/2"), nonce: 0, digest: 0 });
         for live in ["1/1", "1/7", "4/2", "6/1", "6/900"] {
             assert!(!history.is_annulled(lsn(live)), "{live}");
         }

@@ -122,7 +122,12 @@ mod tests {
     fn history(cuts: &[(u32, &str)]) -> History {
         let mut history = History::default();
         for (epoch, at) in cuts {
-            history.push(Cut { epoch: Epoch(*epoch), at: at.parse().unwrap(), nonce: 0 });
+            history.push(Cut {
+                epoch: Epoch(*epoch),
+                at: at.parse().unwrap(),
+                nonce: 0,
+                digest: 0,
+            });
         }
         history
     }

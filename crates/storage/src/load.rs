@@ -85,9 +85,8 @@ pub async fn load(
     }
     let told = DurablePoint { lsn: manifest.durable, digest: manifest.digest }
         .max(DurablePoint { lsn: stamp.durable, digest: stamp.digest })
-        .max(DurablePoint::without_digest(own_history.last_cut()));
-    let DurablePoint { lsn: durable, digest } =
-        told.max(DurablePoint::without_digest(orders.history.last_cut()));
+        .max(own_history.durable_point());
+    let DurablePoint { lsn: durable, digest } = told.max(orders.history.durable_point());
     let floor = manifest.floor.max(stamp.floor);
     headers.retain(|&lsn, _| lsn > durable);
     segments.iter().for_each(|segment| segment.set_complete(segment.end()));

@@ -58,7 +58,9 @@ impl Holder {
                 quorum: &self.quorum,
             }) {
                 let mut history = history.clone();
-                history.push(Cut { epoch: self.state.epoch, at, nonce: self.state.holder.nonce });
+                let digest = DurablePoint::of(recovery.cut().expect("it is to be recorded")).digest;
+                let (epoch, nonce) = (self.state.epoch, self.state.holder.nonce);
+                history.push(Cut { epoch, at, nonce, digest });
                 self.roster.start_vouching();
                 self.propose(now, history, self.state.layout.clone());
             }
@@ -187,10 +189,9 @@ impl Holder {
             self.state.inherited_layout.filter(|_| history == self.state.history);
         let rebuilt_from =
             self.state.rebuilt_from.clone().filter(|_| history == self.state.history);
-        let durable = match (&self.phase, self.phase.target()) {
-            (Phase::Open(shipping), _) => shipping.durable_point(),
-            (_, Some(cut)) if history != self.state.history => DurablePoint::of(cut),
-            _ => self.state.durable,
+        let durable = match &self.phase {
+            Phase::Open(shipping) => shipping.durable_point(),
+            Phase::Recovering(_) => self.state.durable,
         };
         let next = VolumeState {
             epoch: self.state.epoch,

@@ -168,7 +168,12 @@ impl World {
     pub fn history(&self, len: u8) -> History {
         let mut history = History::default();
         for &(holder, cut) in &self.cuts[..usize::from(len)] {
-            history.push(Cut { epoch: Epoch(u32::from(holder) + 1), at: self.lsn(cut), nonce: 0 });
+            history.push(Cut {
+                epoch: Epoch(u32::from(holder) + 1),
+                at: self.lsn(cut),
+                nonce: 0,
+                digest: 0,
+            });
         }
         history
     }

@@ -15,7 +15,7 @@ use crate::{at, layout, lsn, registrations};
 
 fn state() -> VolumeState {
     let mut history = History::default();
-    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
+    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
     let (holder, marks) = (Default::default(), BTreeMap::new());
     VolumeState {
         epoch: Epoch(2),
@@ -46,7 +46,7 @@ fn a_volume_that_contradicts_itself_does_not_decode() {
         spoil(&mut state);
         assert!(decode::<VolumeState>(&encode(&state)).is_err(), "{state:?}");
     }
-    let cut_in_its_own_epoch = vec![Cut { epoch: Epoch(1), at: lsn("1/1"), nonce: 0 }];
+    let cut_in_its_own_epoch = vec![Cut { epoch: Epoch(1), at: lsn("1/1"), nonce: 0, digest: 0 }];
     assert!(decode::<History>(&encode(&cut_in_its_own_epoch)).is_err());
 }
 

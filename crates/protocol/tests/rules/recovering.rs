@@ -32,7 +32,7 @@ impl Script {
     fn new() -> Self {
         let (layout, mut history, mut quorum) =
             (layout(6, 2), History::default(), Quorum::default());
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0 });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
         quorum.set_layout(&layout);
         let marks = layout
             .nodes
@@ -141,10 +141,22 @@ fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
     }
 }
 
+/// Rebuilt metadata has only the history, and the nodes may know no more than that either.
+#[test]
+fn the_last_cut_is_checked_against_its_digest_like_any_durable_point() {
+    let whole = Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] };
+    let (mut script, digest) = (Script::new(), DurablePoint::of(&whole).digest);
+    script.history.push(Cut { epoch: Epoch(2), at: whole.lsn, nonce: 0, digest });
+    (0..5).for_each(|node| script.report(0, node, CHECKED, [&["1/1"], &[]]));
+    assert_eq!(script.cut(0), None);
+    script.report(0, 5, CHECKED, [&[], &["1/1"]]);
+    assert_eq!(script.cut(0), Some(whole));
+}
+
 #[test]
 fn a_durable_point_that_an_older_build_stored_without_a_digest_is_believed() {
     let mut script = Script::new();
-    script.told = DurablePoint::without_digest(lsn("1/1"));
+    script.told = DurablePoint { lsn: lsn("1/1"), digest: 0 };
     (0..3).for_each(|node| script.report(0, node, CHECKED, [&["1/1"], &["1/1"]]));
     assert_eq!(script.cut(0), Some(Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] }));
 }

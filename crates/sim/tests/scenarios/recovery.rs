@@ -404,3 +404,17 @@ fn metadata_restored_from_before_a_change_of_membership_is_not_recovered_from() 
         });
     }
 }
+
+#[test]
+fn a_cut_is_recorded_with_its_digest() {
+    play(six_nodes, async |stage| {
+        let last = stage.commit().await;
+        let epoch = stage.epoch();
+        stage.writer().unwrap().kill();
+        stage
+            .until("there is a successor", || stage.epoch() > epoch && stage.writer().is_some())
+            .await;
+        let point = stage.recorded().unwrap().history.durable_point();
+        assert_eq!((point.lsn, point.digest), (last, last.0 * u64::from(stage.plan.groups)));
+    });
+}

@@ -94,7 +94,7 @@ impl Writer {
             }
         };
         let mut history = History::default();
-        history.push(Cut { epoch: EPOCH, at: Lsn::ZERO, nonce: Default::default() });
+        history.push(Cut { epoch: EPOCH, at: Lsn::ZERO, nonce: Default::default(), digest: 0 });
         let geometry = Geometry { stripe_groups: GROUPS as u32, group_pages: 1 << 30 };
         let (nodes, groups, next_segment) = (BTreeMap::new(), Vec::new(), SegmentId(0));
         let volume = VolumeState {

@@ -157,7 +157,7 @@ impl Node {
         let mut known = self.store.known.lock();
         (known.epoch, known.claim) = (self.orders.epoch, self.orders.claim());
         known.history = Arc::new(self.orders.history.clone());
-        known.raise_durable(DurablePoint::without_digest(self.orders.history.last_cut()));
+        known.raise_durable(self.orders.history.durable_point());
         true
     }
 

@@ -178,7 +178,7 @@ impl Holder {
 
     /// Records the cut, and tells no node.
     pub async fn cut(&mut self, at: Lsn) {
-        self.history.push(Cut { epoch: self.epoch, at, nonce: 0 });
+        self.history.push(Cut { epoch: self.epoch, at, nonce: 0, digest: 0 });
         self.model.open(self.epoch, at);
         self.durable = at;
         self.record().await;
