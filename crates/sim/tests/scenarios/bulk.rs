@@ -88,11 +88,6 @@ fn small_journals(plan: &mut Plan) {
     plan.limits = Limits { journal_bytes: 1 << 20, flush_bytes: 1 << 18, ..Limits::default() };
 }
 
-fn engines_on_small_journals(plan: &mut Plan) {
-    small_journals(plan);
-    idle_engines(plan);
-}
-
 #[test]
 fn later_batches_do_not_fill_the_journals_that_an_earlier_one_still_needs() {
     play_times(2, small_journals, async |stage| {
@@ -114,15 +109,16 @@ fn later_batches_do_not_fill_the_journals_that_an_earlier_one_still_needs() {
 }
 
 #[test]
-fn a_commit_that_no_journal_can_hold_costs_a_failover_and_not_the_volume() {
-    play_times(2, engines_on_small_journals, async |stage| {
-        let old = stage.writer().unwrap();
-        put(&old, "small", "before").await.unwrap();
-        assert_eq!(put(&old, "large", &noise(1, 12 << 20)).await, Err(Error::OutcomeUnknown));
-        stage.until("every node serves", || stage.is_serving()).await;
-        let new = stage.writer().unwrap();
-        assert_eq!(get(&new, "large").await.unwrap(), "");
-        put(&new, "small", "after").await.unwrap();
+fn a_batch_that_no_journal_can_hold_costs_a_failover_and_not_the_volume() {
+    play_times(2, small_journals, async |stage| {
+        let (before, epoch) = (stage.commit().await, stage.epoch());
+        let Above::Pages(client) = stage.writer().unwrap().database().unwrap().above else {
+            unreachable!()
+        };
+        let large = client.append(0..1024, 2000).unwrap();
+        stage.until("a later epoch serves", || stage.epoch() > epoch && stage.is_serving()).await;
+        assert!(stage.is_kept(before) && !stage.is_kept(large));
+        stage.commit().await;
         stage.demand_six_copies().await;
     });
 }
