@@ -29,6 +29,7 @@ pub mod retention;
 pub mod rollback;
 pub mod roster;
 pub mod shipping;
+mod stall;
 pub mod status;
 pub mod succession;
 

@@ -17,6 +17,7 @@ use crate::message::Report;
 use crate::quorum::Quorum;
 use crate::rebuild::Evidence;
 use crate::roster::Roster;
+use crate::stall::Stall;
 use crate::{DurablePoint, History, Layout, NodeId};
 
 /// How long to wait for further reports when some come from doubtful disks (R9).
@@ -60,6 +61,7 @@ enum Step {
 pub struct Recovery {
     step: Step,
     attempt: u32,
+    stall: Stall,
     /// When every older lease is surely over. Known once three of every group are fenced, as no
     /// lease can be renewed after that.
     leases_end: Option<Instant>,
@@ -90,6 +92,7 @@ impl Recovery {
         Self {
             step: Step::fencing(),
             attempt: 0,
+            stall: Stall::default(),
             leases_end: no_lease.then_some(now),
             applied: Tails::default(),
             told_durable: Lsn::ZERO,
@@ -129,6 +132,7 @@ impl Recovery {
     pub fn wants_report(&self, node: NodeId) -> Option<u32> {
         matches!(&self.step, Step::Fencing { reports, .. } | Step::Copying { reports, .. } if !reports.contains_key(&node))
             .then_some(self.attempt)
+            .filter(|_| !self.stall.leaves_out(node))
     }
 
     /// The caller has checked that the report is of this view and of a sound boot.
@@ -138,6 +142,7 @@ impl Recovery {
         }
         if let Step::Fencing { reports, .. } | Step::Copying { reports, .. } = &mut self.step
             && report.attempt == self.attempt
+            && !self.stall.leaves_out(from)
         {
             reports.entry(from).or_insert(report);
         }
@@ -155,6 +160,7 @@ impl Recovery {
 
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
+        self.stall.advance(now);
         match &mut self.step {
             Step::Fencing { reports, enough_since, lacking } => {
                 // A node that has started again is asked again: only its latest boot can be vouched for.
@@ -200,6 +206,10 @@ impl Recovery {
                     .any(|group| !has_source(now, group, cut.of(group), facts))
                 {
                     tracing::info!(cut = %cut.lsn, "the last copy of a kept batch is gone; fencing afresh");
+                    self.attempt += 1;
+                    self.step = Step::fencing();
+                } else if self.stall.gives_up(now, cut, self.told_durable, facts) {
+                    tracing::warn!(cut = %cut.lsn, "a kept batch does not get copied; fencing afresh");
                     self.attempt += 1;
                     self.step = Step::fencing();
                 }

@@ -204,6 +204,42 @@ fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
     assert_eq!(script.cut(1500).unwrap().lsn, Lsn::ZERO);
 }
 
+/// Node 0 alone has 1/1, and nobody ever copies it. So many nodes answer throughout, and so many of
+/// those also answer a second fence. Returns the cut that is recorded, and the one in hand at the end.
+fn cuts_while_nothing_is_copied(answering: u64, reporting: u64, durable: Lsn) -> [Option<Lsn>; 2] {
+    let (mut script, mut recorded) = (Script::new(), None);
+    script.recovery.handle_durable(durable);
+    for millis in (0..9000).step_by(100) {
+        for node in 0..answering {
+            assert_eq!(script.roster.check(at(millis), NodeId(node), CHECKED, 10), Verdict::Sound);
+            if millis == 0 || node < reporting {
+                script.report(
+                    millis,
+                    node,
+                    CHECKED,
+                    if node == 0 { [&["1/1"]; 2] } else { [&[]; 2] },
+                );
+            }
+        }
+        recorded = recorded.or(script.ask(millis, Recovery::poll_record));
+    }
+    [recorded, script.cut(9000).map(|cut| cut.lsn)]
+}
+
+#[test]
+fn a_batch_that_does_not_get_copied_is_cut_if_the_other_reports_suffice() {
+    assert_eq!(cuts_while_nothing_is_copied(5, 5, Lsn::ZERO), [Some(Lsn::ZERO); 2]);
+}
+
+#[test]
+fn a_batch_that_may_have_been_acknowledged_is_kept_however_long_it_takes_to_copy() {
+    let cases = [(4, 4, Lsn::ZERO), (5, 4, Lsn::ZERO), (5, 3, Lsn::ZERO), (6, 6, lsn("1/1"))];
+    for (answering, reporting, durable) in cases {
+        let cuts = cuts_while_nothing_is_copied(answering, reporting, durable);
+        assert_eq!(cuts, [None, Some(lsn("1/1"))], "{answering} answer, {reporting} report");
+    }
+}
+
 #[test]
 fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
     let doubtful = || {

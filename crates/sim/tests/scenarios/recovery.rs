@@ -60,6 +60,23 @@ fn the_batch_after_a_wholly_lost_one_is_not_taken_for_the_next() {
 }
 
 #[test]
+fn a_batch_on_a_node_that_its_peers_cannot_reach_does_not_keep_the_volume_closed() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        let stranded = stage.crash_with(&[(&[0, 1, 2], &stage.nodes("a1"))]).await;
+        // Without these reports, each holder's first cut rests on that of a1.
+        let late: Vec<_> = stage.nodes("b2 c1 c2").iter().map(|node| node.id()).collect();
+        stage.lose(move |sent| match sent.answer() {
+            Some(Answer::Report(report)) => late.contains(&sent.from) && report.attempt == 0,
+            _ => sent.is_between_peers(),
+        });
+        stage.await_writer().await;
+        assert!(stage.is_kept(acknowledged) && !stage.is_kept(stranded[0]));
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
 fn recovery_can_die_at_every_step() {
     use Moment::{AsksToCatchUp, Claims, Fences, Opens, RecordsCut, Reports, TalksToPeer};
     for step in [Claims, Fences, Reports, AsksToCatchUp, TalksToPeer, RecordsCut, Opens] {

@@ -1,0 +1,68 @@
+//! Noticing that recovery's cut cannot be copied, although its sources answer.
+//!
+//! A batch that was never acknowledged may be too large for the other copies' journals, or lie on a
+//! node that its peers cannot reach. Recovery then fences afresh, and for a while takes no report from
+//! the nodes that have that batch. To the rules for a cut they are just slow to reply, so whatever
+//! reports would have sufficed without them suffice now, and no others.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, Lsn};
+
+use crate::NodeId;
+use crate::layout::{Seat, WRITE_QUORUM};
+use crate::recovery::{Facts, short_groups};
+
+/// For how long no short group may gain a slice. Far longer than the largest batch takes to copy.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Once the other reports have brought no progress for this long, all are taken again.
+const LEFT_OUT_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default)]
+pub struct Stall {
+    /// The sum of the short groups' complete points, and since when it has been that.
+    progress: Option<(u128, Instant)>,
+    /// The nodes whose reports are not taken, and until when.
+    left_out: Option<(BTreeSet<NodeId>, Instant)>,
+}
+
+impl Stall {
+    pub fn leaves_out(&self, node: NodeId) -> bool {
+        self.left_out.as_ref().is_some_and(|(nodes, _)| nodes.contains(&node))
+    }
+
+    pub fn advance(&mut self, now: Instant) {
+        self.left_out.take_if(|(_, until)| now >= *until);
+    }
+
+    /// Whether to fence afresh. No cut can be below `durable`.
+    pub fn gives_up(&mut self, now: Instant, cut: &Tails, durable: Lsn, facts: Facts<'_>) -> bool {
+        let seats = |group: GroupId| facts.layout.groups[group.index()].iter();
+        let segments = short_groups(cut, facts).flat_map(seats).flat_map(Seat::segments);
+        let sum = segments.map(|segment| u128::from(facts.quorum.complete(segment.id).0)).sum();
+        if self.progress.take_if(|(known, _)| *known != sum).is_some()
+            && let Some((_, until)) = &mut self.left_out
+        {
+            *until = now + LEFT_OUT_FOR;
+        }
+        if now.since(self.progress.get_or_insert((sum, now)).1) < PATIENCE {
+            return false;
+        }
+        let sources = |group| {
+            let (sources, others): (Vec<_>, Vec<_>) = (seats(group).map(|seat| seat.voter))
+                .partition(|voter| facts.quorum.complete(voter.id) >= cut.of(group));
+            let others = others.iter().filter(|voter| facts.roster.answers(now, voter.node));
+            (cut.of(group) > durable && others.count() >= WRITE_QUORUM).then_some(sources)
+        };
+        let Some(sources) = short_groups(cut, facts).filter_map(sources).min_by_key(Vec::len)
+        else {
+            return false;
+        };
+        let nodes = sources.iter().map(|voter| voter.node).collect();
+        *self = Self { progress: None, left_out: Some((nodes, now + LEFT_OUT_FOR)) };
+        true
+    }
+}
