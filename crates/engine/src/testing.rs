@@ -42,6 +42,7 @@ struct Nodes {
     durable: Lsn,
     stalled: bool,
     short_of_room: bool,
+    batch_bytes: Option<usize>,
     largest_batch_bytes: usize,
     /// Appended, and not yet durable.
     in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
@@ -121,6 +122,11 @@ impl MemoryVolume {
         self.nodes.lock().short_of_room = short;
     }
 
+    /// As small journals would.
+    pub fn set_batch_bytes(&self, bytes: usize) {
+        self.nodes.lock().batch_bytes = Some(bytes);
+    }
+
     pub fn largest_batch_bytes(&self) -> usize {
         self.nodes.lock().largest_batch_bytes
     }
@@ -188,6 +194,10 @@ impl Log for EpochLog {
 
     fn pace(&self) -> Duration {
         Duration::from_micros(200)
+    }
+
+    fn batch_bytes(&self) -> usize {
+        self.0.nodes.lock().batch_bytes.unwrap_or(MAX_BATCH_BYTES)
     }
 
     fn is_short_of_room(&self) -> bool {

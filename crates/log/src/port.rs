@@ -91,6 +91,11 @@ pub trait Log: Send + Sync {
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint;
     /// The shortest interval between batches that this fleet takes well under sustained load.
     fn pace(&self) -> Duration;
+    /// The size up to which storage is sure to take a batch. At most [`MAX_BATCH_BYTES`], and less
+    /// on small journals, which hold four times this.
+    fn batch_bytes(&self) -> usize {
+        MAX_BATCH_BYTES
+    }
     /// Whether storage is so nearly full that it has room only for what shrinks the volume.
     fn is_short_of_room(&self) -> bool {
         false

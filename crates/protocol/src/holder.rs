@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
-use ledgerline_log::port::Tails;
+use ledgerline_log::port::{MAX_BATCH_BYTES, Tails};
 
 use crate::assignment::Assignments;
 use crate::batching::Batch;
@@ -199,6 +199,14 @@ impl Holder {
         match &self.phase {
             Phase::Open(shipping) => shipping.waited(now),
             Phase::Recovering(_) => Duration::ZERO,
+        }
+    }
+
+    /// The size up to which a batch fits every journal that has been heard of.
+    pub fn batch_bytes(&self) -> usize {
+        match &self.phase {
+            Phase::Open(shipping) => shipping.window().min(MAX_BATCH_BYTES as u64) as usize,
+            Phase::Recovering(_) => MAX_BATCH_BYTES,
         }
     }
 

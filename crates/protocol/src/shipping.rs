@@ -88,8 +88,13 @@ impl Shipping {
         self.window = bytes / WINDOWS_PER_JOURNAL;
     }
 
-    /// Whether a batch seems not to fit the journals. Only a new epoch can drop it. No batch is
-    /// larger than the window of journals of the usual size.
+    /// The most that is sent ahead, unless it is one batch.
+    pub fn window(&self) -> u64 {
+        self.window
+    }
+
+    /// Whether a batch seems not to fit the journals. Only a new epoch can drop it. The engine
+    /// sizes its batches by the window, so this is for those that it sized before a small journal came.
     pub fn has_outgrown_journals(&self, now: Instant) -> bool {
         self.oversize_since.is_some_and(|since| now.since(since) > OVERSIZE_PATIENCE)
     }

@@ -11,7 +11,7 @@ mod stewardship;
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -94,6 +94,7 @@ struct Appender {
     /// Bounded by the engine (R3).
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
+    batch_bytes: Arc<AtomicUsize>,
     short_of_room: Arc<AtomicBool>,
     cannot_grow: Arc<AtomicBool>,
 }
@@ -110,6 +111,10 @@ impl Log for Appender {
 
     fn pace(&self) -> Duration {
         *self.pace.lock()
+    }
+
+    fn batch_bytes(&self) -> usize {
+        self.batch_bytes.load(Relaxed)
     }
 
     fn is_short_of_room(&self) -> bool {
@@ -132,6 +137,7 @@ struct Holding<'a> {
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
+    batch_bytes: Arc<AtomicUsize>,
     short_of_room: Arc<AtomicBool>,
     cannot_grow: Arc<AtomicBool>,
     /// Present while the engine is the writer.
@@ -186,6 +192,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         inputs,
         batches,
         pace: Arc::default(),
+        batch_bytes: Arc::default(),
         short_of_room: Arc::default(),
         cannot_grow: Arc::default(),
         publisher: None,
@@ -314,6 +321,7 @@ impl Holding<'_> {
             self.holder.set_floor(wanted.max(horizon));
         }
         self.holder.tick(now);
+        self.batch_bytes.store(self.holder.batch_bytes(), Relaxed);
         self.watch_for_isolation();
         if self.holder.has_outgrown_journals(now) {
             return Flow::Break(
@@ -454,12 +462,14 @@ impl Holding<'_> {
             state.epoch.0,
             cut.lsn
         );
+        self.batch_bytes.store(self.holder.batch_bytes(), Relaxed);
         let appender = Appender {
             node: self.node.clone(),
             geometry: state.layout.geometry,
             tails: Mutex::new(cut),
             batches: self.batches.clone(),
             pace: self.pace.clone(),
+            batch_bytes: self.batch_bytes.clone(),
             short_of_room: self.short_of_room.clone(),
             cannot_grow: self.cannot_grow.clone(),
         };

@@ -17,7 +17,7 @@ use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
 use crate::tree::{
-    CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Merger, Plan, Records, Space, Watch,
+    CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Merger, Plan, Records, Shares, Space, Watch,
 };
 use crate::{Error, Result, TreeId};
 
@@ -25,9 +25,7 @@ use crate::{Error, Result, TreeId};
 /// for storage the longer one stays open, while a few clients are not held up at all.
 const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
 const MAX_LINGERING_COMMITS: u64 = 200;
-/// When a round makes more new pages than this, they go ahead in batches of this size.
-const PRELUDE_BYTES: usize = 2 << 20;
-/// How many of those may be in flight (R3).
+/// How many batches of new pages that go ahead of a round's last may be in flight (R3).
 const PRELUDES_IN_FLIGHT: usize = 8;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
@@ -162,7 +160,8 @@ impl Applier {
             chores.changes.disown(CATALOG_STAMP);
         }
 
-        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, self.point.lsn());
+        let (last_batch, shares) = (self.point.lsn(), Shares(self.log.batch_bytes()));
+        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, shares);
         let (rows, helpers) = (closed.pending.rows, self.helpers.len());
         let ranges = Ranges::choose(&mut merger, &self.samples, rows, helpers).await?;
         let helpers = ranges.helpers();
@@ -173,7 +172,8 @@ impl Applier {
             cache: self.cache.clone(),
             space: self.space.clone(),
             notes: self.notes.clone(),
-            last_batch: self.point.lsn(),
+            last_batch,
+            shares,
             chunks: closed.chunks.clone(),
             own,
             ranges,
@@ -262,7 +262,7 @@ impl Applier {
     ) -> Result<()> {
         let all = || plans.iter().map(|planned| &planned.plan);
         let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
-        let preluded = new_bytes > PRELUDE_BYTES;
+        let preluded = new_bytes > Shares(self.log.batch_bytes()).prelude();
         let (mut records, mut stamps) = (Vec::new(), Records::default());
         for plan in all() {
             if preluded {
@@ -303,11 +303,12 @@ impl Applier {
         apply: fn(&Cache, Lsn, &[Record<'_>]),
     ) -> Result<()> {
         let (mut fresh, mut in_flight) = (new_pages.iter().peekable(), VecDeque::new());
+        let most_bytes = Shares(self.log.batch_bytes()).prelude();
         while fresh.peek().is_some() {
             let mut bytes = 0;
             let mut fits = |record: &Record<'_>| {
                 bytes += record.change.len();
-                bytes <= PRELUDE_BYTES
+                bytes <= most_bytes
             };
             let records: Vec<_> = std::iter::from_fn(|| fresh.next_if(&mut fits)).collect();
             in_flight.push_back(self.append(&records));

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::page::compare_keys;
-use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -17,14 +16,12 @@ use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
 use crate::tree::{
-    Anchored, AsRow, Candidate, LeafNotes, Lifts, Merger, Plan, Row, Space, Staged, Work,
+    Anchored, AsRow, Candidate, LeafNotes, Lifts, Merger, Plan, Row, Shares, Space, Staged, Work,
 };
 use crate::{Error, Result, TreeId};
 
 /// How many commits early their memory is asked for.
 const LOOK_AHEAD: usize = 3;
-/// Bounds what the staged leaves of a round's commits add to its batch. One commit's always fit.
-const MAX_STAGED_BYTES: usize = MAX_BATCH_BYTES / 3;
 
 pub(super) struct Round {
     pub cache: Arc<Cache>,
@@ -32,6 +29,7 @@ pub(super) struct Round {
     pub notes: Arc<LeafNotes>,
     /// The batch before this round's.
     pub last_batch: Lsn,
+    pub shares: Shares,
     pub chunks: Vec<Arc<Chunk>>,
     /// The applier's own rows.
     pub own: Writes,
@@ -66,7 +64,8 @@ impl Round {
     pub async fn plan(&self, lane: usize) -> Result<Planned> {
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch);
+        let merger =
+            Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, self.shares);
         let mut spoiled = Spoiled::default();
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
@@ -159,8 +158,10 @@ impl Round {
                 writes.all().iter().for_each(|write| add(writes, write));
                 continue;
             };
+            // One commit's always fit, or it would have been refused.
+            let is_first = staged_bytes == 0;
             staged_bytes += large.staged.as_ref().map_or(0, Staged::batch_bytes);
-            let usable = (spoiled, staged_bytes <= MAX_STAGED_BYTES);
+            let usable = (spoiled, is_first || staged_bytes <= self.shares.staged_in_round());
             let taken = self.take_prepared(lane, (writes, large), usable, &mut work);
             let (mut start, all) = (0, large.sorted.len());
             for skipped in taken.into_iter().chain(std::iter::once(all..all)) {

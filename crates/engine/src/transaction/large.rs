@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 use super::Transaction;
 use super::rows::Demand;
 use crate::commit::{Commit, Large, Task, Writes};
-use crate::tree::{Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Stager, Watch};
+use crate::tree::{
+    Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Shares, Stager, Watch,
+};
 use crate::{Error, Result};
 
 /// Bounds the leaves that one commit pins in the cache.
@@ -52,6 +54,8 @@ impl Transaction {
     pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<()> {
         let mut leaves = needed_leaves(&commit.writes);
         if let Commit { writes, large: Some(large), .. } = commit {
+            let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
+            Shares(self.writer()?.log.batch_bytes()).check_commit(pages)?;
             let small_commits = self.writer()?.small_commits();
             let mut steps = Steps { in_flight: VecDeque::new(), durable: 0, small_commits };
             self.build_grafts(writes, large, &mut steps).await?;
@@ -117,7 +121,8 @@ impl Transaction {
 
         let row = |at: usize| writes.row(&writes.all()[large.sorted[at] as usize]);
         let grafted = large.grafts.iter().map(Graft::rows_with_ends).collect();
-        let mut stager = Stager::new(watch, large.sorted.len(), row, grafted);
+        let mut stager =
+            Stager::new(watch, large.sorted.len(), row, grafted, Shares(handle.log.batch_bytes()));
         while !stager.is_done() {
             self.pause().await?;
             self.refresh()?;

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_log::page::{Cell, compare_keys};
-use ledgerline_log::port::MAX_BATCH_BYTES;
 use ledgerline_log::{Lsn, Page, PageId};
 use tokio::sync::Mutex;
 
@@ -18,15 +17,12 @@ use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
 use super::{
-    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId, child,
-    route,
+    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Shares, Space, TreeId,
+    child, route,
 };
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
 
-/// Past this many bytes of changes in place in one lane, pages are moved instead. New pages can go in earlier
-/// batches, so the one that publishes a huge transaction stays within [`MAX_BATCH_BYTES`].
-const MAX_CHANGE_BYTES: usize = MAX_BATCH_BYTES / 10;
 /// How many rows early a leaf's memory is asked for.
 const LOOK_AHEAD: usize = 6;
 
@@ -99,6 +95,7 @@ pub(crate) struct Merger<'a> {
     pub(super) columns: FirstColumn,
     /// The batch before this one.
     pub(super) last_batch: Lsn,
+    shares: Shares,
     pub(super) plan: Plan,
     pub(super) blind_rows: u64,
     /// Those that go into the leaf being planned.
@@ -151,6 +148,7 @@ impl<'a> Merger<'a> {
         space: &'a Mutex<Space>,
         notes: &'a LeafNotes,
         last_batch: Lsn,
+        shares: Shares,
     ) -> Self {
         Self {
             cache,
@@ -158,6 +156,7 @@ impl<'a> Merger<'a> {
             notes,
             columns: cache.first_column,
             last_batch,
+            shares,
             plan: Plan::default(),
             blind_rows: 0,
             grafts: VecDeque::new(),
@@ -259,7 +258,7 @@ impl<'a> Merger<'a> {
     /// Whether the lane may log more changes to existing pages.
     #[inline]
     pub(super) fn has_room_in_batch(&self) -> bool {
-        self.plan.changes.bytes() + self.plan.unheld.bytes() < MAX_CHANGE_BYTES
+        self.plan.changes.bytes() + self.plan.unheld.bytes() < self.shares.changes_of_lane()
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {

@@ -25,14 +25,13 @@ use super::plan::{
 };
 use super::split::{Child, FILL_BYTES, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
-use super::{ChildValue, External, Records, Reservation, Row, TreeId, child, child_value, route};
+use super::{
+    ChildValue, External, Records, Reservation, Row, Shares, TreeId, child, child_value, route,
+};
 use crate::cache::Base;
 use crate::{Error, Key, Result};
 
-/// Bounds the records that one commit stages for existing leaves, all of which go in its last batch.
-/// Leaves whose records would overrun their share of this are replaced instead.
-const MAX_RECORD_BYTES: usize = 2 << 20;
-/// Each replaced leaf and each new page costs the last batch a short record too, of this size at most.
+/// Each replaced leaf and each new page costs the last batch a short record, of this size at most.
 const SHORT_RECORD_BYTES: usize = 8;
 pub(crate) const MAX_STAGED_LEAVES: usize = 512 << 10;
 /// New pages that are logged in one step, which costs the applier about half a millisecond.
@@ -140,6 +139,7 @@ pub(crate) struct Candidate<'a> {
 pub(crate) struct Stager<F> {
     staged: Staged,
     row: F,
+    shares: Shares,
     /// The rows that are still to be looked at.
     rest: Range<usize>,
     /// Rows that are in grafts, in order. A leaf that any of them goes to is left to the applier.
@@ -150,10 +150,16 @@ pub(crate) struct Stager<F> {
 
 impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
     /// The applier must already have `watch`.
-    pub fn new(watch: Arc<Watch>, rows: usize, row: F, grafted: VecDeque<Range<usize>>) -> Self {
+    pub fn new(
+        watch: Arc<Watch>,
+        rows: usize,
+        row: F,
+        grafted: VecDeque<Range<usize>>,
+        shares: Shares,
+    ) -> Self {
         let (leaves, records, separators, pages) = Default::default();
         let staged = Staged { leaves, watch, records, separators, pages };
-        Self { staged, row, rest: 0..rows, grafted, unlogged: VecDeque::new() }
+        Self { staged, row, shares, rest: 0..rows, grafted, unlogged: VecDeque::new() }
     }
 
     pub fn is_done(&self) -> bool {
@@ -257,7 +263,7 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             let Staged { records, leaves, watch, .. } = &mut self.staged;
             let start = records.len();
             write_in_place(page, &edits, &mut Change(records));
-            let allowed = MAX_RECORD_BYTES * (leaves.len() + 1) / watch.0.len();
+            let allowed = self.shares.staged_records() * (leaves.len() + 1) / watch.0.len();
             if records.len() <= allowed {
                 // The leaf may not be cached at the commit, and then no page would test the record.
                 page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;

@@ -87,3 +87,31 @@ fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {
     let largest = volume.largest_batch_bytes();
     assert!(largest < 8 << 20, "the leaves of many loads made a batch of {largest} bytes");
 }
+
+#[tokio::test]
+async fn on_small_journals_a_commit_is_split_or_else_refused_before_it_is_ordered() {
+    const BATCH_BYTES: usize = 128 << 10;
+    let volume = MemoryVolume::new();
+    volume.set_batch_bytes(BATCH_BYTES);
+    let writer = volume.writer();
+    let (tree, mut model) = (tree_with(&writer, &[]).await, std::collections::BTreeMap::new());
+    // A load; updates that are staged, and that are too few for that; and long values.
+    let rounds = [(8000, 1, 500), (8000, 1, 400), (2400, 1, 500), (1, 1, 1 << 20), (3, 9, 3 << 20)];
+    for (round, (rows, step, bytes)) in rounds.into_iter().enumerate() {
+        let mut transaction = begin(&writer);
+        for row in (0..rows).map(|row| row * step) {
+            let (key, value) = (usize::to_be_bytes(row).to_vec(), noise(row + round, bytes));
+            transaction.put(tree, &key, &value).await.unwrap();
+            model.insert(key, value);
+        }
+        commit(transaction).await;
+        let largest = volume.largest_batch_bytes();
+        assert!(largest <= BATCH_BYTES, "round {round} made a batch of {largest} bytes");
+    }
+
+    let mut transaction = begin(&writer);
+    transaction.put(tree, b"too long", &vec![0; 129 << 20]).await.unwrap();
+    let refusal = transaction.commit().await.err();
+    assert!(matches!(refusal, Some(ledgerline_engine::Error::TooLarge { .. })), "{refusal:?}");
+    assert!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().into_iter().eq(model));
+}

@@ -163,7 +163,7 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
     if let Some(megabytes) = cluster.journal_mb {
         if megabytes < limits.journal_bytes >> 20 {
             tracing::warn!(
-                "a journal of {megabytes} MB is for trials: a commit too large for it costs a failover"
+                "a journal of {megabytes} MB is for trials: a commit too large for it is refused"
             );
         }
         limits.flush_bytes = limits.flush_bytes / (limits.journal_bytes >> 20) * megabytes;

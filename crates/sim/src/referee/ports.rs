@@ -104,6 +104,10 @@ impl Log for WatchedLog {
         self.inner.pace()
     }
 
+    fn batch_bytes(&self) -> usize {
+        self.inner.batch_bytes()
+    }
+
     fn has_outgrown_groups(&self) -> bool {
         self.inner.has_outgrown_groups()
     }

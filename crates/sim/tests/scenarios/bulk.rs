@@ -122,3 +122,21 @@ fn a_batch_that_no_journal_can_hold_costs_a_failover_and_not_the_volume() {
         stage.demand_six_copies().await;
     });
 }
+
+#[test]
+fn a_commit_far_larger_than_the_journals_is_split_and_costs_no_failover() {
+    let engines_on_small_journals = |plan: &mut Plan| {
+        small_journals(plan);
+        idle_engines(plan);
+    };
+    play_times(2, engines_on_small_journals, async |stage| {
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        for bytes in [1400 << 10, 12 << 20] {
+            let value = noise(1, bytes);
+            put(&writer, "large", &value).await.unwrap();
+            assert!(get(&writer, "large").await.unwrap() == value);
+        }
+        assert_eq!(stage.epoch(), epoch);
+        stage.demand_six_copies().await;
+    });
+}

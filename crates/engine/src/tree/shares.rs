@@ -1,0 +1,44 @@
+//! How the bytes of one batch are shared out, so that it fits a message and every journal.
+
+use ledgerline_log::PAGE_SIZE;
+
+use crate::{Error, Result};
+
+/// What a page that is made, moved or changed ahead still costs the batch that publishes it.
+const BYTES_PER_PUBLISHED_PAGE: usize = 16;
+
+/// Holds what [`ledgerline_log::port::Log::batch_bytes`] gave.
+#[derive(Clone, Copy)]
+pub(crate) struct Shares(pub usize);
+
+impl Shares {
+    /// When a round makes more new pages than this, they go ahead in batches of this size.
+    pub fn prelude(self) -> usize {
+        (self.0 / 4).clamp(2 * PAGE_SIZE, 2 << 20)
+    }
+
+    /// Past this many bytes of changes in place in one lane, pages are moved instead, since new pages
+    /// can go in earlier batches.
+    #[inline]
+    pub fn changes_of_lane(self) -> usize {
+        self.0 / 10
+    }
+
+    /// Bounds what the staged leaves of a round's commits add to its batch.
+    pub fn staged_in_round(self) -> usize {
+        self.0 / 3
+    }
+
+    /// Bounds the records that one commit stages for existing leaves. Leaves whose records would
+    /// overrun their part of this are replaced instead.
+    pub fn staged_records(self) -> usize {
+        self.0 / 24
+    }
+
+    /// A commit is published by one batch, which cannot be split. That may take half a journal.
+    pub fn check_commit(self, pages: usize) -> Result<()> {
+        let most = 2 * self.0 / BYTES_PER_PUBLISHED_PAGE;
+        let what = "for the storage nodes' journal_mb, the size of the pages that this transaction changes";
+        if pages > most { Err(Error::TooLarge { what, limit: most * PAGE_SIZE }) } else { Ok(()) }
+    }
+}
