@@ -24,4 +24,4 @@ The third was chosen. The writer also tells replicas its horizon, so that an end
 lives on drops out of their floor. Otherwise the floor would trail by the whole limit for good.
 
 The limit is a setting and not a share of free space, which storage nodes do not report to the writer. A
-disk that is full lowers it to 256 MB. A new writer starts counting from zero.
+disk that is full lowers it to 256 MB. Replicas count too, so a new writer does not start from zero ([N11](bugs/N11-new-writer-forgot-what-a-snapshot-holds.md)).

@@ -4,6 +4,9 @@
 //! the log that is written. The writer therefore keeps a *horizon* a bounded amount of log behind
 //! the durable point, and no snapshot older than that holds the floor. Such a snapshot is then like
 //! one whose replica has lost its lease: it gets "snapshot too old", and never a newer page.
+//!
+//! A new writer may know nothing of the log before it. So each replica counts what it follows too,
+//! ends its own snapshots by the same rule, and goes on from that count if it takes over.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,12 +24,12 @@ const MARKS_PER_LIMIT: u64 = 4096;
 #[derive(Clone, Copy, Debug)]
 struct Mark {
     lsn: Lsn,
-    /// The log that this writer had made durable by then.
+    /// The log that this node had counted by then.
     bytes: u64,
     at: Instant,
 }
 
-/// What one snapshot costs. Both count from this writer's first batch at the earliest.
+/// What one snapshot costs. Both count from this process's first batch at the earliest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Held {
     pub log_bytes: u64,

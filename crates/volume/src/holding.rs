@@ -23,7 +23,7 @@ use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
 use ledgerline_protocol::message::Reply;
-use ledgerline_protocol::retention::{Held, Retention};
+use ledgerline_protocol::retention::Held;
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
 use ledgerline_protocol::{Geometry, codec, failover};
@@ -146,7 +146,6 @@ struct Holding<'a> {
     in_flight: VecDeque<InFlight>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
-    retention: Retention,
     lease_end: Instant,
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
     unconfirmed_for: Duration,
@@ -198,7 +197,6 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         publisher: None,
         in_flight: VecDeque::new(),
         first_reply: None,
-        retention: Retention::new(config.snapshot_log_bytes),
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
         hand_over: None,
@@ -315,7 +313,8 @@ impl Holding<'_> {
 
     fn tick(&mut self, now: Instant) -> Flow {
         if let Some(publisher) = &self.publisher {
-            let (replicas, horizon) = (publisher.audience.lock().floor, self.retention.horizon());
+            let (replicas, horizon) =
+                (publisher.audience.lock().floor, self.replica.retention.horizon());
             self.node.points.end_below(horizon);
             let wanted = self.node.points.floor().map_or(replicas, |own| own.min(replicas));
             self.holder.set_floor(wanted.max(horizon));
@@ -431,7 +430,7 @@ impl Holding<'_> {
         let decided = self.first_reply.unwrap_or(now);
         self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
         self.gauges.counting.observe(now.since(decided));
-        self.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
+        self.replica.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
         }
@@ -487,7 +486,8 @@ impl Holding<'_> {
             self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());
         let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
         self.gauges.report(epoch, &fleet, &replicas);
-        self.retention
+        self.replica
+            .retention
             .handle_disks(fleet.storage.iter().any(|node| node.state == StorageState::DiskFull));
         let oldest_snapshot = self.oldest_snapshot(now);
         self.gauges.report_snapshot(oldest_snapshot.as_ref());
@@ -504,8 +504,13 @@ impl Holding<'_> {
         let on_replica = self.publisher.as_ref()?.audience.lock().oldest_reader.clone();
         let own = self.node.points.floor().map(|floor| (floor, self.node.config.name.clone()));
         let (floor, node) = own.into_iter().chain(on_replica).min()?;
-        let Held { log_bytes, age } = self.retention.held_by(now, floor);
-        Some(OldestSnapshot { node, age, log_bytes, limit_bytes: self.retention.limit_bytes() })
+        let Held { log_bytes, age } = self.replica.retention.held_by(now, floor);
+        Some(OldestSnapshot {
+            node,
+            age,
+            log_bytes,
+            limit_bytes: self.replica.retention.limit_bytes(),
+        })
     }
 
     /// Keeps the alarm up even if the nodes that raised it have been stopped.
@@ -526,6 +531,7 @@ impl Holding<'_> {
         if self.publisher.is_some() {
             self.replica.compute.depose();
         }
+        self.replica.retention.handle_disks(false);
         self.gauges.clear();
         let Bulletin { status, cut_off, .. } = &mut *self.node.bulletin.lock();
         *cut_off = false;

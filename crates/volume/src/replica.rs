@@ -6,6 +6,7 @@ use ledgerline_log::port::{Compute, Tails};
 use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::message::Shipment;
+use ledgerline_protocol::retention::Retention;
 use ledgerline_protocol::succession::Succession;
 
 use crate::listing;
@@ -18,11 +19,15 @@ pub struct Replica {
     point: Option<ReadPoint>,
     pub freshness: Freshness,
     pub succession: Succession,
+    /// Counts the log that this node follows or writes, in every role and epoch, since a snapshot can
+    /// outlive any writer.
+    pub retention: Retention,
 }
 
 impl Replica {
     pub fn new(node: Arc<Node>, compute: Arc<dyn Compute>) -> Self {
         Self {
+            retention: Retention::new(node.config.snapshot_log_bytes),
             node,
             compute,
             point: None,
@@ -61,6 +66,9 @@ impl Replica {
         }
         let point = self.move_to(tails);
         self.compute.follow(point, &records);
+        let bytes = batch.slices.len() as u64;
+        self.retention.handle_durable(self.node.host.now(), batch.header.lsn, bytes);
+        self.node.points.end_below(self.retention.horizon());
         Ok(())
     }
 

@@ -172,6 +172,46 @@ async fn an_old_snapshot_is_shown_and_then_ended_and_never_sees_a_newer_page() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_is_ended_although_no_one_writer_logs_as_much_as_the_limit() {
+    let cluster =
+        Cluster::up("--replicas 2 --storage-nodes 6 --groups 8 --journal-mb 4 --snapshot-log-mb 8")
+            .await;
+    read(&cluster.writer().await, "CREATE TABLE t (v bytea)").await;
+    let status = cluster.until_healthy().await;
+    let [reader, other] = status.with_role("replica")[..] else { panic!("two replicas") };
+    let report = cluster.session(reader).await;
+    until("the replica has the table", async || query(&report, "TABLE t").await.ok()).await;
+    read(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    read(&report, "TABLE t").await;
+
+    // About 3 MB of log in each term.
+    let grow = "INSERT INTO t SELECT sha512(random()::text::bytea) FROM generate_series(1, 36000)";
+    let point = async |name: &str| cluster.inspect("store-a1").await?[name].as_u64();
+    let mut after_snapshot = 0;
+    for successor in [other, status.writer()].into_iter().cycle().take(6) {
+        read(&cluster.writer().await, grow).await;
+        if after_snapshot == 0 {
+            after_snapshot = until("the disk can be read", async || point("durable").await).await;
+        }
+        cluster.until_healthy().await;
+        cluster.run(&format!("switchover --to {}", successor.name)).await;
+    }
+    let writer = cluster.writer().await;
+    until("the floor passes the snapshot", async || {
+        read(&writer, "INSERT INTO t VALUES ('')").await;
+        point("floor").await.filter(|&floor| floor > after_snapshot)
+    })
+    .await;
+    match query(&report, "SELECT count(*) FROM t").await {
+        Ok(rows) => assert_eq!(rows, "0"),
+        Err(error) => {
+            let refusals = [SqlState::SNAPSHOT_TOO_OLD, SqlState::CANNOT_CONNECT_NOW];
+            assert!(error.code().is_some_and(|code| refusals.contains(code)), "{error:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_wakes_from_a_pause_refuses_until_it_has_caught_up() {
     let cluster = Cluster::up("--replicas 1 --groups 40").await;
     let load = cluster.pay("").await;
