@@ -23,7 +23,9 @@ A failed check in staging fails that one commit with XX001. In the applier it st
 have read the rows. Nothing of that batch is logged, and a replica takes over.
 
 The order of a page's old cells is not checked. A leaf that an earlier build left with a doubled key would otherwise
-stop each writer that split it. Blind records cannot be checked, since their leaf is not read.
+stop each writer that split it. The leaf of a blind record is not read, so that record is checked against the leaf's
+parent: its keys rise strictly, each lies between the leaf's fences, and the cells fit the room in its summary. Only a
+summary that is itself untrue could pass this, and `ledgerline verify` compares each with its leaf.
 
 ## Cost
 
@@ -33,4 +35,4 @@ each short record. This was not measured.
 ## Test
 
 `edits_that_would_leave_a_page_out_of_order_are_refused` and `a_slot_that_holds_another_key_is_refused`, in
-`crates/engine/src/tree/plan.rs`.
+`crates/engine/src/tree/plan.rs`, and `a_run_whose_keys_repeat_or_belong_to_another_leaf_is_refused`, in `blind.rs` beside it.

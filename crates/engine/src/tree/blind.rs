@@ -4,11 +4,12 @@
 //! the applier needs to know only that the cells fit and that the leaf keeps one. Whether a key is new
 //! is the transaction's question, which it settled under the row's lock (`lookup.rs`).
 
-use ledgerline_log::page::Cell;
+use ledgerline_log::page::{Cell, compare_keys};
 use ledgerline_log::{Page, PageId};
 
 use super::merge::{Merger, read_pinned};
 use super::parents::{Edge, Fences, is_between};
+use super::plan::BAD_EDIT;
 use super::staging::gallop;
 use super::summary::{FirstColumn, Summary};
 use super::{AsRow, ChildValue, External, Row, child, child_value, route};
@@ -107,6 +108,14 @@ fn find_run(
     let (leaf, [low, high]) = (child(parent, slot)?, fences.of_child(parent, slot));
     let belongs = |row: Row<'_>| row.tree == first.tree && is_between(low, row.key, high);
     let end = gallop(0..rows.len(), |at| belongs(rows[at].as_row()));
+    // The leaf is not read, so this is all that can be checked: each key is its, and comes once.
+    let key = |at: usize| rows[at].as_row().key;
+    let is_in_place = |at: usize| {
+        belongs(rows[at].as_row()) && (at == 0 || compare_keys(key(at - 1), key(at)).is_lt())
+    };
+    if !(0..end).all(is_in_place) {
+        return Err(BAD_EDIT.into());
+    }
 
     // A page has one record in a batch, so either all of its rows go blind or none does.
     let summary =
@@ -139,4 +148,37 @@ fn after_blind<'s>(
         }
     }
     Some(summary)
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_log::Lsn;
+
+    use super::super::{Hint, Records, TreeId};
+    use super::*;
+
+    impl AsRow for Row<'_> {
+        fn as_row(&self) -> Row<'_> {
+            *self
+        }
+
+        fn expect(&self) {}
+    }
+
+    #[test]
+    fn a_run_whose_keys_repeat_or_belong_to_another_leaf_is_refused() {
+        let (tree, mut records, mut parent) = (TreeId::CATALOG, Records::default(), Page::zeroed());
+        let [left, right] = [20, 21].map(|leaf| child_value(PageId(leaf), &[]));
+        records.format(tree.root(), tree.0, 1, &[Cell::new(b"", &left), Cell::new(b"m", &right)]);
+        parent.apply(Lsn(1), records.iter().next().unwrap().change).unwrap();
+        let end_of_run = |keys: &str| {
+            let row = |key| Row { tree, key, value: Some(b""), hint: Hint::default() };
+            let rows: Vec<_> = keys.as_bytes().chunks(1).map(row).collect();
+            find_run((&parent, &Fences::default()), None, &rows, |_| None).map(|run| run.end)
+        };
+        assert_eq!(end_of_run("abcx"), Ok(3));
+        for keys in ["abbc", "acb", "abxd"] {
+            assert_eq!(end_of_run(keys), Err(BAD_EDIT.into()), "{keys}");
+        }
+    }
 }
