@@ -239,23 +239,25 @@ async fn large_batches_over_several_trees_lose_nothing() {
 async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_for() {
     const LEAVES: u64 = 400;
     let engine = tiny_writer(&MemoryVolume::new());
-    let tree = tree_with(&engine, &[]).await;
-    let write = async |step, value: u64| {
-        let mut transaction = begin(&engine);
+    let mut loader = begin(&engine);
+    let tree = loader.create_tree().await.unwrap();
+    // A spill is not staged, so the applier reads its leaves. Returns the misses before it began.
+    let mut spill = async |step, value: u64| {
         for key in (0..LEAVES * 16).step_by(step) {
-            // Rows that are alike would be packed, and not evicted. Those of the second commit are
-            // external, so that their leaves are not staged but left to the applier.
-            let mut row = vec![0; if value == 0 { 1000 } else { 3000 }];
-            StdRng::seed_from_u64(key * 2 + value).fill_bytes(&mut row);
-            transaction.put(tree, &key.to_be_bytes(), &row).await.unwrap();
+            // Rows that are alike would be packed, and not evicted.
+            let row: [u8; 1000] = StdRng::seed_from_u64(key * 2 + value).random();
+            loader.put(tree, &key.to_be_bytes(), &row).await.unwrap();
         }
-        transaction
+        let before = engine.stats().cache_misses;
+        loader.spill(tree).await.unwrap();
+        engine.connect(0).position().await.unwrap();
+        before
     };
-    commit(write(1, 0).await).await;
+    spill(1, 0).await;
+    // The next round evicts the first one's leaves, which are now durable.
+    tree_with(&engine, &[]).await;
 
-    let ordered = write(16, 1).await.commit().await.unwrap();
-    let before = engine.stats().cache_misses;
-    ordered.wait().await.unwrap();
+    let before = spill(16, 1).await;
     let reads = engine.stats().cache_misses - before;
     assert!((LEAVES / 2..LEAVES * 5 / 4).contains(&reads), "{reads} reads for {LEAVES} leaves");
 }
