@@ -145,6 +145,9 @@ impl Applier {
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
+        for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
+            drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
+        }
         self.remember(closed.chunks, closed.pending.bytes);
         Ok(())
     }
@@ -189,9 +192,11 @@ impl Applier {
         plans.push(Arc::new(own));
 
         let mut space = self.space.lock().await;
-        // The lanes have freed the pages of whichever staged leaves they discarded.
-        for staged in closed.chunks.iter().filter_map(|chunk| chunk.staged()) {
-            space.claim(&staged.pages).await?;
+        // The lanes have freed the pages of whichever staged leaves and logged values they discarded.
+        for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
+            for pages in commit.reservations() {
+                space.claim(pages).await?;
+            }
         }
         // Nothing is allocated from here on, so a page that is free has no other record.
         self.to_erase.sort_unstable();
@@ -246,7 +251,16 @@ impl Applier {
                 let records =
                     if self.cache.has_room() { &mut plan.fresh } else { &mut plan.prebuilt };
                 for leaf in leaves.iter() {
-                    records.push(space.reserve(&pages).await?, leaf.change);
+                    let page = match leaf.page {
+                        PageId(0) => space.reserve(&pages, 1).await?,
+                        reserved => reserved,
+                    };
+                    records.push(page, leaf.change);
+                }
+            }
+            Task::Reserve { lengths, pages } => {
+                for length in lengths {
+                    space.reserve(&pages, length).await?;
                 }
             }
             Task::Watch(watch) => self.watches.push(watch),

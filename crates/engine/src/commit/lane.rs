@@ -16,7 +16,8 @@ use super::writes::Write;
 use super::{Chunk, Commit, Large, Writes};
 use crate::cache::Cache;
 use crate::tree::{
-    Anchored, AsRow, Candidate, LeafNotes, Lifts, Merger, Plan, Row, Shares, Space, Staged, Work,
+    Anchored, AsRow, Candidate, External, LeafNotes, Lifts, Merger, Plan, Row, Shares, Space,
+    Staged, Work,
 };
 use crate::{Error, Result, TreeId};
 
@@ -178,6 +179,7 @@ impl Round {
         rows.dedup_by(|later, earlier| {
             let same = later.compare(earlier).is_eq();
             if same {
+                work.superseded.extend(earlier.logged_value().map(External::extent));
                 *earlier = *later;
             }
             same
@@ -255,6 +257,11 @@ impl AsRow for Sortable<'_> {
     #[inline]
     fn as_row(&self) -> Row<'_> {
         self.writes.row(self.write)
+    }
+
+    #[inline]
+    fn logged_value(&self) -> Option<External> {
+        self.writes.logged_value(self.write)
     }
 
     #[inline]

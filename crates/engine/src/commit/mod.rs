@@ -23,4 +23,4 @@ pub(crate) use ticket::MAX_LEASE_WAIT;
 pub use ticket::Ticket;
 pub(crate) use unsettled::Unsettled;
 pub(crate) use writer::{Handle, Task, Writer};
-pub(crate) use writes::{RowKey, Writes, keys_in};
+pub(crate) use writes::{LoggedValues, RowKey, Write, Writes, keys_in};

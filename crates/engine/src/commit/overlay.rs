@@ -9,9 +9,11 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use ledgerline_log::prefetch;
+use ledgerline_memory::Charge;
+use parking_lot::Mutex;
 
 use super::writes::{RowKey, Write, Writes, keys_in};
-use crate::tree::{Direction, External, Graft, Hint, KeyRange, Staged};
+use crate::tree::{Direction, External, Graft, Hint, KeyRange, Reservation, Staged};
 use crate::{Key, Padded, TreeId};
 
 /// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
@@ -32,11 +34,14 @@ pub(crate) struct Commit {
     pub spilled_tree: Option<TreeId>,
 }
 
+#[derive(Default)]
 pub(crate) struct Large {
     /// What [`Writes::sort`] gave.
     pub sorted: Vec<u32>,
     pub grafts: Vec<Graft>,
     pub staged: Option<Staged>,
+    /// For the leaves that the applier has to merge itself, until it has.
+    pub unstaged_memory: Mutex<Option<Charge>>,
 }
 
 impl Commit {
@@ -54,8 +59,7 @@ impl Commit {
         }
         let large =
             writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
-        let large = large
-            .then(|| Box::new(Large { sorted: writes.sort(), grafts: Vec::new(), staged: None }));
+        let large = large.then(|| Box::new(Large { sorted: writes.sort(), ..Large::default() }));
         let large_values = !with_externals.is_empty();
         Box::new(Self { writes, large, changes_catalog, large_values, spilled_tree: None })
     }
@@ -64,6 +68,12 @@ impl Commit {
         let mut commit = Self::new(writes);
         commit.spilled_tree = Some(tree);
         commit
+    }
+
+    /// The pages that were logged ahead, other than those of grafts.
+    pub fn reservations(&self) -> impl Iterator<Item = &Arc<Reservation>> {
+        let staged = self.large.iter().flat_map(|large| &large.staged).map(|staged| &staged.pages);
+        staged.chain(self.writes.logged.iter().map(|logged| &logged.pages))
     }
 
     #[inline]
@@ -150,9 +160,8 @@ impl Chunk {
         self.first + self.len() as u64 - 1
     }
 
-    /// What its commit has staged, if that is a large one.
-    pub fn staged(&self) -> Option<&Staged> {
-        self.commits.first()?.get()?.large.as_ref()?.staged.as_ref()
+    pub fn large_commit(&self) -> Option<&Commit> {
+        self.commits(self.len()).next().filter(|_| self.is_large())
     }
 
     pub fn is_large(&self) -> bool {

@@ -49,6 +49,9 @@ pub(crate) struct Writer {
     pub sequences: Sequences,
     pub departures: Box<super::Departures>,
     pub escrow: Escrow,
+    /// Held by a commit of very many leaves from its last look at what it has staged until it is
+    /// ordered, so that no other such commit spoils that in between.
+    pub staging_turn: Arc<tokio::sync::Mutex<()>>,
     pub(super) counters: Arc<Counters>,
     pub(super) views: Arc<Views>,
     order: Padded<Mutex<Order>>,
@@ -89,7 +92,12 @@ pub(crate) enum Task {
     },
     /// Empties those of these pages that are still free, so that storage can drop their contents.
     Erase(Vec<PageId>),
-    /// Logs new leaves that a later commit will link.
+    /// Sets extents of these lengths aside, for values that a later commit will refer to.
+    Reserve {
+        lengths: Vec<u32>,
+        pages: Arc<Reservation>,
+    },
+    /// Logs new pages that a later commit will link. A record that names no page is given one.
     Prebuild {
         leaves: Records,
         pages: Arc<Reservation>,
@@ -164,6 +172,7 @@ impl Writer {
             epoch: first.epoch(),
             departures: Box::new(super::Departures::new()),
             escrow: Escrow::new(),
+            staging_turn: Arc::default(),
             host: host.clone(),
             log: log.clone(),
             progress: Progress::new(cut.base.lsn()),

@@ -3,6 +3,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use hashbrown::HashTable;
@@ -10,7 +11,7 @@ use ledgerline_log::page::compare_keys;
 use ledgerline_log::prefetch;
 use rustc_hash::FxHashMap;
 
-use crate::tree::{Direction, Hint, KeyRange, Row};
+use crate::tree::{Direction, External, Hint, KeyRange, Reservation, Row};
 use crate::{Key, TreeId};
 
 /// Up to this many writes are searched one by one.
@@ -65,6 +66,15 @@ pub(crate) struct Writes {
     /// For trees that have been scanned: the written keys, some perhaps rolled back since, and how
     /// many writes that covers.
     ordered: FxHashMap<TreeId, (BTreeSet<Key>, usize)>,
+    /// Set as the writes are about to be ordered.
+    pub logged: Option<Box<LoggedValues>>,
+}
+
+/// Long values whose pages were logged ahead of their commit. Each is that of a key's last write.
+#[derive(Default)]
+pub(crate) struct LoggedValues {
+    pub by_stamp: FxHashMap<u32, External>,
+    pub pages: Arc<Reservation>,
 }
 
 impl Writes {
@@ -107,6 +117,12 @@ impl Writes {
         let (key, rest) = self.bytes[write.offset as usize..].split_at(write.key_bytes as usize);
         let value = (write.value_bytes != NONE).then(|| &rest[..write.value_bytes as usize]);
         Row { tree: write.tree, key, value, hint: write.hint }
+    }
+
+    /// Where the write's value lies, if it was logged ahead.
+    #[inline]
+    pub fn logged_value(&self, write: &Write) -> Option<External> {
+        self.logged.as_ref()?.by_stamp.get(&write.stamp).copied()
     }
 
     #[inline]

@@ -3,17 +3,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_log::{PAGE_SIZE, PageId};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::Demand;
-use crate::commit::{Commit, Large, Task, Writes};
+use crate::commit::{Commit, Large, LoggedValues, RowKey, Task, Write, Writes};
 use crate::tree::{
-    Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Shares, Stager, Watch,
+    External, Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Shares, Sorted,
+    Staged, Stager, Watch,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, TreeId};
 
 /// Bounds the leaves that one commit pins in the cache.
 const MAX_PINNED_LEAVES: usize = 256 << 10;
@@ -29,6 +31,16 @@ const MIN_STAGED_BYTES: usize = 2 << 20;
 const MIN_STAGED_LEAVES: usize = 1024;
 /// A commit is also staged if its leaves would take this fraction of the cache.
 const STAGED_CACHE_SHARE: usize = 4;
+/// A commit is staged again if the applier would have to merge this fraction of its leaves.
+const SPOILED_SHARE: usize = 4;
+/// The page, and its record or the page that takes its place.
+const BYTES_PER_UNSTAGED_LEAF: usize = 2 * PAGE_SIZE;
+/// Long values for which the applier finds pages at a time, while other commits wait.
+const VALUES_PER_RESERVATION: usize = 256;
+const CANCEL_CHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// See [`crate::commit::Writer::staging_turn`].
+type Turn = tokio::sync::OwnedMutexGuard<()>;
 
 /// Paces the steps in which one commit's new pages are logged.
 struct Steps {
@@ -41,6 +53,15 @@ struct Steps {
 }
 
 impl Steps {
+    fn new(small_commits: u64) -> Self {
+        Self { in_flight: VecDeque::new(), durable: 0, small_commits }
+    }
+
+    /// The commit of the last step, or zero.
+    fn last(&self) -> u64 {
+        self.in_flight.back().copied().unwrap_or(0)
+    }
+
     /// How many may be in flight. That grows by one for each that became durable, as long as nobody
     /// else has committed since the first.
     fn window(&self, small_commits: u64) -> usize {
@@ -51,26 +72,138 @@ impl Steps {
 
 impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
-    pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<()> {
+    /// What it returns is to be held until the commit is ordered.
+    pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<Option<Turn>> {
         let mut leaves = needed_leaves(&commit.writes);
-        if let Commit { writes, large: Some(large), .. } = commit {
-            let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
-            Shares(self.writer()?.log.batch_bytes()).check_commit(pages)?;
-            let small_commits = self.writer()?.small_commits();
-            let mut steps = Steps { in_flight: VecDeque::new(), durable: 0, small_commits };
-            self.build_grafts(writes, large, &mut steps).await?;
-            if self.is_worth_staging(writes, large, leaves.len()) {
-                let leaves = &leaves[..leaves.len().min(MAX_STAGED_LEAVES)];
-                self.stage(writes, large, leaves, &mut steps).await?;
-            }
-            // The commit's batch stamps the new pages, so it must not be the one that makes them.
-            self.writer()?.progress.applied(steps.in_flight.back().copied().unwrap_or(0)).await?;
-            let staged = large.staged.iter().flat_map(|staged| &staged.leaves);
-            let mut staged: Vec<_> = staged.map(|leaf| leaf.id).collect();
-            staged.sort_unstable();
-            leaves.retain(|leaf| staged.binary_search(leaf).is_err());
+        let Commit { writes, large: Some(large), .. } = commit else {
+            return self.fetch_leaves(leaves, false).await.map(|()| None);
+        };
+        let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
+        Shares(self.writer()?.log.batch_bytes()).check_commit(pages)?;
+        let (mut steps, mut turn) = (Steps::new(self.writer()?.small_commits()), None);
+        self.build_grafts(writes, large, &mut steps).await?;
+        if self.is_worth_staging(writes, large, leaves.len()) {
+            let last_writes = large.sorted.iter().map(|&at| &writes.all()[at as usize]);
+            writes.logged = self.log_values(long_writes(writes, last_writes), &mut steps).await?;
+            self.stage(writes, large, &leaves, &mut steps).await?;
+            turn = self.stage_again_if_spoiled(writes, large, &mut leaves, &mut steps).await?;
         }
-        self.fetch_leaves(leaves, commit.large.is_some()).await
+        // The commit's batch stamps the new pages, so it must not be the one that makes them.
+        self.writer()?.progress.applied(steps.last()).await?;
+        let staged = large.staged.iter().flat_map(|staged| &staged.leaves);
+        let mut staged: Vec<_> = staged.map(|leaf| leaf.id).collect();
+        staged.sort_unstable();
+        leaves.retain(|leaf| staged.binary_search(leaf).is_err());
+        self.fetch_leaves(leaves, true).await?;
+        self.charge_for_unstaged(large)?;
+        Ok(turn)
+    }
+
+    /// The same for a spill of one tree's writes, whose leaves are few. They stay buffered meanwhile.
+    pub(super) async fn prepare_spill(&self, tree: TreeId) -> Result<Option<Box<LoggedValues>>> {
+        let writes = &self.writes;
+        let mut long = long_writes(writes, writes.all().iter().filter(|write| write.tree == tree));
+        long.retain(|(write, _)| {
+            let row = RowKey { tree, key: writes.key(write), hash: write.hash };
+            writes.find(row, u32::MAX).is_some_and(|last| last.stamp == write.stamp)
+        });
+        if long.iter().map(|(_, value)| value.len()).sum::<usize>() < MIN_STAGED_BYTES {
+            return Ok(None);
+        }
+        let mut steps = Steps::new(self.writer()?.small_commits());
+        let logged = self.log_values(long, &mut steps).await?;
+        self.writer()?.progress.applied(steps.last()).await?;
+        Ok(logged)
+    }
+
+    /// Logs the pages of long values ahead, so that the commit has only to refer to them.
+    async fn log_values(
+        &self,
+        long: Vec<(&Write, &[u8])>,
+        steps: &mut Steps,
+    ) -> Result<Option<Box<LoggedValues>>> {
+        let (handle, mut logged) = (self.writer()?, Box::<LoggedValues>::default());
+        let (pages, mut step) = (logged.pages.clone(), Records::default());
+        for values in long.chunks(VALUES_PER_RESERVATION) {
+            let lengths = values.iter().map(|(_, value)| External::pages_for(value.len()));
+            let task = Task::Reserve { lengths: lengths.collect(), pages: pages.clone() };
+            let mut next = pages.0.lock().len();
+            handle.progress.applied(handle.writer.order_task(task, Writes::default())?).await?;
+            for (write, value) in values {
+                let external = External::new(pages.0.lock()[next], value);
+                next += external.extent().pages as usize;
+                logged.by_stamp.insert(write.stamp, external);
+                for page in 0..external.extent().pages {
+                    external.write_page(page, value, &mut step);
+                    if step.len() == PAGES_PER_STEP {
+                        self.log_ahead(std::mem::take(&mut step), pages.clone(), steps).await?;
+                    }
+                }
+            }
+        }
+        if step.len() > 0 {
+            self.log_ahead(step, pages, steps).await?;
+        }
+        Ok((!long.is_empty()).then_some(logged))
+    }
+
+    /// Another large commit may have changed or replaced most of the leaves, since the writes or since
+    /// they were staged. Such commits take turns from here on, so one more try is enough. That is for
+    /// the leaves that the rows go to now, which take the place of `leaves`.
+    async fn stage_again_if_spoiled(
+        &mut self,
+        writes: &Writes,
+        large: &mut Large,
+        leaves: &mut Vec<PageId>,
+        steps: &mut Steps,
+    ) -> Result<Option<Turn>> {
+        let staged = large.staged.as_ref().expect("it has been staged once");
+        let (many, all) = (self.many_leaves(), staged.leaves.len() + staged.left_to_applier());
+        if all < many {
+            return Ok(None);
+        }
+        let handle = self.writer()?.clone();
+        let mut queued = std::pin::pin!(handle.staging_turn.clone().lock_owned());
+        let turn = loop {
+            match handle.host.timeout(CANCEL_CHECK_EVERY, &mut queued).await {
+                Some(turn) => break turn,
+                None => self.client.check_cancelled()?,
+            }
+        };
+        handle.progress.applied(handle.last_commit()).await?;
+        if staged.left_to_applier() >= many.max(staged.leaves.len() / SPOILED_SHARE) {
+            tracing::debug!("staging a commit's leaves again");
+            large.staged = None;
+            leaves.clear();
+            let (sorted, mut next) = (Sorted { writes, positions: &large.sorted }, 0);
+            while next < large.sorted.len() {
+                if self.has_run_long(1) {
+                    self.pause().await?;
+                }
+                self.refresh()?;
+                let (leaf, rows) = sorted.leaf_at(next, &self.view.base).await?;
+                leaves.extend(leaf);
+                next = rows.end;
+            }
+            self.stage(writes, large, leaves, steps).await?;
+        }
+        Ok(Some(turn))
+    }
+
+    /// The applier pins all the leaves that it merges in a round. Those that the cache cannot spare
+    /// room for are memory that this client causes.
+    fn charge_for_unstaged(&self, large: &mut Large) -> Result<()> {
+        let unstaged = large.staged.as_ref().map_or(0, Staged::left_to_applier);
+        let spare = self.view.base.cache.capacity_in_pages() / STAGED_CACHE_SHARE;
+        let bytes = unstaged.saturating_sub(spare) * BYTES_PER_UNSTAGED_LEAF;
+        let charge = self.client.account().charge_for(bytes).map_err(Error::OutOfMemory)?;
+        *large.unstaged_memory.get_mut() = Some(charge);
+        Ok(())
+    }
+
+    /// The fewest leaves that are worth staging for their number alone.
+    fn many_leaves(&self) -> usize {
+        MIN_STAGED_LEAVES.min(self.view.base.cache.capacity_in_pages() / STAGED_CACHE_SHARE)
     }
 
     /// Has the leaves for long runs of new keys logged ahead.
@@ -99,10 +232,9 @@ impl Transaction {
     fn is_worth_staging(&self, writes: &Writes, large: &Large, leaves: usize) -> bool {
         let grafted: usize = large.grafts.iter().map(|graft| graft.rows.len()).sum();
         let rows = large.sorted.len() - grafted;
-        let cache_share = self.view.base.cache.capacity_in_pages() / STAGED_CACHE_SHARE;
         rows >= MIN_STAGED_ROWS
             || rows * (writes.memory() / writes.all().len()) >= MIN_STAGED_BYTES
-            || leaves >= MIN_STAGED_LEAVES.min(cache_share)
+            || leaves >= self.many_leaves()
     }
 
     /// Merges the other rows into copies of `leaves`, or plans their records.
@@ -114,15 +246,15 @@ impl Transaction {
         steps: &mut Steps,
     ) -> Result<()> {
         tracing::debug!("staging leaves ahead of a commit");
+        let leaves = &leaves[..leaves.len().min(MAX_STAGED_LEAVES)];
         let (handle, watch) = (self.writer()?.clone(), Watch::new(leaves));
         // Every batch after the views that are taken below is then noted in the watch.
         let watching = Task::Watch(Arc::downgrade(&watch));
         handle.progress.applied(handle.writer.order_task(watching, Writes::default())?).await?;
 
-        let row = |at: usize| writes.row(&writes.all()[large.sorted[at] as usize]);
+        let sorted = Sorted { writes, positions: &large.sorted };
         let grafted = large.grafts.iter().map(Graft::rows_with_ends).collect();
-        let mut stager =
-            Stager::new(watch, large.sorted.len(), row, grafted, Shares(handle.log.batch_bytes()));
+        let mut stager = Stager::new(watch, sorted, grafted, Shares(handle.log.batch_bytes()));
         while !stager.is_done() {
             self.pause().await?;
             self.refresh()?;
@@ -137,13 +269,14 @@ impl Transaction {
 
     /// Logs some new pages between other commits, no faster than storage takes them.
     async fn log_ahead(
-        &mut self,
+        &self,
         leaves: Records,
         pages: Arc<Reservation>,
         steps: &mut Steps,
     ) -> Result<()> {
         let handle = self.writer()?.clone();
-        self.pause().await?;
+        tokio::task::yield_now().await;
+        self.client.check_cancelled()?;
         while steps.in_flight.len() >= steps.window(handle.small_commits())
             && let Some(oldest) = steps.in_flight.pop_front()
         {
@@ -180,6 +313,18 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+/// Those of `some` writes whose values must be external, with the values.
+fn long_writes<'w>(
+    writes: &'w Writes,
+    some: impl Iterator<Item = &'w Write>,
+) -> Vec<(&'w Write, &'w [u8])> {
+    let if_long = |write| {
+        let row = writes.row(write);
+        Some((write, row.value.filter(|value| External::is_needed(row.key, value))?))
+    };
+    some.filter_map(if_long).collect()
 }
 
 /// The leaves that the writes go to, each once and sorted. Those that can be written blind are left out,

@@ -367,8 +367,9 @@ impl Transaction {
             return Ok(self.ticket());
         }
         let mut commit = Commit::new(std::mem::take(&mut self.writes));
+        let mut turn = None;
         if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
-            Box::pin(self.prepare(&mut commit)).await?;
+            turn = Box::pin(self.prepare(&mut commit)).await?;
         }
         let departures = Departure::net(self.departed.drain(..).map(|(_, step)| step).collect());
         self.writer()?;
@@ -386,6 +387,7 @@ impl Transaction {
                 return Err(error);
             }
         };
+        drop(turn);
         self.seen.add_commit(number);
         if !departures.is_empty() {
             handle.writer.departures.note(number, departures);

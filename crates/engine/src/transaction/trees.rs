@@ -149,11 +149,14 @@ impl Transaction {
     async fn spill_now(&mut self, tree: TreeId) -> Result<()> {
         let handle = self.writer()?.clone();
         // Two spills at a time, so that a load cannot use up the room of other commits.
-        let trees = self.trees.as_mut().expect("the tree is its own");
-        handle.wait_for_durable(trees.spills[0]).await?;
+        let earlier = self.trees.as_ref().expect("the tree is its own").spills[0];
+        handle.wait_for_durable(earlier).await?;
+        let logged = self.prepare_spill(tree).await?;
         handle.room().await?;
-        let spill = Commit::spill(tree, self.writes.extract(tree));
+        let mut spill = Commit::spill(tree, self.writes.extract(tree));
+        spill.writes.logged = logged;
         let number = handle.writer.order(spill, || Ok(()))?;
+        let trees = self.trees.as_mut().expect("the tree is its own");
         trees.spills = [trees.spills[1], number];
         trees.own.insert(tree, Some(0));
         trees.waiting_to_spill -= 1;

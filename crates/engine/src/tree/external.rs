@@ -31,12 +31,15 @@ impl External {
         bytes.div_ceil(PIECE_BYTES) as u32
     }
 
-    /// Plans the pages from `first` on.
-    pub(super) fn write(first: PageId, value: &[u8], records: &mut Records) -> Self {
-        for (page, piece) in (first.0..).zip(value.chunks(PIECE_BYTES)) {
-            records.format(PageId(page), NO_TREE, 0, &[Cell::new(&[], piece)]);
-        }
+    pub fn new(first: PageId, value: &[u8]) -> Self {
         Self { first: first.0 as u32, bytes: value.len() as u32 }
+    }
+
+    /// Plans one of the value's pages, counting from zero.
+    pub fn write_page(self, index: u32, value: &[u8], records: &mut Records) {
+        let piece = value.chunks(PIECE_BYTES).nth(index as usize).expect("the value has that page");
+        let page = PageId((self.first + index).into());
+        records.format(page, NO_TREE, 0, &[Cell::new(&[], piece)]);
     }
 
     pub(super) fn encode(self) -> [u8; 8] {

@@ -37,6 +37,10 @@ pub(crate) struct Row<'a> {
 
 pub(crate) trait AsRow: Copy {
     fn as_row(&self) -> Row<'_>;
+    /// Where its value lies, if that was logged ahead.
+    fn logged_value(&self) -> Option<External> {
+        None
+    }
     /// Asks for the memory that `as_row` needs.
     fn expect(&self);
 }
@@ -75,6 +79,8 @@ pub(crate) struct Work<'a, R> {
     pub staged: Vec<Candidate<'a>>,
     /// The other staged leaves, whose rows are among `rows`.
     pub discarded: Vec<Candidate<'a>>,
+    /// Values that were logged ahead, and that a later commit of the round has replaced.
+    pub superseded: Vec<Extent>,
     /// False if no value needs to be external.
     pub large_values: bool,
     /// False if every row's transaction read its leaf.
@@ -83,8 +89,16 @@ pub(crate) struct Work<'a, R> {
 
 impl<R> Default for Work<'_, R> {
     fn default() -> Self {
-        let (rows, grafts, staged, discarded) = Default::default();
-        Self { rows, grafts, staged, discarded, large_values: false, has_blind_hints: false }
+        let (rows, grafts, staged, discarded, superseded) = Default::default();
+        Self {
+            rows,
+            grafts,
+            staged,
+            discarded,
+            superseded,
+            large_values: false,
+            has_blind_hints: false,
+        }
     }
 }
 
@@ -200,17 +214,23 @@ impl<'a> Merger<'a> {
 
     /// Plans the leaves and their parents. Returns what those parents ask of the pages above them too.
     pub async fn merge(mut self, work: Work<'a, impl AsRow>) -> Result<(Plan, Lifts)> {
-        let Work { mut rows, grafts, staged, discarded, large_values, has_blind_hints } = work;
+        let Work { mut rows, grafts, staged, discarded, superseded, large_values, has_blind_hints } =
+            work;
+        self.freed.extend(superseded);
         if has_blind_hints || !self.cache.has_room() {
             self.log_blind(&mut rows).await?;
             self.cache.counters.blind_writes.inc_by(self.blind_rows);
         }
         let mut references = Vec::new();
         for row in if large_values { &rows[..] } else { &[] } {
-            let row = row.as_row();
-            if let Some(value) = row.value.filter(|value| External::is_needed(row.key, value)) {
-                let first = self.allocate(External::pages_for(value.len())).await?;
-                references.push(External::write(first, value, &mut self.plan.fresh).encode());
+            let (logged, row) = (row.logged_value(), row.as_row());
+            if let Some(external) = logged {
+                references.push(external.encode());
+            } else if let Some(value) = row.value.filter(|it| External::is_needed(row.key, it)) {
+                let pages = External::pages_for(value.len());
+                let external = External::new(self.allocate(pages).await?, value);
+                (0..pages).for_each(|page| external.write_page(page, value, &mut self.plan.fresh));
+                references.push(external.encode());
             }
         }
         self.merge_leaves(&rows, &grafts, &references).await?;
@@ -238,6 +258,7 @@ impl<'a> Merger<'a> {
 
     /// Puts what a transaction has prepared for a leaf into the batch.
     fn link_staged(&mut self, Candidate { staged, leaf, key }: Candidate<'_>) {
+        self.freed.extend(staged.dropped_values(leaf));
         let (fate, new_siblings) = match staged.prepared(leaf) {
             Prepared::Record(change, value) => {
                 self.plan.unheld.push(leaf.id, change);

@@ -42,7 +42,9 @@ pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shares::Shares;
 pub(crate) use space::{Extent, Space};
-pub(crate) use staging::{Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Staged, Stager, Watch};
+pub(crate) use staging::{
+    Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
+};
 pub use summary::FirstColumn;
 pub use survey::TreeSize;
 pub(crate) use survey::{estimate_size, list_pages};

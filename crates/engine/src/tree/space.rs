@@ -100,18 +100,19 @@ impl Space {
         Ok(TreeId(u64::from(header.trees_created) << 32 | root.0))
     }
 
-    /// Adds a page to a reservation, which lasts until it is claimed or dropped.
-    pub async fn reserve(&mut self, reservation: &Arc<Reservation>) -> Result<PageId> {
-        let page = self.allocate(1).await?;
-        reservation.0.lock().push(page);
-        let (index, offset) = locate(page);
-        flip(&mut self.reserved.entry(index).or_insert_with(|| Box::new([0; _]))[..], offset);
+    /// Adds an extent to a reservation, which lasts until it is claimed or dropped.
+    pub async fn reserve(&mut self, reservation: &Arc<Reservation>, count: u32) -> Result<PageId> {
+        let first = self.allocate(count).await?;
+        let extent = || (first.0..first.0 + u64::from(count)).map(PageId);
+        reservation.0.lock().extend(extent());
+        let reserved = self.reserved.entry(locate(first).0).or_insert_with(|| Box::new([0; _]));
+        extent().for_each(|page| flip(&mut reserved[..], locate(page).1));
         let owner = Arc::downgrade(reservation);
         match self.reservations.iter_mut().rev().find(|(other, _)| other.ptr_eq(&owner)) {
-            Some((_, pages)) => pages.push(page),
-            None => self.reservations.push((owner, vec![page])),
+            Some((_, pages)) => pages.extend(extent()),
+            None => self.reservations.push((owner, extent().collect())),
         }
-        Ok(page)
+        Ok(first)
     }
 
     /// Makes reserved pages used in the log too.

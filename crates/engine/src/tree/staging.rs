@@ -26,9 +26,11 @@ use super::plan::{
 use super::split::{Child, FILL_BYTES, separator};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
 use super::{
-    ChildValue, External, Records, Reservation, Row, Shares, TreeId, child, child_value, route,
+    ChildValue, Extent, External, Records, Reservation, Row, Shares, TreeId, child, child_value,
+    route,
 };
 use crate::cache::Base;
+use crate::commit::Writes;
 use crate::{Error, Key, Result};
 
 /// Each replaced leaf and each new page costs the last batch a short record, of this size at most.
@@ -67,6 +69,10 @@ pub(crate) struct Staged {
     separators: Vec<(Key, Encoded)>,
     /// The new pages, in the same order.
     pub pages: Arc<Reservation>,
+    /// The external values that the staged leaves lose.
+    dropped: Vec<Extent>,
+    /// How many leaves were passed over, although the applier will have to read them.
+    skipped: usize,
 }
 
 pub(crate) struct StagedLeaf {
@@ -77,6 +83,8 @@ pub(crate) struct StagedLeaf {
     /// The batch as of which the leaf was read.
     as_of: Lsn,
     outcome: Outcome,
+    /// A range of [`Staged::dropped`].
+    dropped: Range<usize>,
 }
 
 enum Outcome {
@@ -96,6 +104,15 @@ pub(super) enum Prepared<'a> {
 impl Staged {
     pub fn is_unchanged(&self, leaf: &StagedLeaf) -> bool {
         self.watch.0[&leaf.id].load(Relaxed) <= leaf.as_of.0
+    }
+
+    /// How many leaves the applier would have to read and merge itself, as things stand.
+    pub fn left_to_applier(&self) -> usize {
+        self.skipped + self.leaves.iter().filter(|leaf| !self.is_unchanged(leaf)).count()
+    }
+
+    pub(super) fn dropped_values(&self, leaf: &StagedLeaf) -> &[Extent] {
+        &self.dropped[leaf.dropped.clone()]
     }
 
     /// About what it adds to the batch that publishes it.
@@ -135,10 +152,47 @@ pub(crate) struct Candidate<'a> {
     pub key: &'a [u8],
 }
 
+/// A commit's rows, in order of tree and key.
+#[derive(Clone, Copy)]
+pub(crate) struct Sorted<'r> {
+    pub writes: &'r Writes,
+    /// What [`Writes::sort`] gave.
+    pub positions: &'r [u32],
+}
+
+impl<'r> Sorted<'r> {
+    fn row(self, at: usize) -> Row<'r> {
+        self.writes.row(&self.writes.all()[self.positions[at] as usize])
+    }
+
+    fn logged_value(self, at: usize) -> Option<External> {
+        self.writes.logged_value(&self.writes.all()[self.positions[at] as usize])
+    }
+
+    /// The leaf of the row at `start`, with all the next rows that go to it. There is no leaf to stage in
+    /// a tree that has only its root, or that is gone.
+    pub async fn leaf_at(
+        self,
+        start: usize,
+        base: &Base,
+    ) -> Result<(Option<PageId>, Range<usize>)> {
+        let Row { tree, key, .. } = self.row(start);
+        let (leaf, end) = match find_leaf(base, tree, key).await {
+            Err(Error::ConcurrentUpdate) => (None, None),
+            found => found?,
+        };
+        let belongs = |at: usize| {
+            let row = self.row(at);
+            row.tree == tree && end.as_ref().is_none_or(|end| compare_keys(row.key, end).is_lt())
+        };
+        Ok((leaf, start..gallop(start..self.positions.len(), belongs)))
+    }
+}
+
 /// Works through a commit's sorted rows.
-pub(crate) struct Stager<F> {
+pub(crate) struct Stager<'r> {
     staged: Staged,
-    row: F,
+    sorted: Sorted<'r>,
     shares: Shares,
     /// The rows that are still to be looked at.
     rest: Range<usize>,
@@ -148,18 +202,24 @@ pub(crate) struct Stager<F> {
     unlogged: VecDeque<Records>,
 }
 
-impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
+impl<'r> Stager<'r> {
     /// The applier must already have `watch`.
     pub fn new(
         watch: Arc<Watch>,
-        rows: usize,
-        row: F,
+        sorted: Sorted<'r>,
         grafted: VecDeque<Range<usize>>,
         shares: Shares,
     ) -> Self {
-        let (leaves, records, separators, pages) = Default::default();
-        let staged = Staged { leaves, watch, records, separators, pages };
-        Self { staged, row, shares, rest: 0..rows, grafted, unlogged: VecDeque::new() }
+        let (leaves, records, separators, pages, dropped) = Default::default();
+        let staged = Staged { leaves, watch, records, separators, pages, dropped, skipped: 0 };
+        Self {
+            staged,
+            sorted,
+            shares,
+            rest: 0..sorted.positions.len(),
+            grafted,
+            unlogged: VecDeque::new(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -188,11 +248,17 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             if self.is_done() {
                 break;
             }
-            let (leaf, rows) = self.next_leaf(base).await?;
+            let (leaf, mut rows) = self.sorted.leaf_at(self.rest.start, base).await?;
+            self.rest.start = rows.end;
             let is_grafted = self.meets_graft(&rows);
             if let Some(id) = leaf.filter(|id| !is_grafted && self.staged.watch.0.contains_key(id))
             {
                 window.push((id, rows, base.read_ahead(id)));
+            } else if leaf.is_some()
+                && !is_grafted
+                && !rows.all(|at| self.sorted.row(at).hint.is_blind())
+            {
+                self.staged.skipped += 1;
             }
         }
         for (id, rows, ahead) in window {
@@ -200,30 +266,14 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
                 Some(ahead) => ahead.page().await?,
                 None => base.read(id, Page::clone).await?,
             };
-            let tree = (self.row)(rows.start).tree;
+            let tree = self.sorted.row(rows.start).tree;
             tree.check(&page, Some(1))?;
-            if let Some(outcome) = self.prepare(&page, rows.clone(), base.cache.first_column)? {
-                self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of: base.lsn(), outcome });
-            }
+            let dropped_before = self.staged.dropped.len();
+            let outcome = self.prepare(&page, rows.clone(), base.cache.first_column)?;
+            let (as_of, dropped) = (base.lsn(), dropped_before..self.staged.dropped.len());
+            self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of, outcome, dropped });
         }
         Ok(())
-    }
-
-    /// Takes all the next rows that go to one leaf. There is no leaf to stage in a tree that has only
-    /// its root, or that is gone.
-    async fn next_leaf(&mut self, base: &Base) -> Result<(Option<PageId>, Range<usize>)> {
-        let Row { tree, key, .. } = (self.row)(self.rest.start);
-        let (leaf, end) = match find_leaf(base, tree, key).await {
-            Err(Error::ConcurrentUpdate) => (None, None),
-            found => found?,
-        };
-        let belongs = |at: usize| {
-            let row = (self.row)(at);
-            row.tree == tree && end.as_ref().is_none_or(|end| compare_keys(row.key, end).is_lt())
-        };
-        let rows = self.rest.start..gallop(self.rest.clone(), belongs);
-        self.rest.start = rows.end;
-        Ok((leaf, rows))
     }
 
     fn meets_graft(&mut self, rows: &Range<usize>) -> bool {
@@ -231,18 +281,22 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
         self.grafted.front().is_some_and(|graft| graft.start < rows.end)
     }
 
-    /// `None` if a value that comes or goes is external, since the applier manages those pages.
+    /// The rows' long values must have been logged.
     fn prepare(
         &mut self,
         page: &Page,
         rows: Range<usize>,
         columns: FirstColumn,
-    ) -> Result<Option<Outcome>> {
-        let detail = Detail::without_window((self.row)(rows.start).hint.is_checked());
+    ) -> Result<Outcome> {
+        let sorted = self.sorted;
+        let references: Vec<_> =
+            rows.clone().filter_map(|at| sorted.logged_value(at)).map(External::encode).collect();
+        let mut references = references.iter();
+        let detail = Detail::without_window(sorted.row(rows.start).hint.is_checked());
         let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
         let (mut next, mut last_key) = (0, None);
-        for Row { key, value, .. } in rows.map(&self.row) {
+        for Row { key, value, .. } in rows.map(|at| sorted.row(at)) {
             // A key that is inserted and then deleted would give one edit, and pass the check below.
             if last_key.replace(key).is_some_and(|last| compare_keys(last, key).is_ge()) {
                 return Err(BAD_EDIT.into());
@@ -252,10 +306,15 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
             let place = if is_next { Ok(next) } else { page.search(0, key) };
             next = place.map_or_else(|gap| gap, |slot| slot + 1);
             let spot = Spot::at(page, key, place)?;
-            if spot.external.is_some() || value.is_some_and(|it| External::is_needed(key, it)) {
-                return Ok(None);
-            }
-            push_edits(&mut edits, spot, value.map(|value| Cell::new(key, value)));
+            self.staged.dropped.extend(spot.external.map(External::extent));
+            let cell = value.map(|value| match External::is_needed(key, value) {
+                false => Cell::new(key, value),
+                true => {
+                    let reference = references.next().expect("each long value was logged ahead");
+                    Cell { key, value: reference, external: true }
+                }
+            });
+            push_edits(&mut edits, spot, cell);
         }
         check_edits(page, &edits)?;
         let used = used_after(page, &edits);
@@ -269,11 +328,11 @@ impl<'r, F: Fn(usize) -> Row<'r>> Stager<F> {
                 page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;
                 let summary = (changes_keys(&edits) || used > page.used())
                     .then(|| summary_of(&edited_cells(page, &edits))[..].into());
-                return Ok(Some(Outcome::Record(start..records.len(), summary)));
+                return Ok(Outcome::Record(start..records.len(), summary));
             }
             records.truncate(start);
         }
-        Ok(Some(Outcome::Replacement(self.replace(page, &edits, used, summary_of))))
+        Ok(Outcome::Replacement(self.replace(page, &edits, used, summary_of)))
     }
 
     /// Spreads the edited leaf's `used` bytes evenly over new pages.

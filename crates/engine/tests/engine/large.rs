@@ -204,3 +204,150 @@ async fn the_last_write_of_a_key_counts_in_a_commit_with_few_writes_and_a_large_
         assert!(rows.into_iter().eq(model), "{pair:?} written to {key:?}");
     }
 }
+
+/// Commits, and checks what the applier does once all other commits wait for it: it reads next to
+/// no leaf, logs little, and does not swell the cache.
+async fn commit_briefly(writer: &Arc<Engine>, transaction: Transaction) {
+    let ordered = transaction.commit().await.unwrap();
+    let before = writer.stats();
+    let (mut peak, mut durable) = (0, std::pin::pin!(ordered.wait()));
+    while durable.as_mut().now_or_never().map(Result::unwrap).is_none() {
+        peak = peak.max(writer.stats().cached_bytes);
+        tokio::task::yield_now().await;
+    }
+    let after = writer.stats();
+    let (reads, logged) =
+        (after.cache_misses - before.cache_misses, after.log_bytes - before.log_bytes);
+    // Up to 2 MB of staged records go in the last batch.
+    assert!(reads < 20 && logged < 2200 << 10, "{reads} reads and {logged} bytes of log");
+    assert!(peak < 4 * TINY_CACHE.cache_bytes as u64, "the cache grew to {peak} bytes");
+}
+
+#[tokio::test]
+async fn long_values_come_and_go_without_the_applier_reading_their_leaves_and_leak_no_page() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let ((tree, mut model), mut rng) =
+        (even_keys(&writer, 4000, 1500).await, StdRng::seed_from_u64(1));
+    let mut pages = Vec::new();
+    for bytes in [9000, 3000, 0, 9000, 1500].repeat(3) {
+        let mut large = begin(&writer);
+        for key in (0..1000).map(|row| key(8 * row)) {
+            // Only a key's last value may take pages.
+            large.put(tree, &key, &[0; 3000]).await.unwrap();
+            if bytes == 0 {
+                large.delete(tree, &key).await.unwrap();
+                model.remove(&key);
+            } else {
+                let value = noise(&mut rng, bytes);
+                large.put(tree, &key, &value).await.unwrap();
+                model.insert(key, value);
+            }
+        }
+        commit_briefly(&writer, large).await;
+        for engine in [&writer, &volume.replica()] {
+            let rows = all_rows(&mut begin(engine), tree).await.unwrap();
+            assert!(rows.into_iter().eq(model.clone()));
+        }
+        pages.push(volume.pages());
+    }
+    assert!(pages[14] < pages[9] + 500, "{pages:?}");
+}
+
+#[tokio::test]
+async fn a_logged_value_that_is_replaced_in_its_own_round_gives_its_pages_back() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    for _ in 0..4 {
+        let mut long = begin(&writer);
+        long.put(tree, b"key", &vec![1; 4 << 20]).await.unwrap();
+        long.commit().await.unwrap();
+        put(&writer, tree, "key", "short").await;
+    }
+    assert!(volume.pages() < 600, "{} pages", volume.pages());
+}
+
+#[tokio::test]
+async fn a_long_value_that_spills_is_logged_in_steps_before_the_spill_is_ordered() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let (mut loader, value) = (begin(&writer), noise(&mut StdRng::seed_from_u64(1), 16 << 20));
+    let tree = loader.create_tree().await.unwrap();
+    loader.put(tree, b"key", &vec![0; 1 << 20]).await.unwrap();
+    loader.put(tree, b"key", &value).await.unwrap();
+    loader.spill(tree).await.unwrap();
+    assert!(writer.stats().log_bytes > 16 << 20 && loader.buffered_bytes() < 1 << 20);
+    commit(loader).await;
+    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+    assert!(rows == [(b"key".to_vec(), value)]);
+    assert!(writer.stats().log_bytes < 17 << 20);
+}
+
+/// Two transactions that each add a row beside every row of `even_keys`.
+async fn two_over_the_same_leaves(writer: &Arc<Engine>) -> (TreeId, Model, [Transaction; 2]) {
+    let (tree, mut model) = even_keys(writer, 3000, 1500).await;
+    let (mut both, mut rng) = ([begin(writer), begin(writer)], StdRng::seed_from_u64(1));
+    for (suffix, large) in both.iter_mut().enumerate() {
+        for row in 0..3000 {
+            let (key, value) = ([key(2 * row), vec![suffix as u8]].concat(), noise(&mut rng, 700));
+            large.put(tree, &key, &value).await.unwrap();
+            model.insert(key, value);
+        }
+    }
+    (tree, model, both)
+}
+
+#[tokio::test]
+async fn leaves_that_another_large_commit_has_changed_are_staged_again() {
+    for at_once in [false, true] {
+        let volume = MemoryVolume::new();
+        let writer = tiny_writer(&volume);
+        let (tree, model, [first, second]) = two_over_the_same_leaves(&writer).await;
+        if at_once {
+            let order = async |large: Transaction| large.commit().await.unwrap();
+            let tickets = futures::future::join_all([first, second].map(order)).await;
+            let before = writer.stats().cache_misses;
+            futures::future::try_join_all(tickets.iter().map(|it| it.wait())).await.unwrap();
+            let reads = writer.stats().cache_misses - before;
+            assert!(reads < 20, "{reads} reads after both were ordered");
+        } else {
+            commit(first).await;
+            commit_briefly(&writer, second).await;
+        }
+        let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+        assert!(rows.into_iter().eq(model));
+    }
+}
+
+#[tokio::test]
+async fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
+    for (budget, fits) in [(0, false), (1 << 30, true)] {
+        let writer = tiny_writer(&MemoryVolume::new());
+        let (tree, model) = even_keys(&writer, 4000, 1500).await;
+        let mut large = begin(&writer);
+        for row in 0..4000 {
+            large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
+        }
+        writer.memory().set_limit(budget);
+        let committing = tokio::spawn(large.commit());
+        // Each of these changes seven leaves, too few to be staged.
+        for (turn, keys) in Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate() {
+            if committing.is_finished() {
+                break;
+            }
+            let mut small = begin(&writer);
+            for key in keys {
+                small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
+            }
+            small.commit().await.unwrap();
+        }
+        match committing.await.unwrap() {
+            Ok(ticket) if fits => ticket.wait().await.unwrap(),
+            Err(Error::OutOfMemory(_)) if !fits => {}
+            outcome => panic!("{:?} on a budget of {budget}", outcome.err()),
+        }
+        put(&writer, tree, "later", "").await;
+        assert_eq!(writer.memory().used(), 0);
+    }
+}
