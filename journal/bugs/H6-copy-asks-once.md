@@ -12,21 +12,18 @@ good if another writer held the table at that moment.
 
 ## Fix
 
-It tries again each time its buffer has grown by a quarter, up to three times the first size. The table's size
-is a guess that may be twice too large, so the last try accepts twice what is buffered. The rewrite buffers beside
-the load's rows, so near the bound on a transaction its trees now spill at a share of the room that is left.
-
-This mends the bug for tables of up to 768 MB. A load still cannot outgrow a larger table, since it cannot buffer that
-much. Moving such a table regardless would hold its writers up for as long as a rewrite of any size takes, for the sake of
-a load that might have ended with its next row.
+It tries again each time its buffer has grown by a quarter. The last try comes at 960 MB, or half the budget, when the load is
+about to fail, and moves a table of any size: a load cannot know whether it will turn out the larger. The rewrite buffers beside
+the load's rows, so near the bound on a transaction its trees spill at a share of the room that is left. Such a spill no longer
+copies the load's buffer.
 
 ## Cost
 
-A load that comes near the size of a table of 256 MB to 1.5 GB now keeps that table's other writers waiting, even if it would have fitted.
-A late move is slow, as each of its spills copies the load's buffer. Moving 700 MB with four indexes, beside 768 MB of
-buffered rows, took two minutes on a busy machine.
+A load that comes near the size of its table, or reaches the last try, keeps that table's other writers waiting for a rewrite,
+even if it would have fitted. A load of over 1 GB into a very large table used to fail soon, and now takes that long, and
+needs disk for a second copy of the table.
 
 ## Test
 
-`a_copy_moves_its_table_once_it_has_outgrown_it`, in `crates/server/tests/server/memory.rs`, and
+`a_copy_moves_its_table_once_it_has_outgrown_it` and `a_copy_that_can_buffer_no_more_moves_a_table_of_any_size`, in `crates/server/tests/server/memory.rs`, and
 `trees_spill_before_they_fill_what_other_writes_have_left_of_the_bound`, in `crates/engine/src/transaction/trees.rs`.

@@ -210,15 +210,34 @@ impl Writes {
 
     /// Takes one tree's writes out. The others keep their stamps.
     pub fn extract(&mut self, tree: TreeId) -> Self {
-        let (mut taken, all) = (Self::default(), std::mem::take(self));
+        let (mut taken, next_stamp) = (Self::default(), self.next_stamp);
+        let first = self.writes.iter().position(|write| write.tree == tree);
+        let all = self.take_from(first.unwrap_or(self.writes.len()));
+        self.ordered.remove(&tree);
         for write in &all.writes {
             let target = if write.tree == tree { &mut taken } else { &mut *self };
             let Row { tree, key, value, hint } = all.row(write);
             target.next_stamp = write.stamp;
             target.push(RowKey { tree, key, hash: write.hash }, value, hint);
         }
-        self.next_stamp = all.next_stamp;
+        self.next_stamp = next_stamp;
         taken
+    }
+
+    /// Takes out at least the writes from position `first` on. A table that is rewritten beside a
+    /// large buffer spills often, and must not copy that buffer each time.
+    fn take_from(&mut self, first: usize) -> Self {
+        if first <= self.writes.len() / 2 {
+            return std::mem::take(self);
+        }
+        let mut tail = Self::default();
+        for write in &self.writes[first..] {
+            let Row { tree, key, value, hint } = self.row(write);
+            tail.next_stamp = write.stamp;
+            tail.push(RowKey { tree, key, hash: write.hash }, value, hint);
+        }
+        self.truncate(tail.writes.first().map_or(self.next_stamp, |write| write.stamp));
+        tail
     }
 
     /// At least the keys of `tree` that were written with stamps below `before`, in order. So a
@@ -324,6 +343,31 @@ mod tests {
         let mut writes = Writes { next_stamp: u32::MAX - 1, ..Writes::default() };
         let stamps = [(); 3].map(|()| writes.take_stamp());
         assert_eq!((stamps, writes.stamp()), ([u32::MAX - 1; 3], u32::MAX));
+    }
+
+    #[test]
+    fn extracting_a_tree_leaves_the_other_writes_as_they_were() {
+        let (own, other) = (TreeId(20), TreeId(21));
+        for (before, modulus) in [(0, 7), (10, 1000), (100, 7), (100, 1000)] {
+            let tree_of = |at: u32| if at >= before && at.is_multiple_of(3) { own } else { other };
+            let key_of = |at: u32| (at % modulus).to_be_bytes();
+            let mut writes = Writes::default();
+            for at in 0..120 {
+                writes.push(
+                    RowKey::new(tree_of(at), &key_of(at)),
+                    Some(&[at as u8]),
+                    Hint::default(),
+                );
+            }
+            let taken = writes.extract(own);
+            assert_eq!((writes.stamp(), writes.all().len() + taken.all().len()), (120, 120));
+            for at in 0..120 {
+                let (key, holder) = (key_of(at), if tree_of(at) == own { &taken } else { &writes });
+                let write = holder.find(RowKey::new(tree_of(at), &key), at + 1).unwrap();
+                assert_eq!((write.stamp, holder.row(write).value), (at, Some(&[at as u8][..])));
+                assert!(writes.find(RowKey::new(own, &key), u32::MAX).is_none());
+            }
+        }
     }
 
     #[test]

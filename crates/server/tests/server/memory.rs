@@ -160,6 +160,21 @@ async fn a_copy_moves_its_table_once_it_has_outgrown_it() {
 }
 
 #[tokio::test]
+async fn a_copy_that_can_buffer_no_more_moves_a_table_of_any_size() {
+    const ROWS: usize = 60_000;
+    let (_node, mut raw) = small_node().await;
+    for first in [0, ROWS] {
+        let mut copy = vec![query("COPY t FROM STDIN")];
+        let line = |id| message(b'd', format!("{id}\t{id:<1000}\n").as_bytes());
+        copy.extend((first..first + ROWS).map(line));
+        copy.push(message(b'c', &[]));
+        assert_eq!(raw.exchange(&copy).await, format!("G, COPY {ROWS}, ready I"));
+    }
+    assert_eq!(raw.query("SELECT count(*) FROM t").await, "T, (120000), SELECT 1, ready I");
+    assert_eq!(raw.query("SELECT FROM ledgerline_verify('t')").await, "T, SELECT 0, ready I");
+}
+
+#[tokio::test]
 async fn a_large_copy_keeps_one_snapshot_for_its_stable_functions() {
     const ROWS: usize = 4000;
     let (_node, mut raw) = small_node().await;

@@ -1,7 +1,7 @@
 //! Loading more rows into an existing table than a transaction can buffer, as `pg_restore` does.
 //!
 //! Only trees that nobody else can see take rows before the commit. So once a load has outgrown the
-//! table that it goes into, the table is rewritten into new trees, and the rest of the load spills
+//! table that it goes into, or can buffer no more, the table is rewritten into new trees, and the rest of the load spills
 //! there. Readers keep the old trees until the commit. Other writers must wait for it, which is why
 //! this is put off for as long as it can be.
 
@@ -21,9 +21,11 @@ use crate::{Context, EngineResult};
 const BUDGET_SHARE: usize = 16;
 /// ...or this much, which leaves room below the bound on one transaction.
 const MOST_BUFFERED_BYTES: usize = 256 << 20;
-/// One that could not move then keeps trying until it has buffered so many times as much. The rest of
-/// the bound is for the rewrite, which buffers beside it.
-const LAST_TRY_FACTOR: usize = 3;
+/// One that is about to fail moves its table whatever the size of that. It has then buffered this
+/// fraction of the memory for clients...
+const LAST_BUDGET_SHARE: usize = 2;
+/// ...or this much. The rest of the bound on one transaction is for the rewrite, which buffers beside it.
+const LAST_BUFFERED_BYTES: usize = 960 << 20;
 
 /// How much a load has buffered when it first tries to move its table.
 pub(crate) fn first_try(cx: &Context) -> usize {
@@ -33,7 +35,9 @@ pub(crate) fn first_try(cx: &Context) -> usize {
 /// The same for the try after this one, if there is to be any. By then the load may have outgrown its
 /// table, or another writer may have finished.
 pub(crate) fn next_try(cx: &Context) -> Option<usize> {
-    let (buffered, last) = (cx.txn.buffered_bytes(), LAST_TRY_FACTOR * first_try(cx));
+    let last =
+        (cx.session.node.engine.memory().limit() / LAST_BUDGET_SHARE).min(LAST_BUFFERED_BYTES);
+    let buffered = cx.txn.buffered_bytes();
     (buffered < last).then(|| last.min(buffered + buffered / 4))
 }
 
@@ -62,9 +66,7 @@ pub(crate) async fn prepare(
         return Ok(false);
     }
     let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;
-    // That guess may be twice too large, which the last try allows for.
-    let margin = if next_try(cx).is_some() { 1 } else { 2 };
-    if pages as usize * PAGE_SIZE > margin * cx.txn.buffered_bytes() {
+    if next_try(cx).is_some() && pages as usize * PAGE_SIZE > cx.txn.buffered_bytes() {
         return Ok(false);
     }
 
