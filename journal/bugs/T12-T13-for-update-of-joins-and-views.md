@@ -26,9 +26,17 @@ A test runs as soon as the columns that it reads are known. At first the steps r
 view's `total / shares` was computed before the query's `shares <> 0`, and failed with 22012. A lateral subquery or
 row of `VALUES` that reads no table is computed whole, so it can also gain a row that it did not have before the wait.
 
+PostgreSQL also computes two other things in `FROM` again: a lateral `UNION ALL`, and a set-returning SQL function that it can
+inline. At first these kept what they had made of the old row. They can give any number of rows, and the recheck works on one,
+so the statement now fails with `40001` if a column that they read has changed, and the row passes the other tests.
+
 With that, the binder can lift the locks out of a view or a subquery that only filters, joins and computes
 (`lift_locks`), which is when PostgreSQL does. Such a view on the nullable side of an outer join is now
 refused with 0A000, as a table is there, and as PostgreSQL refuses it.
+
+## Cost
+
+Those two forms need a retry at READ COMMITTED, where PostgreSQL needs none. `docs/sql.md` lists that.
 
 ## Test
 

@@ -40,7 +40,7 @@ impl Locker<'_> {
         key: &mut Vec<u8>,
         newest: &mut Vec<Value>,
     ) -> Result<bool> {
-        let mut changed = false;
+        let mut earlier = None;
         for target in self.targets {
             let Value::Bytea(seen) = &row[target.key] else { continue };
             let tree = target.layout.tree;
@@ -69,17 +69,23 @@ impl Locker<'_> {
             }
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &newest[column]) {
+                    earlier.get_or_insert_with(|| row.to_vec());
                     row[at] = run.cx.env.holdings.admit(newest[column].clone())?;
-                    changed = true;
                 }
             }
         }
-        Ok(!changed || Box::pin(recheck(run, self.recheck, row)).await?)
+        let Some(earlier) = earlier else { return Ok(true) };
+        Box::pin(recheck(run, self.recheck, &earlier, row)).await
     }
 }
 
 /// Brings the rest of the row in line with its locked rows. False if it fails a test.
-async fn recheck(run: &mut Run<'_>, steps: &[Recheck], row: &mut [Value]) -> Result<bool> {
+async fn recheck(
+    run: &mut Run<'_>,
+    steps: &[Recheck],
+    earlier: &[Value],
+    row: &mut [Value],
+) -> Result<bool> {
     for step in steps {
         match step {
             Recheck::Test(term) => {
@@ -89,8 +95,13 @@ async fn recheck(run: &mut Run<'_>, steps: &[Recheck], row: &mut [Value]) -> Res
             }
             Recheck::Compute(at, value) => row[*at] = run.eval(value, row).await?,
             Recheck::Nullable(side, columns) => {
-                if !Box::pin(recheck(run, side, row)).await? {
+                if !Box::pin(recheck(run, side, earlier, row)).await? {
                     columns.iter().for_each(|&at| row[at] = Value::Null);
+                }
+            }
+            Recheck::Unchanged { read, .. } => {
+                if !read.iter().all(|&at| identical(&earlier[at], &row[at])) {
+                    return Err(Error::ConcurrentUpdate).sql();
                 }
             }
         }

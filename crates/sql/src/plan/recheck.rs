@@ -3,15 +3,17 @@
 //! As in PostgreSQL, the query is run again on the new version, with the same rows of the other
 //! tables: conditions are tested again, expressions are computed again, and an outer join that no
 //! longer matches gives nulls. A subquery that groups, limits or calls a volatile function counts
-//! as a table, and keeps its row.
+//! as a table, and keeps its row. PostgreSQL also runs a lateral `UNION ALL` or a simple SQL function
+//! again, which could give any number of rows. Here the statement fails if what those read has changed.
 
 use std::sync::Arc;
 
-use ledgerline_value::{Result, Type};
+use ledgerline_value::{Result, Type, Volatility};
 
 use super::{Node, Planner};
+use crate::catalog::Language;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
-use crate::logical::{Branch, JoinKind, Logical, Subquery, SubqueryTest};
+use crate::logical::{Branch, JoinKind, Logical, SetCall, Subquery, SubqueryTest};
 use crate::stack::with_stack;
 
 /// One step, over the row as the earlier ones have left it. Once planned, a column is a position.
@@ -20,6 +22,11 @@ pub enum Recheck<Column = usize> {
     Compute(Column, Expr),
     /// The nullable side of an outer join. If a test among the steps fails, the columns become null.
     Nullable(Vec<Recheck<Column>>, Vec<Column>),
+    /// Fails the statement unless the columns `read` are as they were, since `made` came from them.
+    Unchanged {
+        read: Vec<Column>,
+        made: Vec<Column>,
+    },
 }
 
 type Steps = Vec<Recheck<ColId>>;
@@ -32,6 +39,10 @@ impl Planner<'_> {
         match query {
             Logical::Values { rows, columns } if rows.len() == 1 => {
                 computes(columns.iter().copied().zip(&rows[0]), changing)
+            }
+            Logical::Append { .. } => unchanged(query, changing),
+            Logical::Expand { calls, ordinality: None, .. } if is_inlined(calls) => {
+                unchanged(query, changing)
             }
             Logical::Sort { input, .. } => of(input),
             Logical::Filter { input, terms } => {
@@ -53,6 +64,10 @@ impl Planner<'_> {
             Logical::Join { kind: JoinKind::Left, left, right, on } => {
                 let (mut steps, mut side) = (of(left), of(right));
                 side.extend(tests(on, changing));
+                if side.iter().any(|step| matches!(step, Recheck::Unchanged { .. })) {
+                    // Even a side that had no row might have one now.
+                    steps.extend(unchanged(right, changing));
+                }
                 if !side.is_empty() {
                     if let Some(whole) = from_scratch(right) {
                         side = whole;
@@ -104,6 +119,9 @@ impl Planner<'_> {
                     let slots = (0..node.layout.len()).filter(|&at| ids.contains(&node.layout[at]));
                     Recheck::Nullable(self.lower_rechecks(side, node)?, slots.collect())
                 }
+                Recheck::Unchanged { read, .. } => {
+                    Recheck::Unchanged { read: node.slots(read), made: Vec::new() }
+                }
             })
         };
         steps.iter().map(lower).collect()
@@ -126,6 +144,25 @@ fn computes<'e>(exprs: impl Iterator<Item = (ColId, &'e Expr)>, changing: &mut C
         }
     }
     steps
+}
+
+fn unchanged(source: &Logical, changing: &ColumnSet) -> Steps {
+    let read: Vec<_> = source.free().iter().filter(|id| changing.contains(*id)).collect();
+    if read.is_empty() {
+        return Vec::new();
+    }
+    vec![Recheck::Unchanged { read, made: source.made().iter().collect() }]
+}
+
+/// Whether PostgreSQL may put the function's query in the place of this item of `FROM`.
+fn is_inlined(calls: &[SetCall]) -> bool {
+    let [SetCall { call, on_demand: false, .. }] = calls else { return false };
+    matches!(&call.kind, Kind::Routine(function)
+        if function.language == Language::Sql
+            && function.returns_set
+            && function.volatility != Volatility::Volatile
+            && !(function.strict || function.security_definer)
+            && function.settings.is_empty())
 }
 
 /// All the steps that make the one row of a query that reads no table, and so needs no earlier row.
@@ -159,12 +196,14 @@ pub(super) fn test_early(steps: &mut Steps) {
                 test_early(side);
                 continue;
             }
-            Recheck::Compute(..) => continue,
+            Recheck::Compute(..) | Recheck::Unchanged { .. } => continue,
         };
         let last_input = steps[..at].iter().rposition(|step| match step {
             Recheck::Test(_) => false,
             Recheck::Compute(id, _) => read.contains(*id),
-            Recheck::Nullable(_, ids) => ids.iter().any(|id| read.contains(*id)),
+            Recheck::Nullable(_, ids) | Recheck::Unchanged { made: ids, .. } => {
+                ids.iter().any(|id| read.contains(*id))
+            }
         });
         let first = last_input.map_or(0, |input| input + 1);
         let tests = steps[first..at].iter().take_while(|it| matches!(it, Recheck::Test(_))).count();
@@ -184,6 +223,10 @@ pub(super) fn keep_needed(steps: &mut Steps, needed: &mut ColumnSet) {
     steps.retain_mut(|step| match step {
         Recheck::Compute(id, _) if !needed.contains(*id) => false,
         Recheck::Nullable(_, ids) if !ids.iter().any(|id| needed.contains(*id)) => false,
+        Recheck::Unchanged { read, .. } => {
+            needed.extend(read.iter().copied());
+            true
+        }
         Recheck::Test(expr) | Recheck::Compute(_, expr) => {
             expr.add_columns_to(needed);
             true
