@@ -15,26 +15,10 @@ create table node (id int, parent int); insert into node values (1, 1);
 ! alter table node add foreign key (parent) references node (id), add primary key (id);
 -- expect: ok
 
--- case M12e: ROW(new.*) in a trigger's condition takes in a column that was added later
-create table t (id int primary key, a int); create table log (id int); insert into t values (1, 1);
-create function note() returns trigger language plpgsql as 'begin insert into log values (new.id); return new; end';
-create trigger watch after update on t for each row when (row(old.*) is distinct from row(new.*)) execute function note();
-! alter table t add b int;
-update t set b = 2;
-select count(*) from log;
--- expect: 0
-
 -- case M9b: An index keeps varchar_pattern_ops when its column becomes char(n)
 create table t (v varchar(9)); create index on t (v varchar_pattern_ops);
 alter table t alter v type char(9);
 -- expect: ERROR 42804
-
--- case M12f: A column under ROW(old.*) in a trigger's condition can be dropped
-create table t (id int primary key, a int);
-create function note() returns trigger language plpgsql as 'begin return new; end';
-create trigger watch after update on t for each row when (row(old.*) is distinct from row(new.*)) execute function note();
-alter table t drop a;
--- expect: ERROR 2BP01
 
 -- case M13: No column's type can be changed under a check that passes the whole row to a function
 create table t (id int primary key, a int);

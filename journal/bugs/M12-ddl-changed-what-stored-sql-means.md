@@ -19,10 +19,13 @@ where PostgreSQL would follow the change. A text that was broken before does not
 
 `system_user` is now quoted, also by `quote_ident` and `format`, whose results this parser must read.
 
-One difference remains: `ROW(new.*)` in a trigger's condition takes in a column that is added later, and does not in PostgreSQL.
+`ROW(new.*)` in a trigger's condition took in a column that was added later, and did not keep one from being dropped. Such a star is
+now written out when any expression is stored (`expand_stars` in `ddl/pin.rs`). Where one stays, as in `(new).*` or in a trigger that an
+earlier build stored, the guard counts each of its fields as read, and so refuses to add or drop one.
 
 ## Cost
 DDL that renames something or changes columns binds the definitions that use it twice.
 
 ## Test
-The schedules about fields, whole rows, reserved names and literals in `crates/server/tests/schedules/stored_sql_under_ddl.txt`.
+The schedules about fields, whole rows, reserved names and literals in `crates/server/tests/schedules/stored_sql_under_ddl.txt`,
+and `crates/server/tests/scripts/stored_stars.sql`.

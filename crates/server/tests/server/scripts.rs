@@ -41,3 +41,4 @@ scripts!(stored_text stored_meaning);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(changing_row_types stable_snapshots generated_columns interval_fields);
 scripts!(routine_commits routine_returns retyped_indexes);
+scripts!(stored_stars);

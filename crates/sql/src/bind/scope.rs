@@ -153,7 +153,11 @@ impl Binder<'_> {
         };
         let fields = ty.fields.iter().enumerate().map(|(at, field)| {
             let value = field_at(record, at, field);
-            self.note_field(&record.ty, &field.name, None);
+            match self.forbids_subqueries {
+                // An expression that is stored with the star must go on having just these fields.
+                Some(_) => self.note_named_field(&record.ty, &field.name),
+                None => self.note_field(&record.ty, &field.name, None),
+            }
             self.count_nodes(value.size())?;
             Ok((field.name.clone(), value))
         });

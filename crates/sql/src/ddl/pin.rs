@@ -36,6 +36,36 @@ pub(super) fn pin(cx: &Context, node: &NodeEnum, choices: &Choices) -> Result<No
     Ok(node)
 }
 
+/// Writes out the columns of `ROW(name.*)`, which takes in none that is added later. `None` if the
+/// expression has no such star.
+pub(super) fn expand_stars(expression: &NodeEnum, choices: &Choices) -> Option<Node> {
+    if choices.stars.is_empty() {
+        return None;
+    }
+    let mut has_star = false;
+    let mut expand = |item: Node| {
+        let Some(NodeEnum::ColumnRef(star)) = &item.node else { return vec![item] };
+        let Some(columns) = choices.stars.get(&star.location) else { return vec![item] };
+        has_star = true;
+        let reference = |column: &String| {
+            let mut reference = star.clone();
+            reference.fields.splice(star.fields.len() - 1.., [name(column)]);
+            Node { node: Some(NodeEnum::ColumnRef(reference)) }
+        };
+        columns.iter().map(reference).collect()
+    };
+    let expanded = with_walk_stack(expression.encoded_len(), || {
+        let mut expanded = expression.clone();
+        visit_nodes(&mut expanded, &mut |node| {
+            if let NodeEnum::RowExpr(row) = node {
+                row.args = row.args.drain(..).flat_map(&mut expand).collect();
+            }
+        });
+        expanded
+    });
+    has_star.then_some(Node { node: Some(expanded) })
+}
+
 struct Pinner<'a> {
     namer: Namer,
     choices: &'a Choices,

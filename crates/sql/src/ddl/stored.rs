@@ -8,7 +8,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, a_const};
 
 use super::deparse::deparse_expression;
-use super::pin::{confirm_same, pin, type_for_cast};
+use super::pin::{confirm_same, expand_stars, pin, type_for_cast};
 use super::syntax::required;
 use super::{bound_body, meaning, view, view_rows};
 use crate::bind::{Binder, Choices};
@@ -98,6 +98,11 @@ fn store(
     column_parts: usize,
 ) -> Result<StoredSql> {
     let choices = required(&scalar.choices)?;
+    if let Some(node) = expand_stars(required(&node.node)?, choices) {
+        let binder = Binder::new(cx, &[], variables).storing().calling_anything();
+        let scalar = Scalar::compile_over(cx, binder, &node, table, "a stored expression")?;
+        return store(cx, &node, &scalar, (table, variables), column_parts);
+    }
     let pinned = Node { node: Some(pin(cx, required(&node.node)?, choices)?) };
     let uses = all_uses(&scalar.uses, choices);
     let stored = freeze(cx, &deparse_expression(&pinned)?, Mode::Expression, &uses, column_parts)?;
