@@ -58,25 +58,11 @@ create table queue (id int);
 do $$ begin case (select count(*) from queue) when 0 then truncate queue; end case; end $$;
 -- expect: ok
 
--- case Q23d: A function with a default, and its namesake later in the search path
-create schema one; create schema two;
-create function one.g(a int, b int default 1) returns text language sql as $$ select 'one' $$;
-create function two.g(a int) returns text language sql as $$ select 'two' $$;
-set search_path = one, two;
-select g(1);
--- expect: one
-
 -- case Q23e: Assigning to a slice in PL/pgSQL
 create function f() returns int[] language plpgsql as $$ declare a int[] := '{1,2,3}'; begin a[2:3] := '{8,9}'; return a; end $$;
 select f();
 -- expect: {1,8,9}
 -- also: ERROR 0A000
-
--- case Q16b: A variadic function does not come before the built-in of its name, wherever pg_catalog stands in the path
-create function public.upper(variadic text[]) returns text language sql as $$ select 'mine' $$;
-set search_path = public, pg_catalog;
-select upper('a'::text);
--- expect: mine
 
 -- case Q26: SET g = DEFAULT computes a generated column again, though its inputs are not assigned
 create function fee(int) returns int immutable language sql as 'select 1';

@@ -21,6 +21,13 @@ impl Signature {
         count + self.defaults >= self.params.len() && (self.variadic || count <= self.params.len())
     }
 
+    /// Whether both take `count` arguments, of the same types.
+    pub fn is_alike(&self, other: &Signature, count: usize) -> bool {
+        self.takes(count)
+            && other.takes(count)
+            && (0..count).all(|index| self.param(index) == other.param(index))
+    }
+
     fn param(&self, index: usize) -> &Type {
         &self.params[index.min(self.params.len() - 1)]
     }
@@ -107,8 +114,7 @@ fn distinct<'a, T>(
     }
     let mut kept: Candidates<T> = Vec::new();
     for (target, new) in candidates.filter(|(_, signature)| signature.takes(count)) {
-        let same = |old: &Signature| (0..count).all(|index| old.param(index) == new.param(index));
-        match kept.iter_mut().find(|(_, old)| same(old)) {
+        match kept.iter_mut().find(|(_, old)| old.is_alike(new, count)) {
             Some(old) if old.1.variadic && !new.variadic => *old = (target, new),
             Some((_, old)) if old.params == new.params || new.variadic => {}
             _ => kept.push((target, new)),

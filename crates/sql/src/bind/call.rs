@@ -26,6 +26,8 @@ enum Callee<'c> {
     Gathering(&'c Arc<catalog::Function>),
 }
 
+type Candidate<'c> = (Option<Callee<'c>>, Cow<'c, Signature>);
+
 /// The aggregates that are written with `WITHIN GROUP`.
 fn is_ordered_set(name: &str) -> bool {
     matches!(name, "percentile_cont" | "percentile_disc" | "mode")
@@ -228,7 +230,7 @@ impl Binder<'_> {
         names: &[&str],
     ) -> Result<Expr> {
         let catalog = &self.cx.catalog;
-        let mut candidates: Vec<(Option<Callee<'_>>, Cow<'_, Signature>)> = Vec::new();
+        let mut candidates: Vec<Candidate<'_>> = Vec::new();
         if matches!(schema, "" | "pg_catalog" | "information_schema") {
             let builtins = builtin::functions(name).iter();
             candidates
@@ -272,18 +274,13 @@ impl Binder<'_> {
                 defaults: params.len() - order.len(),
                 ..Signature::new(types, returns)
             };
-            if schema.is_empty() && self.path.before_builtins().contains(&function.schema) {
-                candidates.retain(|(callee, other)| {
-                    !matches!(callee, Some(Callee::Builtin(_) | Callee::System(_)))
-                        || other.params.get(..args.len()) != signature.params.get(..args.len())
-                });
-            }
             candidates.push((Some(Callee::Routine(function, order)), Cow::Owned(signature)));
         }
 
         let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
         let shown = if schema.is_empty() { name.to_owned() } else { format!("{schema}.{name}") };
         let numbered = candidates.iter().enumerate().map(|(at, (_, signature))| (at, &**signature));
+        let numbered = numbered.filter(|(at, _)| !self.is_hidden(*at, &candidates, types.len()));
         let chosen = match resolve_function(&shown, numbered, &types) {
             Ok(chosen) => chosen,
             Err(error) => return self.cast_by_name(schema, name, args)?.ok_or(error),
@@ -331,6 +328,25 @@ impl Binder<'_> {
         };
         self.volatile_calls += usize::from(call.own_volatility() == Volatility::Volatile);
         Ok(call)
+    }
+
+    /// Whether a candidate that stands earlier in the search path takes `count` arguments of the same
+    /// types, be it by its defaults or as a variadic one.
+    fn is_hidden(&self, at: usize, candidates: &[Candidate<'_>], count: usize) -> bool {
+        let place = |(callee, _): &Candidate<'_>| {
+            let schema = match callee {
+                Some(Callee::Routine(function, _) | Callee::Gathering(function)) => function.schema,
+                _ => catalog::PG_CATALOG,
+            };
+            self.path.searched().position(|searched| searched == schema)
+        };
+        // Users' functions come last, and built-in ones do not hide each other.
+        let is_users = |(callee, _): &Candidate<'_>| {
+            matches!(callee, Some(Callee::Routine(..) | Callee::Gathering(_)))
+        };
+        let this = &candidates[at];
+        candidates.last().is_some_and(is_users)
+            && candidates.iter().any(|it| it.1.is_alike(&this.1, count) && place(it) < place(this))
     }
 
     /// Named arguments of a built-in, put in order.
