@@ -64,13 +64,6 @@ select f();
 -- expect: {1,8,9}
 -- also: ERROR 0A000
 
--- case Q26: SET g = DEFAULT computes a generated column again, though its inputs are not assigned
-create function fee(int) returns int immutable language sql as 'select 1';
-create table payment (amount int, fee int generated always as (fee(amount)) stored); insert into payment values (5);
-create or replace function fee(int) returns int immutable language sql as 'select 2';
-update payment set fee = default returning fee;
--- expect: 1
-
 -- case Q27: A BEGIN ATOMIC body with ON CONFLICT does not come back from its dump
 create table t (id int primary key);
 create procedure put(x int) language sql begin atomic insert into t values (x) on conflict on constraint t_pkey do nothing; end;

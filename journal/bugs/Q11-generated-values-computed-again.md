@@ -19,6 +19,9 @@ computed, checked and indexed, and which triggers fire. As in PostgreSQL 15, all
 `BEFORE UPDATE` row trigger, and in an upsert or a `MERGE`. A rewrite copies stored values, and computes only a
 column that is being added.
 
+`SET column = DEFAULT` still computed a generated column again (Q26). It now fires that column's triggers and keeps its value,
+unless an input is assigned too.
+
 ## Test
 
 `crates/server/tests/scripts/generated_columns.sql`, whose answers are PostgreSQL's, and

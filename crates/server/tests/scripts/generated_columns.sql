@@ -43,3 +43,12 @@ CREATE TRIGGER before_row BEFORE UPDATE OF total ON item FOR EACH ROW EXECUTE FU
 UPDATE item SET note = 'loud' RETURNING total;
 DELETE FROM log RETURNING *;
 UPDATE item SET total = DEFAULT RETURNING total;
+-- DEFAULT fires the column's triggers, but computes it again only if an input is assigned too.
+CREATE FUNCTION charge(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
+CREATE TABLE charged (amount int, fee int GENERATED ALWAYS AS (charge(amount)) STORED NOT NULL UNIQUE);
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'fired'; RETURN NULL; END $$;
+CREATE TRIGGER announce AFTER UPDATE OF fee ON charged FOR EACH ROW EXECUTE FUNCTION announce();
+INSERT INTO charged VALUES (5);
+CREATE OR REPLACE FUNCTION charge(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+UPDATE charged SET fee = DEFAULT RETURNING fee;
+UPDATE charged SET fee = DEFAULT, amount = 6 RETURNING fee;

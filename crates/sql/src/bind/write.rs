@@ -20,7 +20,7 @@ use crate::logical::{
     Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
 };
 use crate::plan::implies;
-use crate::table::Target;
+use crate::table::{Target, affected_generated};
 
 /// `None` without `RETURNING`.
 type Returned = Option<Vec<(String, Expr)>>;
@@ -37,6 +37,18 @@ fn column_named(relation: &Relation, target: &ResTarget) -> Result<ColumnId> {
         )
         .at(target.location)
     })
+}
+
+/// To assign `DEFAULT` to a generated column fires its triggers, but does not by itself compute it again.
+fn keep_generated_values(table: &Table, target: &mut Target, assignments: &mut Assignments) {
+    let assigned: Vec<_> = assignments.iter().map(|(id, _)| *id).collect();
+    let affected = affected_generated(&table.relation, &assigned);
+    target.generated.retain(|(id, _)| affected.contains(id));
+    for (id, value) in assignments {
+        if table.relation.columns[*id].generated && !affected.contains(id) {
+            *value = value.stored_in(table.columns[*id]);
+        }
+    }
 }
 
 fn generated_detail(column: &Column) -> String {
@@ -136,7 +148,7 @@ impl Binder<'_> {
         &mut self,
         table: Arc<Table>,
         event: Command,
-        action: Action,
+        mut action: Action,
         returning: &Option<ReturningClause>,
     ) -> Result<(Write, Returned)> {
         let (mut returned, mut xmax) = (None, None);
@@ -165,7 +177,10 @@ impl Binder<'_> {
         if table.columns.iter().chain(&xmax).any(|id| read.contains(*id)) {
             self.require(&table.relation, Privileges::SELECT)?;
         }
-        let target = self.write_target(&table, event, assigned, false)?;
+        let mut target = self.write_target(&table, event, assigned, false)?;
+        if let Action::Change { assignments: Some(assignments), .. } = &mut action {
+            keep_generated_values(&table, &mut target, assignments);
+        }
         let xmax = xmax.filter(|id| read.contains(*id));
         Ok((Write { table, target, action, returning, xmax }, returned))
     }

@@ -23,5 +23,5 @@ pub use deferred::{Deferred, DeferredMark};
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use layout::{Decoder, Layout};
-pub use target::Target;
+pub use target::{Target, affected_generated};
 pub use write::{Conflict, Writing};

@@ -81,7 +81,7 @@ impl Target {
             Ok(lower_over_table(cx, &bind_stored(cx, relation, stored)?))
         };
 
-        let assigned = &with_generated(relation, assigned)[..];
+        let assigned = &[assigned, &affected_generated(relation, assigned)].concat()[..];
         let (mut before_row, mut after_row, mut per_statement) = (vec![], vec![], vec![]);
         for trigger in table.triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
             let condition = (trigger.when.as_ref())
@@ -178,16 +178,16 @@ impl Target {
     }
 }
 
-/// The columns that an update assigns, and the generated ones that it must then compute: those that
-/// read one of them, or all if the table has a trigger that could change any.
-fn with_generated(relation: &Relation, assigned: &[ColumnId]) -> Vec<ColumnId> {
+/// The generated columns that an update must compute: those that read an `assigned` one, or all if the
+/// table has a trigger that could change any.
+pub fn affected_generated(relation: &Relation, assigned: &[ColumnId]) -> Vec<ColumnId> {
     let mut triggers = relation.table().into_iter().flat_map(|table| &table.triggers);
     let may_change_any = triggers.any(|it| it.on_update && it.before && it.for_each_row);
     let generated = relation.live_columns().filter(|(_, column)| {
         let mut inputs = column.default.iter().flat_map(|expression| &expression.columns);
         column.generated && (may_change_any || inputs.any(|id| assigned.contains(id)))
     });
-    assigned.iter().copied().chain(generated.map(|(id, _)| id)).collect()
+    generated.map(|(id, _)| id).collect()
 }
 
 fn is_for(trigger: &Trigger, event: Command) -> bool {
