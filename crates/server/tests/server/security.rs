@@ -168,6 +168,26 @@ async fn what_a_session_leaves_behind_cannot_stop_all_ddl() {
 }
 
 #[tokio::test]
+async fn a_column_that_stored_sql_needs_outlives_its_session_and_does_not_stop_tidying() {
+    let (node, admin, mallory) = node_with_attacker().await;
+    let trap = "CREATE FUNCTION pg_temp.same(a int) RETURNS int IMMUTABLE RETURN a;
+        CREATE TABLE t (a int, g int GENERATED ALWAYS AS (pg_temp.same(a)) STORED, b int, c int);
+        CREATE PROCEDURE put() BEGIN ATOMIC INSERT INTO t VALUES (1, DEFAULT, 2); END";
+    run(&mallory, trap).await;
+    let other = node.client().await;
+    run(&other, "CREATE TEMP TABLE scratch ()").await;
+    drop(mallory);
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE usename = 'mallory'";
+    until(async || text(&admin, sessions).await == "0").await;
+    drop(other);
+    let scratch = "SELECT count(*) FROM pg_class WHERE relname = 'scratch'";
+    until(async || text(&admin, scratch).await == "0").await;
+
+    run(&admin, "CALL mallory.put()").await;
+    assert_eq!(text(&admin, "SELECT b FROM mallory.t").await, "2");
+}
+
+#[tokio::test]
 async fn a_replica_checks_the_same_privileges() {
     let (writer, admin, _mallory) = node_with_attacker().await;
     let setup = "CREATE TABLE cards (id int PRIMARY KEY, pin text);

@@ -11,7 +11,7 @@ use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of}
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
 use super::{extension, index, rewrite, sequence, stored, target, view_rows};
-use crate::catalog::{Column, Oid, Privileges, Relation};
+use crate::catalog::{Column, ColumnId, Oid, Privileges, Relation};
 use crate::session::Severity;
 use crate::{Command, Context, EngineResult, routine};
 
@@ -155,19 +155,27 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
             view_rows::confirm_dependent(&cx.catalog, view, table, &doomed)?;
         }
     }
-    let mut changes_a_table = false;
-    for item in &doomed {
-        if let Item::Column(table, id) = *item
-            && !doomed.contains(&Item::Relation(table))
-        {
-            index::refuse_if_on_whole_row(cx, &cx.draft(table)?, Some(id))?;
-            changes_a_table = true;
-        }
-    }
     if !cascaded.is_empty() {
         report(cx, &targets, &cascaded, cascade)?;
     }
-    let before = changes_a_table.then(|| cx.catalog.clone());
+    remove_and_follow(cx, doomed).await
+}
+
+/// The columns among `doomed` whose tables stay.
+fn lost_columns(doomed: &[Item]) -> impl Iterator<Item = (Oid, ColumnId)> {
+    doomed.iter().filter_map(|item| match *item {
+        Item::Column(table, id) if !doomed.contains(&Item::Relation(table)) => Some((table, id)),
+        _ => None,
+    })
+}
+
+/// Removes items, and brings stored SQL up to date if a table has lost a column.
+async fn remove_and_follow(cx: &mut Context, doomed: Vec<Item>) -> Result<()> {
+    let mut before = None;
+    for (table, id) in lost_columns(&doomed) {
+        index::refuse_if_on_whole_row(cx, &cx.draft(table)?, Some(id))?;
+        before = Some(cx.catalog.clone());
+    }
     remove_all(cx, doomed).await?;
     match before {
         Some(before) => stored::follow_changes(cx, &before).await,
@@ -181,7 +189,17 @@ pub(super) async fn quietly(cx: &mut Context, mut doomed: Vec<Item>) -> Result<(
         return Ok(());
     }
     add_dependents(&edges(&cx.catalog), &mut doomed);
-    remove_all(cx, doomed).await
+    remove_and_follow(cx, doomed).await
+}
+
+/// Whether dropping these with `CASCADE` would take a column of a table that stays.
+pub(super) fn takes_a_column(cx: &Context, targets: &[Item]) -> bool {
+    if targets.is_empty() {
+        return false;
+    }
+    let mut doomed = targets.to_vec();
+    add_dependents(&edges(&cx.catalog), &mut doomed);
+    lost_columns(&doomed).next().is_some()
 }
 
 /// Whether dropping these with `CASCADE` would take the primary key of a table that stays.

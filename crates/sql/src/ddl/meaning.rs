@@ -124,7 +124,7 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
 }
 
 /// Whether the error speaks of the moment, as a cancel does, and not of the text.
-fn is_passing(error: &SqlError) -> bool {
+pub(super) fn is_passing(error: &SqlError) -> bool {
     is_refusal(error) && error.state != state::FEATURE_NOT_SUPPORTED
 }
 

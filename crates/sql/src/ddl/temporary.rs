@@ -11,7 +11,7 @@ use ledgerline_value::{Result, bail};
 use rustc_hash::FxHashSet;
 
 use super::dependency::Item;
-use super::{attempt, drop, rewrite, syntax::refuse};
+use super::{attempt, drop, meaning, rewrite, syntax::refuse};
 use crate::catalog::{
     BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
 };
@@ -150,7 +150,18 @@ pub(super) async fn drop_abandoned(cx: &mut Context) -> Result<()> {
     if drop::rewrites_a_table(cx, &abandoned) {
         abandoned.retain(|schema| !drop::rewrites_a_table(cx, &[*schema]));
     }
-    drop::quietly(cx, abandoned).await
+    if !drop::takes_a_column(cx, &abandoned) {
+        return drop::quietly(cx, abandoned).await;
+    }
+    // So does one that would take a column which stored SQL cannot do without.
+    for schema in abandoned {
+        let start = cx.savepoint();
+        match drop::quietly(cx, vec![schema]).await {
+            Err(error) if !meaning::is_passing(&error) => cx.return_to(&start),
+            outcome => outcome?,
+        }
+    }
+    Ok(())
 }
 
 /// `DISCARD TEMP`.
