@@ -188,6 +188,18 @@ async fn a_refusal_does_not_leave_a_named_statement_to_be_run_in_place_of_its_su
 }
 
 #[tokio::test]
+async fn a_refusal_does_not_leave_a_statement_whose_successor_has_other_parameter_types() {
+    let (_node, mut raw) = ledger().await;
+    let taking =
+        |ty: u32| message(b'P', &[&b"s\0SELECT $1\0\0\x01"[..], &ty.to_be_bytes()].concat());
+    let (float4, int8) = (700, 20);
+    raw.exchange(&[taking(float4), sync()]).await;
+    raw.exchange(&[run(&too_deep()), message(b'C', b"Ss\0"), taking(int8), sync()]).await;
+    let later = [bind("", "s", &["16777217"]), execute("", 0), sync()];
+    assert_eq!(raw.exchange(&later).await, "ERROR 26000, ready I");
+}
+
+#[tokio::test]
 async fn no_transaction_is_chained_to_one_whose_modes_were_never_set() {
     let (_node, mut raw) = ledger().await;
     raw.query(&format!("BEGIN ISOLATION LEVEL SERIALIZABLE; {}", too_deep())).await;

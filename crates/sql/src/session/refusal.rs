@@ -78,7 +78,7 @@ impl Session {
         // A later Bind must not find the statement that this message would have replaced.
         match message {
             Message::Query { .. } | Message::Parse { name: "", .. } => self.close_statement(""),
-            Message::Parse { name, text } if self.prepared_text(name) == Some(text) => {}
+            Message::Parse { name, text } if self.is_prepared_as(name, text) => {}
             // Each later transaction that was to begin with it would run outside any block.
             Message::Parse { name, .. } if leaves_open == Some(true) => bail!(
                 INSUFFICIENT_RESOURCES,
@@ -114,6 +114,13 @@ impl Session {
             Message::Query { text } | Message::Parse { text, .. } => Some(text),
             Message::Bind { statement } => self.prepared_text(statement),
         }
+    }
+
+    /// Whether preparing `text` again would change nothing. Parameters might be given other types.
+    fn is_prepared_as(&self, name: &str, text: &str) -> bool {
+        let prepared = self.cx.session.prepared.get(name);
+        self.prepared_text(name) == Some(text)
+            && prepared.is_some_and(|it| it.statement.param_types.is_empty())
     }
 
     /// `None` also for one that `PREPARE` made, which has the text of the whole string that it stood in.
