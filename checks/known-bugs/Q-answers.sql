@@ -5,18 +5,6 @@
 -- "expect" is PostgreSQL 15.18's answer to the last statement. "also" is another answer that a fair mend could give;
 -- "also: ERROR 0A000" marks something that no application would send.
 
--- case Q12a: A subquery that is repeated in GROUP BY is not recognised
-create table customer (id int primary key); insert into customer values (1), (2), (3);
-create table payment (customer int); insert into payment values (1);
-select exists (select from payment where customer = c.id), count(*) from customer c group by exists (select from payment where customer = c.id) order by 2;
--- expect: t|1 / f|2
-
--- case Q12b: Nor in the ORDER BY of a SELECT DISTINCT
-create table customer (id int primary key); insert into customer values (1), (2), (3);
-create table payment (customer int); insert into payment values (1);
-select distinct (select count(*) from payment where customer = c.id) from customer c order by (select count(*) from payment where customer = c.id);
--- expect: 0 / 1
-
 -- case Q13a: A subquery's column is computed for the rows that a CASE keeps it from
 create table line (amount numeric, qty int); insert into line values (10, 2), (5, 0);
 with l as (select qty, amount / qty as price from line) select round(sum(case when qty > 0 then price end)) from l;

@@ -191,6 +191,8 @@ pub struct Cte {
 
 pub struct Subquery {
     pub id: usize,
+    /// The ids from this one to its own were given out within it.
+    pub first_id: usize,
     pub body: Branch,
     pub test: SubqueryTest,
     /// The columns of enclosing queries that it reads.

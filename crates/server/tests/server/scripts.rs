@@ -43,3 +43,4 @@ scripts!(changing_row_types stable_snapshots generated_columns interval_fields);
 scripts!(routine_commits routine_returns retyped_indexes);
 scripts!(stored_stars);
 scripts!(hidden_functions);
+scripts!(repeated_subqueries);

@@ -10,9 +10,15 @@ use super::{Binder, Query, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
 
+/// How many ids had been given out before a subquery, and how many volatile calls bound.
+struct Start {
+    first_id: usize,
+    calls: usize,
+}
+
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
-        let calls = self.volatile_calls;
+        let start = self.start();
         let mut query = self.subquery(link)?;
         let (mut left, mut typmod) = (Vec::new(), ledgerline_value::NO_TYPMOD);
         let (test, ty) = match (link.sub_link_type(), &query.outputs[..]) {
@@ -51,12 +57,12 @@ impl Binder<'_> {
             }
             _ => return Err(malformed()),
         };
-        Ok(self.as_expr(query, test, left, ty, calls)?.with_typmod(typmod))
+        Ok(self.as_expr(query, test, left, ty, start)?.with_typmod(typmod))
     }
 
     /// A subquery's one row, as a record.
     pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Expr> {
-        let calls = self.volatile_calls;
+        let start = self.start();
         let query = self.subquery(link)?;
         let field = |(name, expr): &(String, Expr)| Field::new(name, expr.ty.clone());
         let fields: Arc<[Field]> = query.outputs.iter().map(field).collect();
@@ -65,7 +71,7 @@ impl Binder<'_> {
             SubqueryTest::Row(fields.clone()),
             Vec::new(),
             Type::record_of(fields),
-            calls,
+            start,
         )
     }
 
@@ -80,14 +86,17 @@ impl Binder<'_> {
         self.settled(query)
     }
 
-    /// `calls` is how many volatile calls had been bound before the subquery.
+    fn start(&self) -> Start {
+        Start { first_id: self.found.names.len(), calls: self.volatile_calls }
+    }
+
     fn as_expr(
         &mut self,
         query: Query,
         test: SubqueryTest,
         mut args: Vec<Expr>,
         ty: Type,
-        calls: usize,
+        Start { first_id, calls }: Start,
     ) -> Result<Expr> {
         let (body, _) = self.branch(query)?;
         let params: Vec<_> = body.query.free().iter().collect();
@@ -101,7 +110,15 @@ impl Binder<'_> {
         let (id, volatile) = (self.new_id("subquery"), self.volatile_calls > calls);
         let depth = body.query.depth();
         Ok(Expr::new(
-            Kind::Subquery(Arc::new(Subquery { id, body, test, params, volatile, depth })),
+            Kind::Subquery(Arc::new(Subquery {
+                id,
+                first_id,
+                body,
+                test,
+                params,
+                volatile,
+                depth,
+            })),
             args,
             ty,
         ))

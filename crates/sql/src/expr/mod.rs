@@ -1,6 +1,7 @@
 //! Typed expressions. The binder makes them over [`ColId`]s, the planner turns those into
 //! positions in a row, and the executor evaluates the same tree.
 
+mod alike;
 mod columns;
 mod eval;
 
@@ -308,9 +309,16 @@ impl Expr {
 /// Whether two expressions are written alike, as `GROUP BY` and expression indexes require.
 impl PartialEq for Expr {
     fn eq(&self, other: &Expr) -> bool {
+        self.has_same_head(other) && self.args == other.args
+    }
+}
+
+impl Expr {
+    /// Equality, but for the arguments.
+    fn has_same_head(&self, other: &Expr) -> bool {
         use Kind::*;
         let same_type = (&self.ty, self.typmod) == (&other.ty, other.typmod);
-        let same_kind = match (&self.kind, &other.kind) {
+        match (&self.kind, &other.kind) {
             (Const(a), Const(b)) => self.ty == other.ty && identical(a, b),
             (Param(a), Param(b)) | (Slot(a), Slot(b)) | (Field(a), Field(b)) => a == b,
             (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
@@ -331,13 +339,12 @@ impl PartialEq for Expr {
             (SetSlice(a, x), SetSlice(b, y)) => (a, x) == (b, y),
             (Routine(a), Routine(b)) => a.oid == b.oid,
             (System(a), System(b)) => std::ptr::eq(*a, *b),
-            (Subquery(a), Subquery(b)) => a.id == b.id,
+            (Subquery(a), Subquery(b)) => a.id == b.id || alike::subqueries(a, b),
             (Subplan(a), Subplan(b)) => a.id == b.id,
             (Aggregate(a), Aggregate(b)) => a == b,
             (Window(a), Window(b)) => a == b,
             (a, b) => std::mem::discriminant(a) == std::mem::discriminant(b),
-        };
-        same_kind && self.args == other.args
+        }
     }
 }
 
