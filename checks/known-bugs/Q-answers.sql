@@ -5,18 +5,6 @@
 -- "expect" is PostgreSQL 15.18's answer to the last statement. "also" is another answer that a fair mend could give;
 -- "also: ERROR 0A000" marks something that no application would send.
 
--- case Q13a: A subquery's column is computed for the rows that a CASE keeps it from
-create table line (amount numeric, qty int); insert into line values (10, 2), (5, 0);
-with l as (select qty, amount / qty as price from line) select round(sum(case when qty > 0 then price end)) from l;
--- expect: 5
-
--- case Q13b: And for the rows that join nothing, once there are some hundreds of look-ups
-create table item (id int primary key, amount numeric, qty int); insert into item select n, n, n % 100 from generate_series(1, 1000) n;
-create table sale (id int primary key, item int); insert into sale select n, 1 + n % 50 from generate_series(1, 1000) n;
-create view priced as select id, amount / qty as price from item;
-select round(sum(price)) from sale join priced on priced.id = sale.item;
--- expect: 1000
-
 -- case Q14a: Two columns that change type in one statement are checked when only one has
 create table stay (starts timestamp, ends timestamp, check (starts < ends)); insert into stay values ('2024-01-01 10:00', '2024-01-01 11:00');
 alter table stay alter starts type timestamptz using starts at time zone 'America/New_York', alter ends type timestamptz using ends at time zone 'America/New_York';

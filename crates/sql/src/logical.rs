@@ -5,7 +5,7 @@
 //! made by no operator beneath belongs to an enclosing query.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ledgerline_engine::{RowLock, TreeId};
 use ledgerline_value::key::Order;
@@ -187,6 +187,14 @@ pub struct Cte {
     pub mentions: AtomicUsize,
     /// The [`Logical::depth`] of its body.
     pub depth: usize,
+}
+
+impl Cte {
+    /// Its body, if that is run in the place of its only mention. Then its own columns can be read there.
+    pub fn sole_use_in_place(&self) -> Option<&Branch> {
+        let once = self.mentions.load(Ordering::Relaxed) <= 1;
+        self.body.as_ref().filter(|_| once && self.materialized != Some(true))
+    }
 }
 
 pub struct Subquery {

@@ -44,3 +44,4 @@ scripts!(routine_commits routine_returns retyped_indexes);
 scripts!(stored_stars);
 scripts!(hidden_functions);
 scripts!(repeated_subqueries);
+scripts!(late_columns);

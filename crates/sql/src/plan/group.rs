@@ -3,13 +3,14 @@
 use ledgerline_value::key::Order;
 use ledgerline_value::{Result, Value};
 
-use super::{Aggregate, Grouping, Need, Node, Op, Planner, Window, passed_on};
+use super::{Aggregate, Grouping, Need, Node, Op, Planner, Window, late, passed_on};
 use crate::expr::{AggregateCall, ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, FrameBound, Logical, SortKey, WindowFunction};
 
 /// A call's inputs. Its filter guards its arguments, which may fail for the rows that it rejects.
-fn guarded(call: &AggregateCall, inputs: &[Expr]) -> Vec<Expr> {
-    let mut inputs = inputs.to_vec();
+fn guarded(call: &AggregateCall, inputs: &[Expr], source: &Logical) -> Vec<Expr> {
+    let defined = if call.filtered { late::within } else { late::within_branches };
+    let mut inputs: Vec<_> = inputs.iter().map(|input| defined(input, source)).collect();
     if let Some((filter, others)) = inputs.split_last_mut().filter(|_| call.filtered) {
         for input in others.iter_mut().filter(|input| !input.args.is_empty() || input.waits) {
             let branches = vec![filter.clone(), input.clone(), Expr::null(input.ty.clone())];
@@ -31,7 +32,7 @@ impl Planner<'_> {
         let (mut calls, mut inputs) = (Vec::new(), Vec::new());
         for (_, expr) in exprs {
             let Kind::Aggregate(call) = &expr.kind else { unreachable!("the binder put it here") };
-            inputs.extend(guarded(call, &expr.args));
+            inputs.extend(guarded(call, &expr.args, input));
             calls.push(AggregateCall::clone(call));
         }
         // Groups can come in any order of the keys, so try for the one that the parent wants.
@@ -131,11 +132,20 @@ impl Planner<'_> {
         let by_partition = partition.iter().map(|id| (*id, Order::ASC));
         let keys: Vec<_> = by_partition.chain(order.iter().copied()).collect();
         let ordered = keys.starts_with(&need.order);
-        let columns = need.columns.and_read_by(exprs.iter().map(|(_, expr)| expr));
+        let inputs_of = |(_, expr): &(ColId, Expr)| {
+            if let Kind::Window(call) = &expr.kind
+                && let WindowFunction::Aggregate(aggregate) = &call.function
+            {
+                return guarded(aggregate, &expr.args, input);
+            }
+            expr.args.iter().map(|arg| late::within_branches(arg, input)).collect()
+        };
+        let arguments: Vec<Vec<Expr>> = exprs.iter().map(inputs_of).collect();
+        let columns = need.columns.and_read_by(arguments.iter().flatten());
         let node = self.plan_sorted(input, Need { columns, limit: None, ..need }, &keys)?;
 
         let (mut calls, mut inputs) = (Vec::new(), Vec::new());
-        for (_, expr) in exprs {
+        for ((_, expr), own) in exprs.iter().zip(arguments) {
             let Kind::Window(call) = &expr.kind else { unreachable!("the binder put it here") };
             let mut call = (**call).clone();
             for bound in [&mut call.frame.start, &mut call.frame.end] {
@@ -143,10 +153,6 @@ impl Planner<'_> {
                     *distance = self.lower(distance, &[])?;
                 }
             }
-            let own = match &call.function {
-                WindowFunction::Aggregate(aggregate) => guarded(aggregate, &expr.args),
-                _ => expr.args.clone(),
-            };
             calls.push((call, node.layout.len() + inputs.len()));
             inputs.extend(own.into_iter().map(|input| (ColId(self.fresh_id()), input)));
         }

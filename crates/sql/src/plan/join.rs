@@ -5,7 +5,7 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result};
 
 use super::access::rejects_null;
-use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, passed_on};
+use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, late, passed_on};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, Logical, SortKey};
 
@@ -97,6 +97,10 @@ impl Planner<'_> {
         on: &[Expr],
         mut need: Need,
     ) -> Result<Node> {
+        let (wanted, mut late) =
+            (need.columns.clone(), late::of_join(kind, [left, right], &need.columns));
+        need.columns = wanted.without(&late.iter().map(|(id, _)| *id).collect());
+        need.columns = need.columns.and_read_by(late.iter().map(|(_, value)| value));
         let (mut above, mut on) = (std::mem::take(&mut need.filters), on.to_vec());
         let (mut first, mut second) = (Side::new(left), Side::new(right));
         let of_right = |expr: &Expr| expr.as_column().is_some_and(|id| second.made.contains(id));
@@ -115,11 +119,20 @@ impl Planner<'_> {
                 first.filters = take_if(&mut above, |read| !read.intersects(&second.made));
                 second.filters = take_if(&mut on, |read| !read.intersects(&first.made));
             }
+            for side in [&first, &second] {
+                on.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
+            }
+            for term in &mut above {
+                *term = late::after_join(term, kind, [left, right]);
+            }
             (first, vec![Step { kind, right: second, on }])
         };
         need.columns = need.columns.and_read_by(&above);
         let node = self.chain(first, steps, &need)?;
-        self.filter(node, &above)
+        let node = self.filter(node, &above)?;
+        // A condition may have needed some of them sooner.
+        late.retain(|(id, _)| !node.layout.contains(id));
+        if late.is_empty() { Ok(node) } else { self.reshape(node, &wanted, late) }
     }
 
     /// Starts from the side with the fewest rows, and always adds the one that multiplies them least.
@@ -135,6 +148,9 @@ impl Planner<'_> {
             side.filters = take_if(&mut terms, |read| {
                 read.intersects(&side.made) && !read.intersects(&others)
             });
+        }
+        for side in &sides {
+            terms.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
         }
         let (mut later, mut steps) = (all, Vec::new());
         while !sides.is_empty() {

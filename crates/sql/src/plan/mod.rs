@@ -16,6 +16,7 @@ mod group;
 mod implication;
 mod increments;
 mod join;
+mod late;
 mod lower;
 mod node;
 mod recheck;
@@ -252,7 +253,8 @@ impl<'c> Planner<'c> {
                         // inside another, where it would overwrite the values of its look-ups.
                         let is_subquery = |expr: &Expr| matches!(expr.kind, Kind::Subquery(_));
                         let above = need.hold_back(|it| once || it.find(&is_subquery).is_none());
-                        (self.plan_renamed(body, columns, &need)?, above)
+                        let own = if once { need.columns.clone() } else { ColumnSet::default() };
+                        (self.plan_renamed(body, columns, &need, own)?, above)
                     }
                     _ => (self.stored(cte, columns)?, need.filters),
                 }
@@ -319,7 +321,9 @@ impl<'c> Planner<'c> {
                 if need.limit.is_none() {
                     need.order.clear();
                 }
-                let nodes = branches.iter().map(|branch| self.plan_renamed(branch, columns, &need));
+                let nodes = branches
+                    .iter()
+                    .map(|branch| self.plan_renamed(branch, columns, &need, ColumnSet::default()));
                 (Node::append(nodes.collect::<Result<_>>()?, &need), above)
             }
             Logical::Recursive { id, branches, distinct, columns } => {
@@ -362,8 +366,15 @@ impl<'c> Planner<'c> {
         Ok(Node::leaf(Op::Cte(query), columns, rows))
     }
 
-    /// Plans a branch whose columns its parent knows as `names`.
-    fn plan_renamed(&mut self, branch: &Branch, names: &[ColId], need: &Need) -> Result<Node> {
+    /// Plans a branch whose columns its parent knows as `names`. Those of `own` that it makes are
+    /// passed on too, under their own ids (`late.rs`).
+    fn plan_renamed(
+        &mut self,
+        branch: &Branch,
+        names: &[ColId],
+        need: &Need,
+        own: ColumnSet,
+    ) -> Result<Node> {
         let inner =
             |id: ColId| names.iter().position(|name| *name == id).map(|at| branch.columns[at]);
         let rename = |expr: &Expr| {
@@ -374,14 +385,15 @@ impl<'c> Planner<'c> {
         };
         let wanted =
             names.iter().zip(&branch.columns).filter(|(name, _)| need.columns.contains(**name));
-        let outputs: Vec<_> = wanted.map(|(name, id)| (*name, passed_on(*id).1)).collect();
+        let mut outputs: Vec<_> = wanted.map(|(name, id)| (*name, passed_on(*id).1)).collect();
         let need = Need {
             filters: need.filters.iter().map(rename).collect(),
-            columns: ColumnSet::read_by(outputs.iter().map(|(_, expr)| expr)),
+            columns: own.and_read_by(outputs.iter().map(|(_, expr)| expr)),
             order: need.order.iter().map(|&(id, order)| (inner(id).unwrap_or(id), order)).collect(),
             ..need.clone()
         };
         let node = self.plan(&branch.query, need)?;
+        outputs.extend(node.layout.iter().copied().filter(|id| own.contains(*id)).map(passed_on));
         self.project(node, outputs)
     }
 
@@ -407,7 +419,7 @@ impl<'c> Planner<'c> {
 
         let keep = need.columns.clone();
         let used = exprs.iter().filter(|(id, expr)| keep.contains(*id) || expr.is_volatile());
-        let used: Vec<_> = used.cloned().collect();
+        let used: Vec<_> = used.map(|(id, it)| (*id, late::within_branches(it, input))).collect();
         need.columns = keep.and_read_by(used.iter().map(|(_, expr)| expr));
         let mut node = self.plan(input, need)?;
         node.ordered &= ordered;

@@ -212,7 +212,7 @@ pub(super) fn test_early(steps: &mut Steps) {
 }
 
 /// The column that the binder adds to a nullable side, which is true unless the side has no row.
-fn presence(side: &Logical) -> Option<Expr> {
+pub(super) fn presence(side: &Logical) -> Option<Expr> {
     let Logical::Compute { exprs, .. } = side else { return None };
     exprs.first().map(|(id, value)| value.stored_in(*id))
 }

@@ -1,0 +1,23 @@
+# Q13: a view's column was computed for rows that never needed it
+
+## How it showed
+`sum(CASE WHEN qty > 0 THEN price END)` over a subquery with `amount / qty AS price` failed with `22012`. So did a join to such a
+view, but only once it had enough rows to read the whole view.
+
+## Cause
+The planner computed a column where it was written, beneath whatever read it. PostgreSQL puts the expression in the places that read it.
+
+## Fix
+`sql/src/plan/late.rs` finds the expression behind a column that could fail. A join computes it after joining, under a test that the side
+had a row if the join is an outer one, and a condition on
+joined rows computes it itself. A `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` takes it into its branches. Volatile expressions stay
+where they are, and so do those of a hundred nodes or more, and nothing leaves a `security_barrier` view.
+
+Two forms are still open. A condition is placed by the columns that each side is known to make, and a `WITH` query hides its inner ones, so a
+join's condition cannot take its expression. And a subquery's outer values are computed before it runs.
+
+## Cost
+As in PostgreSQL, such an expression is now computed for each row of a join, and for each branch that reads it.
+
+## Test
+`crates/server/tests/scripts/late_columns.sql`.
