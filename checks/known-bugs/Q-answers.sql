@@ -17,29 +17,6 @@ alter table transfer alter src type int using src::int, alter dst type int using
 select * from transfer;
 -- expect: 1|2
 
--- case Q23a: A parameter BETWEEN two columns of different types
-create table rate (starts date, ends timestamp); insert into rate values ('2024-01-01', '2024-02-01');
-prepare on_day as select count(*) from rate where $1 between starts and ends;
-execute on_day('2024-01-15');
--- expect: 1
-
--- case Q23b: A named argument for an output parameter, in PL/pgSQL's CALL
-create procedure bump(inout total int) language plpgsql as $$ begin total := total + 1; end $$;
-create function f() returns int language plpgsql as $$ declare n int := 1; begin call bump(total => n); return n; end $$;
-select f();
--- expect: 2
-
--- case Q23c: The subject of a CASE statement keeps its table in use
-create table queue (id int);
-do $$ begin case (select count(*) from queue) when 0 then truncate queue; end case; end $$;
--- expect: ok
-
--- case Q23e: Assigning to a slice in PL/pgSQL
-create function f() returns int[] language plpgsql as $$ declare a int[] := '{1,2,3}'; begin a[2:3] := '{8,9}'; return a; end $$;
-select f();
--- expect: {1,8,9}
--- also: ERROR 0A000
-
 -- case Q27: A BEGIN ATOMIC body with ON CONFLICT does not come back from its dump
 create table t (id int primary key);
 create procedure put(x int) language sql begin atomic insert into t values (x) on conflict on constraint t_pkey do nothing; end;

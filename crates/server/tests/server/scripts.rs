@@ -45,3 +45,4 @@ scripts!(stored_stars);
 scripts!(hidden_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
+scripts!(rare_forms);

@@ -125,8 +125,9 @@ impl Binder<'_> {
             _ => (["<", ">"], Kind::Or, Kind::And),
         };
         let mut range = |[low, high]: [&Node; 2]| -> Result<Expr> {
-            let (first, second) = (self.copy(&left)?, self.copy(&left)?);
+            let first = self.as_if_written_again(&left)?;
             let above = self.binary(names[0], first, is_row, low)?;
+            let second = self.as_if_written_again(&left)?;
             Ok(Expr::test(inner.clone(), vec![above, self.binary(names[1], second, is_row, high)?]))
         };
         let forwards = range(bounds)?;
@@ -134,6 +135,17 @@ impl Binder<'_> {
             return Ok(forwards);
         }
         Ok(Expr::test(outer, vec![forwards, range([bounds[1], bounds[0]])?]))
+    }
+
+    /// A copy in which a client's parameter has the type that it has been given since. A hoisted
+    /// literal is read afresh for each type, so it has none.
+    fn as_if_written_again(&mut self, operand: &Expr) -> Result<Expr> {
+        self.copy(operand)?.rewrite(&mut |node| {
+            let Kind::Param(at) = node.kind else { return Ok(None) };
+            let inferred = self.found.params.get(at).cloned().flatten();
+            let inferred = inferred.filter(|_| node.ty == Type::Unknown && !self.is_hoisted(at));
+            Ok(inferred.map(|ty| node.clone().with_type(ty)))
+        })
     }
 
     /// A row constructor is compared field by field with another, or with a subquery's row.

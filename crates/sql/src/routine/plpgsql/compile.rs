@@ -432,6 +432,7 @@ impl<'a> Compiler<'a> {
             self.emit(Op::Start(iteration, Source::Query(Query::Static(query))));
             let next = self.emit(Op::Next { iteration, targets, done: 0 });
             self.land([next]);
+            self.emit(Op::Close(iteration));
         }
         let mut exits = Vec::new();
         while self.tokens.take("when") {

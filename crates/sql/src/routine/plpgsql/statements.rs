@@ -85,6 +85,12 @@ impl Compiler<'_> {
                 }
                 (ty, _) => *ty == Type::Jsonb,
             };
+            let start = self.tokens.at;
+            self.tokens.text_until(&["]", ":"])?;
+            if self.tokens.is(":") {
+                return Err(SqlError::unsupported("assigning to a slice in PL/pgSQL"));
+            }
+            self.tokens.at = start;
             let subscript = self.expression_and_text(&["]"])?;
             let slot = self.hidden(if has_keys { Type::Text } else { Type::Int4 });
             self.tokens.expect("]")?;
@@ -200,6 +206,9 @@ impl Compiler<'_> {
         self.tokens.text_until(&["("])?;
         self.tokens.at += 1;
         let outputs = self.list(|this| {
+            if matches!(this.tokens.peek(1), "=>" | ":=") {
+                this.tokens.at += 2;
+            }
             let argument = this.tokens.at;
             let target = this.writable_target().ok().filter(|_| this.tokens.is_any(&[",", ")"]));
             this.tokens.at = argument;
