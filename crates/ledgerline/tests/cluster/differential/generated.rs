@@ -144,7 +144,7 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
         "CREATE VIEW v AS SELECT 'now' BETWEEN current_date AND now()",
         "CREATE VIEW w AS SELECT '2020-01-01' BETWEEN a AND now() FROM k",
         "ALTER TABLE t ALTER v TYPE int USING v::int",
-        "ALTER TABLE t ALTER w TYPE int8 USING x, ALTER x TYPE int8 USING w",
+        "ALTER TABLE t ALTER w TYPE int8 USING x, DROP x",
         "CREATE TABLE u (system_user int)",
         "CREATE FUNCTION json_value(int) RETURNS int RETURN 1",
         "SELECT 1 + json_value (1)",
