@@ -55,7 +55,8 @@ Its entries on error details and on pending logins retell mends that this code a
 
 ## Found there and not mended there
 
-- The type of a foreign key's column cannot be changed while the key has deferred checks (`55006`). `docs/sql.md` lists it.
+- The type of a foreign key's column cannot be changed while the key has deferred checks (`55006`).
+  [We have mended that](bugs/Q14-M10-alter-table-tested-half-a-change.md).
 - A loop without a checkpoint pays for its memory only when it ends, and stacks are not charged. Each is bounded. A result
   row was charged only after it had been written, which [we have mended](bugs/U15-result-row-is-charged-too-late.md).
 - A row of 200 MB that is on its way to the client is finished before a cancel is answered.

@@ -18,7 +18,8 @@ when its name was looked up.
 
 ## Fix
 
-A change of type makes the tests that `CREATE INDEX` makes, with PostgreSQL's errors.
+A change of type makes the tests that `CREATE INDEX` makes, with PostgreSQL's errors. Those tests at first let
+`char(n)` have `text_pattern_ops` and `varchar_pattern_ops`, which PostgreSQL does not.
 
 The other two are refused with 0A000, which `docs/sql.md` lists. The entries of an index on the whole row rest on
 all the columns, so it would have to be built again for each that is added or dropped. Such an index is rare, and
@@ -36,4 +37,4 @@ Adding or dropping a column under an index on the whole row now fails, where Pos
 
 ## Test
 
-`scripts/retyped_indexes.sql` and `schedules/whole_rows.txt`, in `crates/server/tests`.
+`scripts/retyped_indexes.sql`, `scripts/altering_tables.sql` and `schedules/whole_rows.txt`, in `crates/server/tests`.

@@ -102,6 +102,10 @@ impl Scalar {
         names(&self.expr, id)
     }
 
+    pub(crate) fn takes_whole_row(&self) -> bool {
+        self.expr.find(&Expr::is_whole_row).is_some()
+    }
+
     /// Converts the result; `None` if there is no such cast. A bare literal is still `unknown`
     /// until this is called.
     pub fn cast(

@@ -46,3 +46,4 @@ scripts!(hidden_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(rare_forms);
+scripts!(altering_tables);

@@ -12,7 +12,7 @@ use super::constraint::{self, Contents};
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
-use super::{column, drop, owner, stored, target, view};
+use super::{column, drop, owner, retype, stored, target, view};
 use crate::Context;
 use crate::catalog::{Oid, Relation, RelationKind};
 
@@ -32,10 +32,19 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     cx.claim(&cx.draft(oid)?, mode.unwrap_or(LockMode::AccessExclusive)).await?;
     cx.require_idle(&cx.draft(oid)?, "ALTER TABLE")?;
     commands.sort_by_key(|command| pass(command));
-    column::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
+    retype::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
     let before = cx.catalog.clone();
-    for command in commands {
-        Box::pin(apply(cx, oid, command)).await?;
+    let (early, late) = commands.split_at(commands.partition_point(|it| pass(it) < Pass::Rules));
+    let mut of_new_columns = Vec::new();
+    for together in early.chunk_by(|a, b| [pass(a), pass(b)] == [Pass::Types; 2]) {
+        Box::pin(apply(cx, oid, together, &mut of_new_columns)).await?;
+    }
+    if !of_new_columns.is_empty() {
+        let mut table = cx.draft(oid)?;
+        Box::pin(constraint::add_all(cx, &mut table, of_new_columns, Contents::Unknown)).await?;
+    }
+    for command in late {
+        Box::pin(apply(cx, oid, &[command], &mut Vec::new())).await?;
     }
     stored::follow_changes(cx, &before).await
 }
@@ -71,21 +80,47 @@ fn lock_mode(command: &AlterTableCmd) -> LockMode {
 }
 
 /// PostgreSQL runs one statement's commands in this order, and not as they are written.
-fn pass(command: &AlterTableCmd) -> u8 {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    Drops,
+    Types,
+    Columns,
+    Defaults,
+    NotNull,
+    Keys,
+    Rules,
+    Others,
+}
+
+fn pass(command: &AlterTableCmd) -> Pass {
     use AlterTableType::*;
+    let is_key = |it: &Constraint| {
+        matches!(it.contype(), ConstrType::ConstrPrimary | ConstrType::ConstrUnique)
+    };
     match command.subtype() {
-        AtColumnDefault if command.def.is_none() => 0,
-        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity | AtDropExpression => 0,
-        AtColumnDefault => 3,
-        AtAlterColumnType => 1,
-        AtAddColumn => 2,
-        AtSetNotNull => 4,
-        _ => 5,
+        AtColumnDefault if command.def.is_none() => Pass::Drops,
+        AtDropColumn | AtDropConstraint | AtDropNotNull | AtDropIdentity | AtDropExpression => {
+            Pass::Drops
+        }
+        AtAlterColumnType => Pass::Types,
+        AtAddColumn => Pass::Columns,
+        AtColumnDefault => Pass::Defaults,
+        AtSetNotNull => Pass::NotNull,
+        AtAddConstraint if constraint_of(command).is_some_and(is_key) => Pass::Keys,
+        AtAddConstraint | AtAddIdentity => Pass::Rules,
+        _ => Pass::Others,
     }
 }
 
-async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()> {
+/// Only changes of type come several at a time. `later` gets the constraints that must wait for keys.
+async fn apply(
+    cx: &mut Context,
+    oid: Oid,
+    commands: &[&AlterTableCmd],
+    later: &mut Vec<Constraint>,
+) -> Result<()> {
     use AlterTableType::*;
+    let command = commands[0];
     let mut table = cx.draft(oid)?;
     let name = command.name.as_str();
     if command.subtype() == AtChangeOwner {
@@ -107,7 +142,7 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
     }
     table_of(&table)?;
     match command.subtype() {
-        AtAddColumn => column::add(cx, &mut table, command).await?,
+        AtAddColumn => column::add(cx, &mut table, command, later).await?,
         AtDropColumn | AtDropConstraint => {
             let found = match command.subtype() {
                 AtDropColumn => target::column(&table, name),
@@ -126,7 +161,7 @@ async fn apply(cx: &mut Context, oid: Oid, command: &AlterTableCmd) -> Result<()
         AtSetStatistics => column::set_statistics(&mut table, command)?,
         AtSetOptions | AtResetOptions => column::set_options(&mut table, command)?,
         AtDropNotNull => column::drop_not_null(&mut table, name)?,
-        AtAlterColumnType => column::set_type(cx, &mut table, command).await?,
+        AtAlterColumnType => retype::set_types(cx, &mut table, commands).await?,
         AtAddIdentity => {
             column::add_identity(cx, &mut table, name, required(&constraint_of(command))?).await?;
         }

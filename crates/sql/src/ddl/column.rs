@@ -1,26 +1,21 @@
 //! The forms of `ALTER TABLE` that add or change one column.
 
-use ledgerline_engine::LockMode;
-use ledgerline_value::builtin::quote_ident;
-use ledgerline_value::{Coercion, Result, SqlError, Type, Value, Volatility, bail, error, row};
+use ledgerline_value::{Result, SqlError, Type, Value, Volatility, bail, error, row};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{AlterTableCmd, AlterTableType, ColumnDef, Constraint, Node};
+use pg_query::protobuf::{AlterTableCmd, AlterTableType, ColumnDef, ConstrType, Constraint, Node};
 
-use super::access::{column_of, table_mut, table_of};
+use super::access::{column_of, table_of};
 use super::constraint::{self, Contents};
-use super::dependency::{Item, dependents};
+use super::dependency::Item;
 use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, refuse, required, text_option};
-use super::table::{collation_of, column_type, complete_column, declare_column, identity_kind};
+use super::table::{complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
-use crate::bind::{bind_default, spell_stored};
-use crate::catalog::{
-    Collation, Column, ColumnId, ForeignKey, Identity, KeySource, Relation, StoredSql, View,
-};
-use crate::parse::{Mode, parse_expression};
-use crate::{Context, Scalar, validate_foreign_key};
+use crate::bind::bind_default;
+use crate::catalog::{Column, ColumnId, Identity, Relation, View};
+use crate::{Context, Scalar};
 
-fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
+pub(super) fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
     match &required(&command.def)?.node {
         Some(NodeEnum::ColumnDef(definition)) => Ok(definition),
         _ => Err(SqlError::internal("ALTER TABLE without a column's definition")),
@@ -31,10 +26,12 @@ fn described(table: &Relation, name: &str) -> String {
     format!("column \"{name}\" of relation \"{}\"", table.name)
 }
 
+/// Leaves its checks and foreign keys to `later`, as they may rest on what the statement has yet to add.
 pub(super) async fn add(
     cx: &mut Context,
     table: &mut Relation,
     command: &AlterTableCmd,
+    later: &mut Vec<Constraint>,
 ) -> Result<()> {
     let definition = definition_of(command)?;
     let name = &definition.colname;
@@ -45,10 +42,14 @@ pub(super) async fn add(
     index::refuse_if_on_whole_row(cx, table, None)?;
     let old = table.clone();
     let id = declare_column(cx, table, definition)?;
-    let constraints = complete_column(cx, table, id, definition).await?;
+    let mut constraints = complete_column(cx, table, id, definition).await?;
     cx.save(table.clone()).await?;
     fill_new_column(cx, &old, table, id).await?;
     cx.save(table.clone()).await?;
+    let waits = |it: &mut Constraint| {
+        matches!(it.contype(), ConstrType::ConstrCheck | ConstrType::ConstrForeign)
+    };
+    later.extend(constraints.extract_if(.., waits));
     constraint::add_all(cx, table, constraints, Contents::Unknown).await
 }
 
@@ -61,11 +62,11 @@ async fn fill_new_column(
     id: ColumnId,
 ) -> Result<()> {
     if table.columns[id].generated {
-        return rewrite::rewrite(cx, old, table, None).await;
+        return rewrite::rewrite(cx, old, table, &[]).await;
     }
     let default = Scalar::new(cx, &bind_default(cx, table, id)?, Vec::new());
     if default.volatility == Volatility::Volatile {
-        return rewrite::rewrite(cx, old, table, Some((id, &default))).await;
+        return rewrite::rewrite(cx, old, table, &[(id, default)]).await;
     }
     match default.eval(cx, &[]).await? {
         Value::Null if table.columns[id].not_null => verify_not_null(cx, table, id).await?,
@@ -148,7 +149,7 @@ pub(super) fn set_options(table: &mut Relation, command: &AlterTableCmd) -> Resu
 }
 
 /// Sums of floating-point numbers depend on their order, so only exact numbers may be commutative.
-fn confirm_may_commute(table: &Relation, id: ColumnId) -> Result<()> {
+pub(super) fn confirm_may_commute(table: &Relation, id: ColumnId) -> Result<()> {
     let Column { name, ty, commutative, .. } = &table.columns[id];
     if *commutative != Some(true) || ty.is_integer() || *ty == Type::Numeric {
         return Ok(());
@@ -168,217 +169,6 @@ pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
         bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
     }
     table.columns[id].not_null = false;
-    Ok(())
-}
-
-/// In PostgreSQL each `USING` of a statement sees the row as it was. Here they run one by one, so
-/// none may read what an earlier command has changed.
-pub(super) fn confirm_independent(
-    cx: &Context,
-    table: &Relation,
-    commands: &[&AlterTableCmd],
-) -> Result<()> {
-    let mut changed = Vec::new();
-    for command in commands {
-        let retypes = command.subtype() == AlterTableType::AtAlterColumnType;
-        if retypes && let Some(using) = &definition_of(command)?.raw_default {
-            let scalar = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
-            let is_stale = scalar.columns.iter().any(|id| changed.contains(id));
-            refuse(is_stale, "USING a column that the same statement changes")?;
-        }
-        if retypes || command.subtype() == AlterTableType::AtDropColumn {
-            changed.extend(table.column_id(&command.name));
-        }
-    }
-    Ok(())
-}
-
-pub(super) async fn set_type(
-    cx: &mut Context,
-    table: &mut Relation,
-    command: &AlterTableCmd,
-) -> Result<()> {
-    let (name, definition) = (&command.name, definition_of(command)?);
-    let id = column_of(table, name)?;
-    let (ty, typmod, serial) = column_type(cx, name, required(&definition.type_name)?)?;
-    if serial {
-        bail!(UNDEFINED_OBJECT, "type \"serial\" does not exist");
-    }
-    if table.columns[id].generated && definition.raw_default.is_some() {
-        bail!(
-            INVALID_COLUMN_DEFINITION,
-            "cannot specify USING when altering type of generated column"
-        );
-    }
-    for (dependent, _) in dependents(&cx.catalog, Item::Column(table.oid, id)) {
-        let user = match dependent {
-            Item::Relation(oid) if cx.draft(oid)?.definition().is_some() => "a view or rule",
-            Item::Trigger(..) => "a trigger definition",
-            Item::Column(..) => "a generated column",
-            _ => continue,
-        };
-        bail!(FEATURE_NOT_SUPPORTED, "cannot alter type of a column used by {user}");
-    }
-
-    let itself = parse_expression(&quote_ident(name))?;
-    let using = definition.raw_default.as_deref().unwrap_or(&itself);
-    let conversion = Scalar::compile_for_table(cx, using, Some(table), "transform expression")?;
-    let Some(conversion) = conversion.cast(cx, &ty, typmod, Coercion::Assignment)? else {
-        let error = error!(
-            DATATYPE_MISMATCH,
-            "column \"{name}\" cannot be cast automatically to type {ty}"
-        );
-        return Err(error.with_hint(format!("You might need to specify \"USING {name}::{ty}\".")));
-    };
-    pin_meanings(cx, table, id, &ty)?;
-    let old = table.clone();
-    let collation = collation_of(definition, &ty)?;
-    table.columns[id] = Column { ty: ty.clone(), typmod, collation, ..old.columns[id].clone() };
-    confirm_may_commute(table, id)?;
-    rebind_expressions(cx, table, id)?;
-    if table.columns[id].identity.is_some() {
-        let owned = required(&cx.catalog.sequence_of(table.oid, id))?.oid;
-        sequence::change(cx, owned, Some(ty), &[]).await?;
-    }
-    let rewrites = definition.raw_default.is_some()
-        || !keeps_its_bytes(&old.columns[id], &table.columns[id])
-        || old.indexes().flat_map(|index| index.expressions()).any(|e| e.columns.contains(&id));
-    if rewrites {
-        rewrite::rewrite(cx, &old, table, Some((id, &conversion))).await?;
-    }
-    cx.save(table.clone()).await?;
-    if !rewrites && old.columns[id].ty != table.columns[id].ty {
-        recheck_checks(cx, table, id).await?;
-    }
-    recheck_foreign_keys(cx, table, id, rewrites).await
-}
-
-/// The values are the same, but a check may make something else of them in their new type.
-async fn recheck_checks(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {
-    for check in &table_of(table)?.checks {
-        if check.validated && check.expression.columns.contains(&id) {
-            let validate =
-                async |cx: &mut Context| constraint::validate_check(cx, table, check).await;
-            cx.as_owner(table.owner, validate).await?;
-        }
-    }
-    Ok(())
-}
-
-/// PostgreSQL keeps the casts that a check or an index was given for the column's old type. Ours are
-/// stored as written, and could come to mean something else, so those casts are now written in.
-fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> Result<()> {
-    let old = table.clone();
-    let is_alike = match (&old.columns[id].ty, ty) {
-        (Type::Text | Type::Varchar, Type::Text | Type::Varchar) => true,
-        (from, to) => from == to,
-    };
-    for expression in table.expressions_mut().into_iter().filter(|it| it.columns.contains(&id)) {
-        match spell_stored(cx, &old, expression) {
-            Some(sql) => {
-                let StoredSql { sql, uses, .. } =
-                    stored::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
-                (expression.sql, expression.uses) = (sql, uses);
-            }
-            None if is_alike => {}
-            None => {
-                return Err(SqlError::unsupported(
-                    "changing the type of a column under this check or index",
-                )
-                .with_hint("Drop that first, and add it again afterwards, in one transaction."));
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Whether every value of `old` is stored just as it would be in `new`, and fits there.
-fn keeps_its_bytes(old: &Column, new: &Column) -> bool {
-    let no_tighter = new.typmod < 0 || (0..=new.typmod).contains(&old.typmod);
-    match (&old.ty, &new.ty) {
-        (Type::Text | Type::Varchar, Type::Text | Type::Varchar) => no_tighter,
-        (Type::Int2, Type::Int4 | Type::Int8) | (Type::Int4, Type::Int8) => true,
-        (a, b) => a == b && old.typmod == new.typmod,
-    }
-}
-
-/// Checks that what reads a column still makes sense with its new type.
-fn rebind_expressions(cx: &Context, table: &mut Relation, id: ColumnId) -> Result<()> {
-    let retyped = table.clone();
-    for expression in table.expressions_mut() {
-        let calls_a_routine = expression.uses.iter().any(|oid| cx.catalog.function(*oid).is_some());
-        if calls_a_routine && expression.columns.contains(&id) {
-            *expression = stored::choose_again(cx, expression, &retyped)?;
-        }
-    }
-    let column = &retyped.columns[id];
-    let rebind = |stored: &StoredSql| stored::rebind(cx, stored, (Some(&retyped), None));
-    if let Some(default) = column.default.as_ref().filter(|_| column.identity.is_none())
-        && rebind(default)?.cast(cx, &column.ty, -1, Coercion::Assignment)?.is_none()
-    {
-        let Column { name, ty, .. } = column;
-        bail!(
-            DATATYPE_MISMATCH,
-            "default for column \"{name}\" cannot be cast automatically to type {ty}"
-        );
-    }
-    let table = table_mut(table)?;
-    let predicates = table.all_indexes().filter_map(|index| index.predicate.as_ref());
-    for condition in table.checks.iter().map(|check| &check.expression).chain(predicates) {
-        stored::boolean(cx, rebind(condition)?, "CHECK")?;
-    }
-    for index in table.all_indexes_mut() {
-        if let Some(predicate) = index.predicate.as_ref().filter(|it| it.columns.contains(&id)) {
-            index::require_immutable(&rebind(predicate)?, "predicate")?;
-        }
-        for key in &mut index.keys {
-            key.ty = match &key.source {
-                KeySource::Column(id) => retyped.columns[*id].ty.clone(),
-                KeySource::Expression(expression) => {
-                    let scalar = rebind(expression)?;
-                    index::require_immutable(&scalar, "expression")?;
-                    scalar.ty
-                }
-            };
-        }
-        for key in &mut index.keys {
-            key.collation.take_if(|named| Collation::named(&[named.name()], &key.ty).is_err());
-            if let Some(class) = &key.operator_class {
-                index::check_pattern_class(class, &key.ty)?;
-            }
-        }
-        index::check_ordered(index)?;
-    }
-    Ok(())
-}
-
-async fn recheck_foreign_keys(
-    cx: &mut Context,
-    table: &Relation,
-    id: ColumnId,
-    values_changed: bool,
-) -> Result<()> {
-    let outgoing = table_of(table)?.foreign_keys.iter().filter(|key| key.columns.contains(&id));
-    let incoming = cx.catalog.references_to(table.oid).into_iter();
-    let incoming = incoming.filter(|key| key.parent_columns.contains(&id));
-    let keys: Vec<ForeignKey> = outgoing.chain(incoming).cloned().collect();
-    for key in keys {
-        // The checks that were put off hold values of the old type.
-        if values_changed && cx.exec.deferred.has_obligations_of(key.oid) {
-            let name = &table.name;
-            bail!(
-                OBJECT_IN_USE,
-                "cannot ALTER TABLE \"{name}\" because it has pending trigger events"
-            );
-        }
-        cx.lock_object(key.child, LockMode::ShareRowExclusive).await?;
-        cx.lock_object(key.parent, LockMode::ShareRowExclusive).await?;
-        let (child, parent) = (cx.draft(key.child)?, cx.draft(key.parent)?);
-        constraint::check_key_types(&key, &child, &parent)?;
-        if values_changed && key.validated {
-            validate_foreign_key(cx, &child, &parent, &key).await?;
-        }
-    }
     Ok(())
 }
 

@@ -187,7 +187,7 @@ async fn adopt_index(
     let old = table.clone();
     table_mut(table)?.indexes.remove(at);
     index::set_primary_key(table, index)?;
-    rewrite::rewrite(cx, &old, table, None).await
+    rewrite::rewrite(cx, &old, table, &[]).await
 }
 
 /// Whether no two rows can agree on this index's columns.

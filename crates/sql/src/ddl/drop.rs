@@ -329,7 +329,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
             if let Some(at) = table.indexes.iter().position(|index| index.oid == oid) {
                 cx.txn.drop_tree(table.indexes.remove(at).tree).await.sql()?;
             } else if table.primary_key.take_if(|key| key.oid == oid).is_some() {
-                rewrite::rewrite(cx, &old, relation, None).await?;
+                rewrite::rewrite(cx, &old, relation, &[]).await?;
             }
         }
         _ => {}

@@ -9,9 +9,8 @@ use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::{concurrently, rewrite, stored};
-use crate::bind::{bind_index, output_name};
+use crate::bind::output_name;
 use crate::catalog::{Collation, ColumnId, Index, IndexKey, KeySource, Relation};
-use crate::expr::Expr;
 use crate::parse::parse_expression;
 use crate::{Context, EngineResult, Scalar, build_index};
 
@@ -167,7 +166,8 @@ fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> 
 }
 
 pub(super) fn check_pattern_class(class: &str, ty: &Type) -> Result<()> {
-    if !matches!(ty, Type::Text | Type::Varchar | Type::BpChar) {
+    let is_padded = *ty == Type::BpChar && class == "bpchar_pattern_ops";
+    if !matches!(ty, Type::Text | Type::Varchar) && !is_padded {
         bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");
     }
     Ok(())
@@ -181,16 +181,14 @@ pub(super) fn refuse_if_on_whole_row(
     dropped: Option<ColumnId>,
 ) -> Result<()> {
     for index in table.indexes().filter(|index| index.expressions().next().is_some()) {
-        let bound = bind_index(cx, table, index)?;
-        let expressions: Vec<_> =
-            bound.keys.iter().map(|(key, _)| key).chain(&bound.predicate).collect();
+        let expressions = index.expressions().map(|it| stored::rebind(cx, it, (Some(table), None)));
+        let expressions = expressions.collect::<Result<Vec<_>>>()?;
         let names = |id| {
             index.include.contains(&id)
-                || expressions.iter().any(|it| Scalar::new(cx, it, Vec::new()).names_column(id))
+                || index.keys.iter().any(|key| key.column() == Some(id))
+                || expressions.iter().any(|it| it.names_column(id))
         };
-        if expressions.iter().any(|it| it.find(&Expr::is_whole_row).is_some())
-            && !dropped.is_some_and(names)
-        {
+        if expressions.iter().any(Scalar::takes_whole_row) && !dropped.is_some_and(names) {
             let what = format_args!(
                 "adding or dropping a column under \"{}\", an index on the whole row",
                 index.name
@@ -249,7 +247,7 @@ pub(super) async fn add(
         cx.require_free(table.schema, &name)?;
         if contents == Contents::Unknown {
             cx.lock_object(table.oid, LockMode::AccessExclusive).await?;
-            rewrite::rewrite(cx, &old, table, None).await?;
+            rewrite::rewrite(cx, &old, table, &[]).await?;
         }
     } else {
         cx.require_free(table.schema, &name)?;

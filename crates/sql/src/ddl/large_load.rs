@@ -96,6 +96,6 @@ pub(crate) async fn move_table(cx: &mut Context, table: Arc<Relation>) -> Result
 async fn rewrite_table(cx: &mut Context, oid: Oid) -> Result<()> {
     let old = cx.draft(oid)?;
     let mut new = old.clone();
-    cx.without_nested_ddl(async |cx| rewrite::rewrite(cx, &old, &mut new, None).await).await?;
+    cx.without_nested_ddl(async |cx| rewrite::rewrite(cx, &old, &mut new, &[]).await).await?;
     cx.save(new).await
 }

@@ -142,7 +142,7 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         cx.as_owner(old.owner, async |cx| build_index(cx, &old, index).await).await?;
     } else {
         indexes.iter_mut().for_each(|index| index.mark_valid());
-        rewrite::rewrite(cx, &old, &mut new, None).await?;
+        rewrite::rewrite(cx, &old, &mut new, &[]).await?;
     }
     cx.save(new).await
 }

@@ -28,6 +28,7 @@ mod old_snapshot;
 mod owner;
 mod pin;
 mod rename;
+mod retype;
 mod rewrite;
 mod role;
 mod schema;

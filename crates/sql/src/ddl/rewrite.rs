@@ -4,10 +4,9 @@ use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError};
 
 use super::access::{table_mut, table_of};
-use crate::bind::bind_stored;
+use super::stored;
 use crate::catalog::{ColumnId, Oid, Relation};
 use crate::exec::BATCH_ROWS;
-use crate::expr::Expr;
 use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
 
 /// What every row must satisfy.
@@ -75,14 +74,14 @@ pub(super) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
 /// Copies the rows of `old` into new trees, which `new` then names. Snapshots from before keep
 /// reading the old trees through the old catalog.
 ///
-/// The `computed` column, which may be new, gets the value of an expression over the old row. That
+/// Each `computed` column, which may be new, gets the value of an expression over the old row. That
 /// expression is the statement's own, so it runs as the current role. The table's indexes, checks
 /// and generated columns run as its owner.
 pub(super) async fn rewrite(
     cx: &mut Context,
     old: &Relation,
     new: &mut Relation,
-    computed: Option<(ColumnId, &Scalar)>,
+    computed: &[(ColumnId, Scalar)],
 ) -> Result<()> {
     let source = table_of(old)?.tree;
     renew_trees(cx, new).await?;
@@ -92,15 +91,12 @@ pub(super) async fn rewrite(
     new.columns.iter_mut().for_each(|column| column.missing = None);
     let mut checked = new.clone();
     // The rows have passed the old checks, and one that reads the clock might not pass them again.
-    // So only new checks are tested, and those that read the computed column.
+    // So only new checks are tested, and those that read a computed column.
     let mut tested = Vec::new();
     for check in table_of(new)?.checks.iter().filter(|check| check.validated) {
-        let is_affected = |id| -> Result<bool> {
-            Ok(check.expression.columns.contains(&id)
-                || bind_stored(cx, new, &check.expression)?.find(&Expr::is_whole_row).is_some())
-        };
         if !table_of(old)?.checks.contains(check)
-            || computed.map_or(Ok(false), |(id, _)| is_affected(id))?
+            || computed.iter().any(|(id, _)| check.expression.columns.contains(id))
+            || !computed.is_empty() && stored::takes_whole_row(cx, new, &check.expression)?
         {
             tested.push(check.clone());
         }
@@ -113,20 +109,19 @@ pub(super) async fn rewrite(
     let open = async |cx: &mut Context| TableWriter::for_rewrite(cx, &checked, &copied).await;
     let mut writer = cx.as_owner(old.owner, open).await?;
     let mut reader = TableReader::new(cx, old)?;
-    let mut state = computed.map(|(_, it)| it.start_rows(cx)).transpose()?.unwrap_or_default();
+    let states = computed.iter().map(|(_, it)| it.start_rows(cx));
+    let (mut states, mut values) = (states.collect::<Result<Vec<_>>>()?, Vec::new());
     let (mut old_rows, mut new_rows) = (Rows::default(), Rows::default());
     while reader.next(cx, &mut old_rows).await? {
         for row in 0..old_rows.len() {
             let row = old_rows.row_mut(row);
-            let mut computed = match computed {
-                Some((id, expression)) => {
-                    Some((id, expression.eval_row(cx, &mut state, row).await?))
-                }
-                None => None,
-            };
-            new_rows.push(copied.iter().map(|id| match &mut computed {
-                Some((column, value)) if column == id => std::mem::take(value),
-                _ => std::mem::take(&mut row[*id]),
+            values.clear();
+            for ((_, expression), state) in computed.iter().zip(&mut states) {
+                values.push(expression.eval_row(cx, state, row).await?);
+            }
+            new_rows.push(copied.iter().map(|id| {
+                let at = computed.iter().position(|(column, _)| column == id);
+                std::mem::take(at.map_or_else(|| &mut row[*id], |at| &mut values[at]))
             }));
             if !new_rows.has_room(BATCH_ROWS) {
                 insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;

@@ -110,14 +110,20 @@ fn store(
     Ok(stored)
 }
 
-/// Binds a stored expression as its readers will, whatever the session's search path holds.
+/// Binds a stored expression as its readers will, whatever the session's search path holds. It is
+/// only examined, so the current role need not be allowed to call its functions.
 pub(super) fn rebind(
     cx: &Context,
     stored: &StoredSql,
     (table, variables): (Option<&Relation>, Option<&dyn Variables>),
 ) -> Result<Scalar> {
-    let binder = Binder::new(cx, &[], variables).storing().for_stored_sql(&stored.uses);
+    let binder =
+        Binder::new(cx, &[], variables).storing().calling_anything().for_stored_sql(&stored.uses);
     Scalar::compile_over(cx, binder, &parse_expression(&stored.sql)?, table, "a stored expression")
+}
+
+pub(super) fn takes_whole_row(cx: &Context, table: &Relation, stored: &StoredSql) -> Result<bool> {
+    Ok(rebind(cx, stored, (Some(table), None))?.takes_whole_row())
 }
 
 /// Has each call of a user's function choose among its overloads again, as the types in `table` now are.
@@ -139,8 +145,13 @@ pub(super) fn choose_again(
         }
     }
     let (node, binder) = (parse_expression(&stored.sql)?, Binder::new(cx, &[], None).trusted());
-    let scalar =
-        Scalar::compile_over(cx, binder.storing(), &node, Some(table), "a stored expression")?;
+    let scalar = Scalar::compile_over(
+        cx,
+        binder.storing().calling_anything(),
+        &node,
+        Some(table),
+        "a stored expression",
+    )?;
     expression(cx, &node, &scalar, Some(table))
 }
 

@@ -79,10 +79,6 @@ impl Deferred {
         self.timing.clone_from(&mark.timing);
     }
 
-    pub fn has_obligations_of(&self, key: Oid) -> bool {
-        self.pending().any(|entry| matches!(&entry.check, Check::Key(it) if it.constraint == key))
-    }
-
     pub fn has_pending_on(&self, table: Oid) -> bool {
         self.pending().any(|entry| entry.table == table)
     }
