@@ -154,6 +154,22 @@ async fn a_dump_keeps_a_column_commutative() {
 }
 
 #[tokio::test]
+async fn a_dump_restores_bound_bodies_that_upsert() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let create = "CREATE TABLE t (id int PRIMARY KEY);
+        CREATE PROCEDURE named() BEGIN ATOMIC
+            INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT t_pkey DO NOTHING; END;
+        CREATE PROCEDURE inferred() BEGIN ATOMIC
+            INSERT INTO t VALUES (1) ON CONFLICT (id) DO NOTHING; END";
+    succeed(cluster.psql().args(["-c", create])).await;
+    let path = cluster.site.path("dump.sql");
+    std::fs::write(&path, dump(&cluster.dsn, &[]).await).unwrap();
+    succeed(cluster.psql().args(["-c", "DROP TABLE t CASCADE"])).await;
+    succeed(&mut strict_psql(&cluster.dsn, &path)).await;
+    succeed(cluster.psql().args(["-c", "CALL named(); CALL inferred()"])).await;
+}
+
+#[tokio::test]
 async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
     let pair = Pair::start().await;
     let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);

@@ -479,6 +479,9 @@ impl Binder<'_> {
         if !name.is_empty() {
             let index =
                 relation.indexes().find(|index| index.name == *name && index.constraint.is_some());
+            if let Some(index) = index.filter(|_| self.choices().is_some()) {
+                self.note_use(index.oid);
+            }
             return index.map(|index| vec![index.tree]).ok_or_else(|| {
                 error!(
                     UNDEFINED_OBJECT,
@@ -507,7 +510,8 @@ impl Binder<'_> {
                 && index.predicate.iter().all(|term| implies(self.cx, &terms, term))
         };
         let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
-        if arbiters.is_empty() {
+        // A dump makes a routine before the indexes that its body will find when it runs.
+        if arbiters.is_empty() && self.found.references.is_none() {
             bail!(
                 INVALID_COLUMN_REFERENCE,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"

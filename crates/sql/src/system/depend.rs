@@ -47,13 +47,14 @@ fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'stati
     };
     let mut kind = if edge.link == Link::Automatic { "a" } else { "n" };
     let relation = edge.dependent.relation().and_then(|oid| catalog.relation(oid));
+    if let (Item::Relation(_) | Item::Function(_), Item::Index(_, key)) = (edge.dependent, edge.on)
+    {
+        to = catalog.index(key)?.1.constraint.map_or(to, |oid| (PG_CONSTRAINT, oid, 0));
+    }
     match (edge.dependent, edge.on, relation) {
         (_, Item::Schema(_), _) | (_, _, None) => {}
         (Item::Relation(oid), _, Some(view)) if view.definition().is_some() => {
             from = (PG_REWRITE, oid, 0);
-            if let Item::Index(_, key) = edge.on {
-                to = catalog.index(key)?.1.constraint.map_or(to, |oid| (PG_CONSTRAINT, oid, 0));
-            }
         }
         (Item::Relation(_), _, Some(it)) if catalog.is_identity_sequence(it) => kind = "i",
         (Item::Column(..), Item::Relation(_) | Item::Column(..), _) => return None,
