@@ -10,8 +10,12 @@ a valid index.
 
 ## Fix
 A key that is too long has no entry to delete. Nor has a row of an invalid index whose expression or predicate gives a
-data exception, since those are immutable. An error from a user's function still fails the write, as it cannot be passed
-over without a savepoint; `docs/sql.md` says so.
+data exception, since those are immutable. The same holds of a user's function, and of its plain `RAISE`. It runs under a savepoint, as
+if in an exception block. Any other error may be the moment's or the role's, and the row may then have an entry, so that still fails
+the write; `docs/sql.md` says so.
+
+## Cost
+A savepoint for each old row's entry in an invalid index that calls a user's function.
 
 ## Test
-The last two schedules of `concurrent_builds.txt`, whose names end in `can-be-mended`.
+The three schedules of `concurrent_builds.txt`, whose names end in `can-be-mended`.

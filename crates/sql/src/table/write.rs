@@ -265,9 +265,9 @@ impl Target {
         for index in self.indexes.iter().filter(|index| !done.contains(&index.tree)) {
             let (mut was, mut is) = (Entry::Absent, Entry::Absent);
             if let Some(old) = old {
-                was = match index.entry(run, old, old_key, old_entry).await {
-                    Err(error) if index.has_no_entry_after(&error) => Entry::Absent,
-                    entry => entry?,
+                was = match index.complete {
+                    true => index.entry(run, old, old_key, old_entry).await?,
+                    false => Box::pin(index.possible_entry(run, old, old_key, old_entry)).await?,
                 };
             }
             if let Some(new) = new {
@@ -442,12 +442,31 @@ impl IndexRule {
         Ok(Entry::Plain)
     }
 
-    /// Whether an error in computing a stored row's entry only shows that the row never got one. Such a
-    /// row fails a concurrent build, and must then be mended. A routine's error cannot be passed over.
-    #[cold]
-    fn has_no_entry_after(&self, error: &SqlError) -> bool {
+    /// A stored row's entry in an index that is not complete. Its expressions are immutable, so a row
+    /// that they reject never got one. Such a row fails a concurrent build, and must then be mended.
+    async fn possible_entry(
+        &self,
+        run: &mut Run<'_>,
+        row: &[Value],
+        row_key: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<Entry> {
         let mut parts = self.keys.iter().map(|(expr, _)| expr).chain(&self.predicate);
-        !self.complete && error.state.is_within(state::DATA_EXCEPTION) && parts.all(|it| !it.waits)
+        // As in an exception handler, whatever a routine did before it failed must be undone.
+        let start = parts.any(|it| it.waits).then(|| (run.cx.savepoint(), run.cx.cursor_mark()));
+        let rejects_row = |error: &SqlError| {
+            error.state.is_within(state::DATA_EXCEPTION) || error.state == state::RAISE_EXCEPTION
+        };
+        match self.entry(run, row, row_key, out).await {
+            Err(error) if rejects_row(&error) => {
+                if let Some((savepoint, cursors)) = start {
+                    run.cx.close_adopted_cursors(cursors);
+                    run.cx.return_to(&savepoint);
+                }
+                Ok(Entry::Absent)
+            }
+            entry => entry,
+        }
     }
 
     pub(super) async fn values(&self, run: &mut Run<'_>, row: &[Value]) -> Result<Vec<Value>> {
