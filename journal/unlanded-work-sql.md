@@ -17,7 +17,7 @@ reading of its changes to those crates, and from playing its schedules on this c
 | `jsonb_pretty`, arrays of numbers, long names and `search_path` took gigabytes, and savepoints were not charged. The entry has cases that the commit did not mend, too. | [X8 and U8](bugs/X8-U8-memory-outside-the-budget.md) |
 | `position` in a `bytea`, long templates, JSON, the text of arrays and sorts ignored a cancel. The same holds of this entry. | [X9 and U9](bugs/X9-U9-statements-that-cannot-be-stopped.md) |
 | One sort could fill the disk. | [U7](bugs/U7-one-sort-fills-the-disk.md) |
-| An upsert did not keep `FOR KEY SHARE` out. (A plain update that waits to change a key can still deadlock with that lock: its fix was undone.) | [U13](bugs/U13-locks-for-a-change-of-key.md) |
+| An upsert did not keep `FOR KEY SHARE` out. (An update that waits to change a key by a function can still deadlock with that lock: its fix was undone.) | [U13](bugs/U13-locks-for-a-change-of-key.md) |
 | A rewrite tested checks on other columns. That commit's mend also skipped checks on the whole row, and ours does not. | [U3](bugs/U3-rewrite-tests-unrelated-checks.md) |
 | `strict_multi_assignment` ignored `:=`. | [U4](bugs/U4-strict-multi-assignment-ignores-assignments.md) |
 | An indexed value and a primary key that fit only apart failed with `54000`. That commit stored long keys, which is a feature. We now refuse with `0A000`. | [U14](bugs/U14-long-value-beside-a-long-primary-key.md) |

@@ -1,4 +1,4 @@
-# U13: an upsert took the lock for a change of key too late
+# U12 and U13: an update or an upsert took the lock for a change of key too late
 
 ## How it showed
 An upsert that assigned a key its own value did not keep out `FOR KEY SHARE`, as it does in PostgreSQL. One that waited for
@@ -13,7 +13,10 @@ weaker while it waited.
 The lock of an upsert, or of an update with a `BEFORE` trigger, goes by the assigned columns, as in PostgreSQL. The
 generated schedules lose their allowance for that difference.
 
-Other updates still keep the weaker lock while they wait, and can deadlock where PostgreSQL does not. Freeing it was
+Other updates, and `MERGE`, compute the new row from the snapshot's first, and ask for the stronger lock at once if a key would
+change (`sql/src/exec/key_change.rs`, U12). No lock is ever freed. That needs assignments and checks that can be evaluated twice.
+
+Those with a subquery or a function still keep the weaker lock while they wait, and can deadlock where PostgreSQL does not. Freeing it was
 tried and undone, because functions in the assignments run under that lock, and it twice freed one that they relied on:
 
 - A large transaction locks rising keys as a run, which is cut back by stamp. The cut freed the key of a row that a
@@ -23,6 +26,7 @@ tried and undone, because functions in the assignments run under that lock, and 
 
 ## Cost
 An upsert that assigns a key now waits for open transactions that have added children to the row, as in PostgreSQL.
+An update that assigns a column of a key reads each row, and computes its assignments, once more.
 
 ## Test
-The schedules at the end of `key_changes.txt`. The last two show the locks that must not be freed.
+The schedules at the end of `key_changes.txt`. The two with a function `f` in the assignment show the locks that must not be freed.

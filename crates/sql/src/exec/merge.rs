@@ -69,10 +69,12 @@ impl Writer<'_> {
         let Some((mut step, mut target)) = merge.choose(run, true, old).await? else {
             return Ok(true);
         };
+        let assignments = if let MergeStep::Update(it) = step { Some(it) } else { None };
+        let lock = target.lock_for(run, assignments, key, &old[target.layout.width..]).await?;
         let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
         key.clone_into(&mut writing.key);
         let (txn, key) = (&mut run.cx.txn, &mut writing.key);
-        let found = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+        let found = txn.follow_and_lock(snapshot, layout.tree, key, lock, Wait::Block);
         let value = match found.await.sql()? {
             Followed::Locked(value) => value,
             Followed::Gone => return Ok(false),

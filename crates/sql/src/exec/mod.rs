@@ -24,6 +24,7 @@ mod evaluate;
 mod expand;
 mod increment;
 mod join;
+mod key_change;
 mod key_table;
 mod lock;
 mod memory;

@@ -312,6 +312,7 @@ impl<'a> Writer<'a> {
                 return Ok(());
             }
         }
+        let lock = target.lock_for(run, change.assignments.as_ref(), &writing.key, &[]).await?;
         let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &writing.key);
         if txn.wrote_since(snapshot, layout.tree, key) {
             if seen.is_some() || txn.get(snapshot, layout.tree, key).await.sql()?.is_some() {
@@ -319,7 +320,7 @@ impl<'a> Writer<'a> {
             }
             return Ok(());
         }
-        let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, target.lock, Wait::Block);
+        let locked = txn.lock_row_of(Some(snapshot), layout.tree, key, lock, Wait::Block);
         let mut value = locked.await.sql()?;
         if value.is_none() && txn.may_have_moved_rows(snapshot, layout.tree) {
             value = Box::pin(lock_if_returned(run, target, key)).await?;
@@ -368,8 +369,9 @@ impl<'a> Writer<'a> {
                 }
             }
             let Scratch { writing, old, .. } = self.scratch;
+            let lock = target.lock_for(run, change.assignments.as_ref(), key, others).await?;
             let (txn, snapshot, key) = (&mut run.cx.txn, run.state.snapshot(), &mut writing.key);
-            let newest = txn.follow_and_lock(snapshot, layout.tree, key, target.lock, Wait::Block);
+            let newest = txn.follow_and_lock(snapshot, layout.tree, key, lock, Wait::Block);
             let value = match newest.await.sql()? {
                 Followed::Locked(value) => value,
                 // A join may find a row twice, and only the first finding counts.

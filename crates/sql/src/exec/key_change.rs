@@ -1,0 +1,66 @@
+//! Choosing an update's row lock before it waits.
+//!
+//! A change of a key must wait for those who hold `FOR KEY SHARE`. If it held the weaker lock
+//! meanwhile, it would deadlock with a holder that goes on to update the row. So, as in PostgreSQL, the
+//! snapshot's row decides which lock is asked for. That is only a forecast: the write itself still
+//! takes the stronger lock if it finds that a key changes.
+
+use ledgerline_engine::RowLock;
+use ledgerline_value::{Result, Value};
+
+use super::Run;
+use crate::EngineResult;
+use crate::logical::Assignments;
+use crate::table::Target;
+
+impl Target {
+    /// The lock for the row at `key`. `others` are the columns of other tables that follow the row's own.
+    #[inline]
+    pub(super) async fn lock_for(
+        &self,
+        run: &mut Run<'_>,
+        assignments: Option<&Assignments>,
+        key: &[u8],
+        others: &[Value],
+    ) -> Result<RowLock> {
+        if let Some(assignments) = assignments
+            && self.assigns_key
+            && self.lock != RowLock::Update
+            && Box::pin(self.would_change_key(run, assignments, key, others)).await?
+        {
+            return Ok(RowLock::Update);
+        }
+        Ok(self.lock)
+    }
+
+    async fn would_change_key(
+        &self,
+        run: &mut Run<'_>,
+        assignments: &Assignments,
+        key: &[u8],
+        others: &[Value],
+    ) -> Result<bool> {
+        // A function or a subquery may have effects, so it must run only once, under the lock.
+        let mut exprs = (assignments.iter().chain(&self.generated).map(|(_, value)| value))
+            .chain(self.checks.iter().map(|(_, condition)| condition));
+        if exprs.any(|expr| expr.waits) {
+            return Ok(false);
+        }
+        let seen = run.cx.txn.get(run.state.snapshot(), self.layout.tree, key).await.sql()?;
+        let Some(seen) = seen else { return Ok(false) };
+        let mut old = vec![Value::Null; self.layout.width];
+        self.layout.decode(key, &seen, &mut old)?;
+        let mut new = old.clone();
+        old.extend_from_slice(others);
+        // A row that fails is left to the update itself, which may find a newer one that does not.
+        for (id, value) in assignments {
+            let Ok(value) = value.eval(&run.scope(&old)) else { return Ok(false) };
+            new[*id] = value;
+        }
+        if self.prepare_at_once(run, &mut new).is_err() {
+            return Ok(false);
+        }
+        let unique = self.relation.indexes().filter_map(|index| index.candidate_key()).flatten();
+        Ok(self.layout.key.iter().copied().chain(unique).any(|id| old[id] != new[id]))
+    }
+}
