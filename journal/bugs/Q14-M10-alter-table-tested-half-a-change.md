@@ -18,6 +18,8 @@ Checks on the whole row are set aside until the table is saved, and are then bou
 those of new columns included. A table with deferred checks of its own cannot be altered at all, so any that remain hold values of the other
 table's types, and that refusal is gone. Examining an expression needs no `EXECUTE`.
 
+U17's reproducer makes the parent `numeric` under an `integer` child. It now gets `0A000`, as any such foreign key does.
+
 `ADD PRIMARY KEY` rewrites the table, so it still fails with `23505` while a failed concurrent build has left an invalid unique index.
 Drop that index first.
 
