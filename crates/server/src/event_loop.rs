@@ -3,7 +3,7 @@
 //! A task may compute for a minute without yielding, and no thread can be interrupted safely. So
 //! the loop's queue, sockets and timers belong to no thread, and none of them is locked while a task
 //! is polled. If a poll lasts too long, the watchdog gives the loop to another thread. The first
-//! finishes its poll in its own time, and then waits as a spare.
+//! finishes its poll, taking turns with its like (`crowd.rs`), and then waits as a spare.
 //!
 //! Tokio's schedulers cannot be taken from a thread in this way. Tokio therefore only watches the
 //! sockets and timers, between polls, and the queue is ours.
@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use ledgerline_sql::STACK_BYTES;
+use ledgerline_value::pause::Pausable;
 use parking_lot::{Condvar, Mutex};
 use slab::Slab;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -35,6 +36,8 @@ const POLLS_BETWEEN_EVENTS: usize = 61;
 const MAX_QUEUE_JUMPS: u8 = 3;
 /// A spare thread keeps its compiled statements, so it is worth keeping for a while.
 const SPARE_LIFETIME: Duration = Duration::from_secs(10);
+/// For sorts and for hashing passwords. More of those wait, or they would crowd out the log's threads.
+const MAX_BLOCKING_THREADS: usize = 4;
 
 thread_local! {
     /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
@@ -79,6 +82,8 @@ struct Queue {
 struct Spares {
     /// Threads that will take the loop if it is vacant, including those that are still starting.
     count: usize,
+    /// The thread that has the loop.
+    holder: Option<Arc<Pausable>>,
     is_vacant: bool,
     is_closed: bool,
 }
@@ -90,6 +95,7 @@ impl EventLoop {
     pub fn start(name: &'static str, alarm: Arc<Alarm>) -> io::Result<Arc<EventLoop>> {
         let mut reactor = Builder::new_current_thread();
         reactor.thread_name(name).thread_stack_size(STACK_BYTES).enable_all();
+        reactor.max_blocking_threads(MAX_BLOCKING_THREADS);
         reactor.on_thread_park(|| IS_PARKED.set(true)).on_thread_unpark(|| {
             IS_PARKED.set(false);
             if let Some(sleeper) = WAKE_ON_UNPARK.take() {
@@ -172,6 +178,8 @@ impl EventLoop {
         }
         self.overrunning.fetch_add(1, SeqCst);
         if self.turn.compare_exchange(turn, turn + 1, SeqCst, Relaxed).is_ok() {
+            let holder = spares.holder.take().expect("a thread was polling");
+            self.alarm.crowd.lock().enter(holder);
             spares.is_vacant = true;
             self.vacancy.notify_one();
         } else {
@@ -218,7 +226,9 @@ impl EventLoop {
             event_loop.cpu.add_this_thread();
             while event_loop.wait_for_vacancy() {
                 event_loop.run();
+                // A hand-over holds this lock until it has put the thread in the crowd.
                 event_loop.spares.lock().count += 1;
+                event_loop.alarm.crowd.lock().leave(&Pausable::this_thread());
             }
         })?;
         spares.count += 1;
@@ -235,6 +245,9 @@ impl EventLoop {
             drop(spares);
             self.drop_queued_tasks();
             return false;
+        }
+        if spares.is_vacant {
+            spares.holder = Some(Pausable::this_thread());
         }
         std::mem::take(&mut spares.is_vacant)
     }

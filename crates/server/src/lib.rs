@@ -6,6 +6,7 @@ mod client;
 mod config;
 mod connection;
 mod cpu_time;
+mod crowd;
 mod event_loop;
 mod gate;
 mod listener;

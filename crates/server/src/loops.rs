@@ -64,7 +64,7 @@ pub fn start(count: usize, node: Arc<Node>) -> io::Result<(Threads, Loops)> {
             threads.loops.push(EventLoop::start(name, threads.alarm.clone())?);
         }
     }
-    watchdog::start(threads.loops.clone(), threads.alarm.clone(), node)?;
+    watchdog::start(threads.loops.clone(), threads.alarm.clone(), node, count)?;
     let (fast, slow) = threads.loops.split_at(count);
     let with_counters =
         |events: &Arc<EventLoop>| Loop { events: events.clone(), counters: Counters::default() };

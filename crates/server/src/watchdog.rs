@@ -8,7 +8,9 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use ledgerline_sql::session::Node;
+use parking_lot::Mutex;
 
+use crate::crowd::Crowd;
 use crate::event_loop::EventLoop;
 
 /// A poll that is seen at two ticks in a row loses its loop, so others wait one to two of these.
@@ -16,9 +18,10 @@ const TICK: Duration = Duration::from_millis(2);
 /// A statement that does not yield cannot watch its own timeout. It is looked at once in this many.
 const TICKS_BETWEEN_TIMEOUTS: u64 = 5;
 
-/// Lets the watchdog sleep while the server is idle.
+/// What the loops share with the watchdog, which sleeps while the server is idle.
 #[derive(Default)]
 pub struct Alarm {
+    pub crowd: Mutex<Crowd>,
     is_asleep: AtomicBool,
     is_closed: AtomicBool,
     watchdog: OnceLock<Thread>,
@@ -45,15 +48,22 @@ impl Alarm {
     }
 }
 
-pub fn start(loops: Vec<Arc<EventLoop>>, alarm: Arc<Alarm>, node: Arc<Node>) -> io::Result<()> {
+/// Of the threads that have lost their loops, `places` compute at a time.
+pub fn start(
+    loops: Vec<Arc<EventLoop>>,
+    alarm: Arc<Alarm>,
+    node: Arc<Node>,
+    places: usize,
+) -> io::Result<()> {
     let watchdog = move || {
         alarm.watchdog.get_or_init(thread::current);
-        watch(&loops, &alarm, &node);
+        watch(&loops, &alarm, &node, places);
+        alarm.crowd.lock().disperse();
     };
     thread::Builder::new().name("sql-watchdog".into()).spawn(watchdog).map(drop)
 }
 
-fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node) {
+fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node, places: usize) {
     let mut seen = vec![0; loops.len()];
     for tick in 0.. {
         if alarm.is_closed.load(SeqCst) {
@@ -73,8 +83,10 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node) {
             }
         }
         if loops.iter().any(|it| it.is_overrun()) {
+            alarm.crowd.lock().tick(places);
             if tick % TICKS_BETWEEN_TIMEOUTS == 0 {
                 node.time_out_overdue_statements();
+                alarm.crowd.lock().wake_interrupted();
             }
         } else if is_idle {
             alarm.is_asleep.store(true, SeqCst);

@@ -11,22 +11,26 @@
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use ledgerline_memory::{Account, Exhausted, meter};
 
-use crate::{Result, SqlError, error};
+use crate::{Result, SqlError, error, pause};
 
-/// A cancelled thread runs on to its next checkpoint or its end. While there are this many no more
-/// are started, or a client could pile them up. Each of the others has a session waiting for it.
+/// A cancelled thread runs on to its next checkpoint or its end. While there are this many a cancel
+/// waits for that, or a client could pile them up. Each of the others has a session waiting for it.
 const MAX_ABANDONED_THREADS: usize = 8;
 const BACKGROUND_POLL: Duration = Duration::from_millis(5);
+const LOWEST_PRIORITY: i32 = 19;
 
 static ABANDONED_THREADS: AtomicUsize = AtomicUsize::new(0);
+static UNPAUSABLE_CALLS: AtomicUsize = AtomicUsize::new(0);
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 thread_local! {
     /// The flag of the session that this thread is serving.
@@ -78,6 +82,7 @@ impl Watch {
 /// [`interruptible`].
 #[inline]
 pub fn checkpoint() {
+    wait_while_paused();
     if is_requested() {
         unwind(Interrupted::Cancelled);
     }
@@ -85,6 +90,13 @@ pub fn checkpoint() {
         && let Err(exhausted) = meter::pay(0)
     {
         unwind(Interrupted::OutOfMemory(exhausted));
+    }
+}
+
+#[inline]
+fn wait_while_paused() {
+    if pause::is_asked() && IS_INTERRUPTIBLE.get() {
+        pause::wait(FLAG.with_borrow(Clone::clone));
     }
 }
 
@@ -141,7 +153,7 @@ pub fn in_background<T: Send + 'static>(
     stack_bytes: usize,
     call: impl FnOnce() -> T + Clone + Send + 'static,
 ) -> T {
-    if IS_BACKGROUND.get() || ABANDONED_THREADS.load(Relaxed) >= MAX_ABANDONED_THREADS {
+    if IS_BACKGROUND.get() {
         return call();
     }
     let (sender, receiver) = mpsc::channel();
@@ -154,7 +166,7 @@ pub fn in_background<T: Send + 'static>(
         let task = own_task;
         IS_BACKGROUND.set(true);
         IS_INTERRUPTIBLE.set(is_interruptible);
-        let mut watch = Watch { flag: Some(task.is_abandoned.clone()), account };
+        let mut watch = Watch { flag: Some(task.is_cancelled.clone()), account };
         meter::start();
         let outcome = watch.during(|| catch_unwind(AssertUnwindSafe(|| meter::measure(copy))));
         meter::stop();
@@ -173,24 +185,55 @@ pub fn in_background<T: Send + 'static>(
             }
             Ok(Err(cause)) => resume_unwind(cause),
             Err(RecvTimeoutError::Timeout) if is_requested() && is_interruptible => {
-                task.abandon();
-                unwind(Interrupted::Cancelled);
+                task.is_cancelled.store(1, Relaxed);
+                if ABANDONED_THREADS.load(Relaxed) < MAX_ABANDONED_THREADS {
+                    task.abandon();
+                    unwind(Interrupted::Cancelled);
+                }
+                // The interrupt would end this wait at once.
+                if pause::is_asked() {
+                    pause::wait(None);
+                }
             }
-            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Timeout) => wait_while_paused(),
             Err(RecvTimeoutError::Disconnected) => unreachable!("the thread always answers"),
         }
     }
 }
 
+/// Like [`in_background`], for a call that has no checkpoint and may take hours. Nothing can pause such
+/// calls, so those that outnumber the cores get only the time that no other thread wants.
+pub fn in_background_unpausable<T: Send + 'static>(
+    stack_bytes: usize,
+    call: impl FnOnce() -> T + Clone + Send + 'static,
+) -> T {
+    struct Counted;
+    impl Drop for Counted {
+        fn drop(&mut self) {
+            UNPAUSABLE_CALLS.fetch_sub(1, Relaxed);
+        }
+    }
+    in_background(stack_bytes, move || {
+        let (others, _counted) = (UNPAUSABLE_CALLS.fetch_add(1, Relaxed), Counted);
+        // A priority cannot be raised again, but a background thread ends with its call.
+        if others >= *CORES && IS_BACKGROUND.get() {
+            let thread = Some(rustix::thread::gettid());
+            rustix::process::setpriority_process(thread, LOWEST_PRIORITY).ok();
+        }
+        call()
+    })
+}
+
 /// Shared by a background thread and its caller. Once abandoned, it is counted until both are done.
 #[derive(Default)]
 struct Task {
-    is_abandoned: Arc<AtomicU8>,
+    is_cancelled: Arc<AtomicU8>,
+    is_abandoned: AtomicBool,
 }
 
 impl Task {
     fn abandon(&self) {
-        if self.is_abandoned.swap(1, Relaxed) == 0 {
+        if !self.is_abandoned.swap(true, Relaxed) {
             ABANDONED_THREADS.fetch_add(1, Relaxed);
         }
     }
@@ -198,7 +241,7 @@ impl Task {
 
 impl Drop for Task {
     fn drop(&mut self) {
-        if self.is_abandoned.load(Relaxed) != 0 {
+        if self.is_abandoned.load(Relaxed) {
             ABANDONED_THREADS.fetch_sub(1, Relaxed);
         }
     }

@@ -16,6 +16,7 @@ pub mod interrupt;
 pub mod json;
 pub mod key;
 mod numeric;
+pub mod pause;
 mod resolve;
 pub mod row;
 pub mod state;

@@ -7,6 +7,7 @@ mod bad_input;
 mod clients;
 mod commands;
 mod console;
+mod crowds;
 mod differential;
 mod doors;
 mod failover;

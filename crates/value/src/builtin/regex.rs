@@ -13,7 +13,7 @@ use regex_automata::util::syntax;
 use regex_automata::{Input, MatchKind, meta};
 
 use super::regex_choice::{self, Chooser, Greed, Part, Repeat, Token};
-use crate::interrupt::{checkpoint, in_background};
+use crate::interrupt::{checkpoint, in_background_unpausable};
 use crate::{Result, SqlError, bail, error};
 
 const CACHED_PER_THREAD: usize = 32;
@@ -111,7 +111,7 @@ impl Regex {
             return self.leftmost.is_match(text);
         }
         let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
-        in_background(SEARCH_STACK_BYTES, move || regex.is_match(&*text))
+        in_background_unpausable(SEARCH_STACK_BYTES, move || regex.is_match(&*text))
     }
 
     /// Where the first match starts.
@@ -120,7 +120,9 @@ impl Regex {
             return self.leftmost.find(text).map(|found| found.start());
         }
         let (regex, text) = (self.leftmost.clone(), Arc::<str>::from(text));
-        in_background(SEARCH_STACK_BYTES, move || regex.find(&*text).map(|found| found.start()))
+        in_background_unpausable(SEARCH_STACK_BYTES, move || {
+            regex.find(&*text).map(|found| found.start())
+        })
     }
 
     /// One after another. An empty match may come just after another.
