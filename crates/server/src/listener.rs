@@ -1,4 +1,4 @@
-//! Accepting connections, and giving each to an event loop.
+//! Accepting connections, and giving each to an event loop for its login.
 
 use std::io;
 use std::net::SocketAddr;
@@ -45,11 +45,15 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
         };
         let place = lobby.enter(peer.ip());
         let (seat, shared) = (shared.loops.seating.seat_for_login(), shared.clone());
-        seat.events.clone().spawn(async move {
+        shared.loops.logins.emptiest().spawn(async move {
             let tuned = stream
                 .set_nodelay(true)
                 .and_then(|()| SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE));
-            if let Ok(stream) = tuned.and_then(|()| TcpStream::from_std(stream)) {
+            let watched_by_its_seat = |()| {
+                let _inside = seat.events.handle().enter();
+                TcpStream::from_std(stream)
+            };
+            if let Ok(stream) = tuned.and_then(watched_by_its_seat) {
                 connection::serve(stream, peer, place, &shared, &seat).await;
             }
         });

@@ -1,4 +1,5 @@
-//! The threads that run connections: one event loop each, and a slow lane for long statements.
+//! The threads that run connections: one event loop each, a slow lane for long statements, and a lane
+//! for logins.
 
 use std::future::poll_fn;
 use std::io;
@@ -31,7 +32,9 @@ pub struct Threads {
 
 pub struct Loops {
     pub seating: Arc<Seating>,
-    pub slow_lane: SlowLane,
+    pub slow_lane: Lane,
+    /// For all that a stranger can cause, so that no statement queues behind a flood of handshakes.
+    pub logins: Lane,
     /// For accepting, and for other chores that no request may hold up.
     pub chores: Handle,
 }
@@ -39,10 +42,10 @@ pub struct Loops {
 /// Threads that steal no work from each other: a request that yields would otherwise go on, nearly
 /// every time, on a core whose caches know nothing of it.
 #[derive(Clone)]
-pub struct SlowLane(Arc<[Arc<EventLoop>]>);
+pub struct Lane(Arc<[Arc<EventLoop>]>);
 
-impl SlowLane {
-    fn emptiest(&self) -> Arc<EventLoop> {
+impl Lane {
+    pub fn emptiest(&self) -> Arc<EventLoop> {
         let emptiest = self.0.iter().min_by_key(|event_loop| event_loop.task_count());
         emptiest.expect("there is at least one loop").clone()
     }
@@ -59,23 +62,24 @@ pub struct Odometer(AtomicU32);
 
 pub fn start(count: usize, node: Arc<Node>) -> io::Result<(Threads, Loops)> {
     let mut threads = Threads::default();
-    for name in ["sql", "sql-slow"] {
+    for (name, count) in [("sql", count), ("sql-slow", count), ("sql-login", count.div_ceil(2))] {
         for _ in 0..count {
             threads.loops.push(EventLoop::start(name, threads.alarm.clone())?);
         }
     }
     watchdog::start(threads.loops.clone(), threads.alarm.clone(), node, count)?;
-    let (fast, slow) = threads.loops.split_at(count);
+    let (fast, lanes) = threads.loops.split_at(count);
+    let (slow, logins) = lanes.split_at(count);
     let with_counters =
         |events: &Arc<EventLoop>| Loop { events: events.clone(), counters: Counters::default() };
     let seating = Seating::new(fast.iter().map(with_counters).collect());
-    let slow_lane = SlowLane(slow.into());
+    let (slow_lane, logins) = (Lane(slow.into()), Lane(logins.into()));
 
     let mut door = Builder::new_multi_thread();
     door.worker_threads(1).thread_name("sql-door").thread_stack_size(STACK_BYTES).enable_all();
     let chores = threads.chores.insert(door.build()?).handle().clone();
     chores.spawn(seating.clone().govern());
-    Ok((threads, Loops { seating, slow_lane, chores }))
+    Ok((threads, Loops { seating, slow_lane, logins, chores }))
 }
 
 /// A connection, with what it takes to poll it in the right place.
@@ -83,7 +87,7 @@ pub struct Sitter {
     pub connection: BoxFuture<'static, ()>,
     pub odometer: Arc<Odometer>,
     pub seat: Arc<Seat>,
-    pub slow_lane: SlowLane,
+    pub slow_lane: Lane,
 }
 
 enum Leave {

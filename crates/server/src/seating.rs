@@ -57,7 +57,7 @@ impl Seating {
         Arc::new(Self { loops, width, plan, review, turn, connections })
     }
 
-    /// Logins are costly and come in crowds, so they are spread over all the loops.
+    /// Logins come in crowds, so all the loops watch their sockets. They run in a lane of their own.
     pub fn seat_for_login(self: &Arc<Self>) -> Arc<Seat> {
         let index = self.connections.fetch_add(1, Relaxed) % self.loops.len();
         let (plan, review) = Default::default();

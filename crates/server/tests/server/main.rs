@@ -5,6 +5,7 @@ mod catalog_size;
 mod commutative;
 mod concurrent_ddl;
 mod extended;
+mod handshakes;
 mod held_replies;
 mod interrupts;
 mod isolation;
