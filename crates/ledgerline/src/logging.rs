@@ -5,9 +5,12 @@
 
 use std::collections::VecDeque;
 use std::fmt::{self, Write};
-use std::sync::Arc;
-use std::time::SystemTime;
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
+use ledgerline_host::real::HALT_TARGET;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::Level;
@@ -17,7 +20,14 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{Layer, fmt::layer};
 
+use crate::log_queue::LogQueue;
+
 const KEPT_EVENTS: usize = 40;
+/// How long a node that is stopping waits for its log to take the reason.
+const LAST_WORDS_LIMIT: Duration = Duration::from_secs(5);
+
+/// Set in a process that is a node.
+static QUEUE: OnceLock<Arc<LogQueue>> = OnceLock::new();
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Event {
@@ -37,10 +47,13 @@ pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
-pub fn start(node: &str) -> Recent {
+pub fn start(node: &str) -> std::io::Result<Recent> {
+    // A handle of its own, or a write that is stuck would keep the lock that a panic's report needs.
+    let queue = LogQueue::start(File::from(std::io::stderr().as_fd().try_clone_to_owned()?))?;
+    let queue = QUEUE.get_or_init(|| queue).clone();
     let levels = std::env::var("LEDGERLINE_LOG").ok().and_then(|levels| levels.parse().ok());
     let quiet = || Targets::new().with_default(Level::WARN).with_target("ledgerline", Level::INFO);
-    let lines = layer().with_writer(std::io::stderr);
+    let lines = layer().with_writer(queue);
     let lines = match std::env::var("LEDGERLINE_LOG_FORMAT").as_deref() {
         Ok("json") => lines.json().flatten_event(true).boxed(),
         _ => lines.with_target(false).boxed(),
@@ -48,7 +61,22 @@ pub fn start(node: &str) -> Recent {
     let recent = Recent { node: node.to_owned(), events: Arc::default() };
     let registry = tracing_subscriber::registry().with(lines).with(recent.clone());
     registry.with(levels.unwrap_or_else(quiet)).init();
-    recent
+    Ok(recent)
+}
+
+pub fn dropped_lines() -> u64 {
+    QUEUE.get().map_or(0, |queue| queue.dropped_lines())
+}
+
+/// Call before printing why the process fails. A node then ends even if that cannot be written.
+pub fn before_last_words() {
+    if QUEUE.get().is_some() {
+        let end = || {
+            std::thread::sleep(LAST_WORDS_LIMIT);
+            std::process::exit(1)
+        };
+        std::thread::Builder::new().spawn(end).ok();
+    }
 }
 
 impl Recent {
@@ -62,6 +90,10 @@ impl<S: tracing::Subscriber> Layer<S> for Recent {
         let level = *event.metadata().level();
         if level > Level::INFO {
             return;
+        }
+        // A node that halts ends as soon as it has said why.
+        if let Some(queue) = QUEUE.get().filter(|_| event.metadata().target() == HALT_TARGET) {
+            queue.flush_within(LAST_WORDS_LIMIT);
         }
         let mut text = String::new();
         event.record(&mut |field: &Field, value: &dyn fmt::Debug| {

@@ -15,6 +15,7 @@ mod control;
 mod demo;
 mod http;
 mod local;
+mod log_queue;
 mod logging;
 mod metadata;
 mod node;
@@ -41,6 +42,7 @@ fn main() -> ExitCode {
     match cli::run(cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
+            logging::before_last_words();
             eprintln!("error: {error:#}");
             match error.downcast_ref() {
                 Some(StartError::Namesake { .. }) => ledgerline_host::EXIT_FOR_GOOD.into(),

@@ -20,6 +20,7 @@ use std::ops::{Deref, DerefMut};
 use std::panic::{AssertUnwindSafe, PanicHookInfo, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use ledgerline_memory::meter::{self, Footprint};
 use ledgerline_value::Result as SqlResult;
@@ -27,6 +28,8 @@ use ledgerline_value::interrupt::interruptible;
 
 /// What Rust's runtime gives for a panic of the main thread.
 const EXIT_CODE: i32 = 101;
+/// A log that nobody reads must not keep a process with a broken invariant alive.
+const REPORT_LIMIT: Duration = Duration::from_secs(5);
 
 thread_local! {
     static IN_REQUEST: Cell<bool> = const { Cell::new(false) };
@@ -51,6 +54,11 @@ pub fn install_hook() {
     std::panic::set_hook(Box::new(move |panic| match allowed(panic) {
         Some(panic) => ALLOWED.set(Some(panic)),
         None => {
+            let end_anyway = || {
+                std::thread::sleep(REPORT_LIMIT);
+                std::process::exit(EXIT_CODE)
+            };
+            std::thread::Builder::new().spawn(end_anyway).ok();
             report(panic);
             std::process::exit(EXIT_CODE);
         }

@@ -19,7 +19,7 @@ pub use disk::Folder;
 pub use greeting::WIRE_VERSION;
 pub use lobby::{Lobby, Place};
 pub use network::{TcpNetwork, bind};
-pub use runtime::{TokioRuntime, strangers_thread};
+pub use runtime::{HALT_TARGET, TokioRuntime, strangers_thread};
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics};

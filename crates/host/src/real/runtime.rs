@@ -13,6 +13,9 @@ use crate::{Instant, Priority, Runtime};
 /// is starved while they wait for it.
 const BACKGROUND_NICENESS: i32 = 10;
 
+/// The target of the last line that a process logs before it halts.
+pub const HALT_TARGET: &str = module_path!();
+
 pub struct TokioRuntime {
     handle: Handle,
     cores: usize,
@@ -80,12 +83,12 @@ impl Runtime for TokioRuntime {
     }
 
     fn halt_for_good(&self, reason: &str) {
-        tracing::error!("stopping: {reason}");
+        tracing::error!(target: HALT_TARGET, "stopping: {reason}");
         std::process::exit(crate::EXIT_FOR_GOOD.into());
     }
 
     fn halt(&self, reason: &str) {
-        tracing::error!("stopping: {reason}");
+        tracing::error!(target: HALT_TARGET, "stopping: {reason}");
         std::process::exit(1);
     }
 }

@@ -60,7 +60,7 @@ struct Controls {
 
 async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     let mut signals = Signals::watch()?;
-    let recent = logging::start(&node.name);
+    let recent = logging::start(&node.name).context("cannot start the log")?;
     let controls = Arc::new(Controls {
         name: node.name.clone(),
         recent,
@@ -217,6 +217,8 @@ fn measure_process(metrics: &Metrics, data: Option<PathBuf>) {
             rustix::fs::statvfs(&data).map_or(0.0, |it| it.f_bavail as f64 * it.f_frsize as f64)
         });
     }
+    let help = "Lines that were dropped because the log was not being read";
+    metrics.sampled_counter("log_lines_dropped", help, logging::dropped_lines);
     metrics.sampled("process_resident_bytes", "Memory in use", || {
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default();
