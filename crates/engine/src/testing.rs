@@ -52,6 +52,12 @@ struct Nodes {
 #[derive(Default)]
 struct Store(Mutex<BTreeMap<PageId, Stored>>);
 
+struct SlowStore {
+    store: Arc<Store>,
+    delay: Duration,
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
 #[derive(Clone)]
 struct Stored {
     newest: Page,
@@ -91,8 +97,18 @@ impl MemoryVolume {
     }
 
     pub fn replica_with(self: &Arc<Self>, config: Config) -> Arc<Engine> {
+        self.replica_reading(self.store.clone(), config)
+    }
+
+    /// A replica whose storage reads one page at a time, and takes `delay` over each.
+    pub fn slow_replica(self: &Arc<Self>, config: Config, delay: Duration) -> Arc<Engine> {
+        let store = SlowStore { store: self.store.clone(), delay, turn: Arc::default() };
+        self.replica_reading(Arc::new(store), config)
+    }
+
+    fn replica_reading(self: &Arc<Self>, pages: Arc<dyn Pages>, config: Config) -> Arc<Engine> {
         let host = Host { metrics: Default::default(), ..self.host.clone() };
-        let engine = Engine::new(host, config, self.store.clone());
+        let engine = Engine::new(host, config, pages);
         self.nodes.lock().add_replica(&engine);
         engine
     }
@@ -227,6 +243,17 @@ impl Pages for Store {
             // Lets batches overtake the read.
             tokio::task::yield_now().await;
             Ok(page)
+        })
+    }
+}
+
+impl Pages for SlowStore {
+    fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (read, delay, turn) = (self.store.read(id, at), self.delay, self.turn.clone());
+        Box::pin(async move {
+            let _turn = turn.lock().await;
+            tokio::time::sleep(delay).await;
+            read.await
         })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! README.md argues why no reply can leave too early.
 
+mod catalog_reader;
 mod client;
 mod config;
 mod connection;
@@ -64,6 +65,7 @@ struct Shared {
     loops: loops::Loops,
     door: login::Door,
     gate: gate::Gate,
+    catalog_reader: Arc<catalog_reader::CatalogReader>,
     pressure: overload::Pressure,
     stages: Arc<stages::StageTimes>,
     has_catalog: AtomicBool,
@@ -86,10 +88,16 @@ impl Server {
             loops,
             door,
             gate: gate::Gate::default(),
+            catalog_reader: Arc::default(),
             stages,
             has_catalog: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
         });
+        shared
+            .loops
+            .logins
+            .emptiest()
+            .spawn(shared.catalog_reader.clone().run(shared.node.clone()));
         let chores = &shared.loops.chores;
         let listener = {
             let _inside = chores.enter();

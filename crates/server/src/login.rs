@@ -245,6 +245,7 @@ impl Visitor {
         refuse_if_closing(shared)?;
         let look_up_role = async {
             shared.bootstrap().await;
+            shared.catalog_reader.catch_up().await;
             session.verifier(&startup.user).await
         };
         let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;

@@ -1,8 +1,10 @@
 //! No role can store a catalog that a node could not read back.
 
+use std::time::Duration;
+
 use tokio_postgres::Client;
 
-use crate::node::{Node, code};
+use crate::node::{Node, code, connect, until};
 
 async fn as_ordinary_role(node: &Node) -> Client {
     let client = node.client().await;
@@ -78,4 +80,25 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
         eve.batch_execute(statement).await.unwrap();
     }
     eve.batch_execute("CREATE TABLE small (a int, b int)").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_out() {
+    let node = Node::writer();
+    let admin = node.client().await;
+    let (small_cache, delay) =
+        (ledgerline_server::engine_config(256 << 10), Duration::from_millis(10));
+    let replica =
+        Node::start(node.volume.slow_replica(small_cache, delay), node.volume.clone(), |config| {
+            config.login_timeout = Duration::from_secs(2);
+        });
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
+
+    // Some 3 MB that do not compress, so a few hundred pages.
+    let grow = "DO $$ BEGIN FOR n IN 1..48 LOOP
+        EXECUTE format('CREATE TABLE t%s (); COMMENT ON TABLE t%1$s IS %L', n,
+            (SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 2000)));
+        END LOOP; END $$";
+    admin.batch_execute(grow).await.unwrap();
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
 }

@@ -36,7 +36,7 @@ impl Node {
         Node::start(self.volume.replica(), self.volume.clone(), |_| {})
     }
 
-    fn start(
+    pub fn start(
         engine: Arc<Engine>,
         volume: Arc<MemoryVolume>,
         configure: impl FnOnce(&mut Config),

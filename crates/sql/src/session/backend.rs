@@ -123,6 +123,12 @@ impl Node {
         self.backends().iter().for_each(|backend| backend.time_out_if_due(now));
     }
 
+    /// Brings the newest catalog into memory, if it can. The next session to need it meets any failure.
+    pub async fn read_catalog(&self) {
+        let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
+        self.catalogs.refresh(&mut txn, &mut Arc::default()).await.ok();
+    }
+
     /// Whether the volume has a catalog that this node can read.
     pub async fn has_catalog(&self) -> bool {
         let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
