@@ -4,7 +4,8 @@
 //! no other thread sees a lock freed over a half-made change. A panic may unwind only if all of
 //! these hold:
 //!
-//! 1. The thread is polling a client's request, inside [`contain`].
+//! 1. The thread is polling a client's request, inside [`contain`]. Or it computes for one, and for
+//!    nothing else: under [`spawn_pure`] or `in_background`, which count as [`pure`].
 //! 2. The panic was raised in this crate or in `ledgerline-value`, or by a library inside [`pure`].
 //! 3. The thread holds no [`Mutex`]. What sessions share without one, the newest catalog and the
 //!    caches of compiled statements, is only ever given finished values.
@@ -24,7 +25,8 @@ use std::time::Duration;
 
 use ledgerline_memory::meter::{self, Footprint};
 use ledgerline_value::Result as SqlResult;
-use ledgerline_value::interrupt::interruptible;
+use ledgerline_value::interrupt::{interruptible, is_in_background};
+use tokio::task::JoinHandle;
 
 /// What Rust's runtime gives for a panic of the main thread.
 const EXIT_CODE: i32 = 101;
@@ -34,6 +36,7 @@ const REPORT_LIMIT: Duration = Duration::from_secs(5);
 thread_local! {
     static IN_REQUEST: Cell<bool> = const { Cell::new(false) };
     static IS_PURE: Cell<bool> = const { Cell::new(false) };
+    static IS_SPAWNED_PURE: Cell<bool> = const { Cell::new(false) };
     static MUTEXES_HELD: Cell<u32> = const { Cell::new(0) };
     /// Set by the hook for the panic that is unwinding, if it allowed that.
     static ALLOWED: Cell<Option<Box<Panic>>> = const { Cell::new(None) };
@@ -52,6 +55,8 @@ pub struct Panic {
 pub fn install_hook() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match allowed(panic) {
+        // The statement learns only the message, so the place is reported here.
+        Some(_) if works_for_another_thread() => report(panic),
         Some(panic) => ALLOWED.set(Some(panic)),
         None => {
             let end_anyway = || {
@@ -67,7 +72,8 @@ pub fn install_hook() {
 
 fn allowed(panic: &PanicHookInfo<'_>) -> Option<Box<Panic>> {
     // The flags are cleared, so that a second panic during the unwind stops the process.
-    let (in_request, is_pure) = (IN_REQUEST.take(), IS_PURE.take());
+    let in_request = IN_REQUEST.take() || works_for_another_thread();
+    let is_pure = IS_PURE.take() || works_for_another_thread();
     let location = panic.location()?;
     let is_statements = match crate_of(location.file()) {
         Some(name) => name == "sql" || name == "value",
@@ -80,6 +86,10 @@ fn allowed(panic: &PanicHookInfo<'_>) -> Option<Box<Panic>> {
             backtrace: Backtrace::capture(),
         })
     })
+}
+
+fn works_for_another_thread() -> bool {
+    is_in_background() || IS_SPAWNED_PURE.get()
 }
 
 /// The folder of the workspace's crate that a source file is in; `None` for a library's file.
@@ -118,6 +128,19 @@ pub(crate) fn pure<T>(compute: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
     let result = interruptible(compute);
     IS_PURE.set(outer);
     result
+}
+
+/// Runs a computation that never enters the engine on a thread that may block. If it panics, the handle
+/// gives an error.
+pub(crate) fn spawn_pure<T: Send + 'static>(
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    tokio::task::spawn_blocking(|| {
+        IS_SPAWNED_PURE.set(true);
+        let outcome = catch_unwind(AssertUnwindSafe(compute));
+        IS_SPAWNED_PURE.set(false);
+        outcome.unwrap_or_else(|cause| resume_unwind(cause))
+    })
 }
 
 /// Runs a compilation as [`pure`] does, and charges for the memory of its result.

@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ledgerline_value::{Result, Value};
+use ledgerline_value::interrupt::in_background;
+use ledgerline_value::{Result, SqlError, Value};
 
-use crate::panics::{Mutex, pure};
+use crate::STACK_BYTES;
+use crate::panics::{Mutex, pure, spawn_pure};
 use crate::system::{Function, builtins};
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
@@ -32,6 +34,16 @@ async fn panic_in(place: &str) -> Result<Value> {
             library();
             Ok(())
         })?,
+        "a call in the background" => pure(|| {
+            in_background(STACK_BYTES, library);
+            Ok(())
+        })?,
+        "the engine in the background" => {
+            in_background(STACK_BYTES, ledgerline_engine::testing::break_invariant);
+        }
+        "a blocking call" => {
+            spawn_pure(library).await.map_err(|it| SqlError::internal(it.to_string()))?
+        }
         "another library call" => library(),
         "the engine" => pure(|| {
             ledgerline_engine::testing::break_invariant();

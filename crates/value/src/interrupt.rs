@@ -183,7 +183,9 @@ pub fn in_background<T: Send + 'static>(
                 meter::count(bytes as isize);
                 return result;
             }
-            Ok(Err(cause)) => resume_unwind(cause),
+            Ok(Err(cause)) if cause.is::<Interrupted>() => resume_unwind(cause),
+            // Whether a panic ends the process is decided where it is raised, so it is raised again.
+            Ok(Err(cause)) => panic!("a call in the background panicked: {}", message_of(&*cause)),
             Err(RecvTimeoutError::Timeout) if is_requested() && is_interruptible => {
                 task.is_cancelled.store(1, Relaxed);
                 if ABANDONED_THREADS.load(Relaxed) < MAX_ABANDONED_THREADS {
@@ -199,6 +201,16 @@ pub fn in_background<T: Send + 'static>(
             Err(RecvTimeoutError::Disconnected) => unreachable!("the thread always answers"),
         }
     }
+}
+
+/// Whether this thread was started by [`in_background`], whose caller takes over any panic.
+pub fn is_in_background() -> bool {
+    IS_BACKGROUND.get()
+}
+
+fn message_of(panic: &(dyn Any + Send)) -> &str {
+    let formatted = panic.downcast_ref::<String>().map(String::as_str);
+    formatted.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or_default()
 }
 
 /// Like [`in_background`], for a call that has no checkpoint and may take hours. Nothing can pause such

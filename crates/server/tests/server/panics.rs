@@ -56,6 +56,21 @@ async fn a_panic_fails_its_statement_and_is_logged_and_counted() {
 }
 
 #[tokio::test]
+async fn a_panic_on_a_thread_that_computes_for_a_statement_fails_only_that_statement() {
+    if as_copy().is_none() {
+        let log = passes_in_copy();
+        assert!(log.contains("a statement panicked") && log.contains("split_to out of"), "{log}");
+        return;
+    }
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    for place in ["a call in the background", "a blocking call"] {
+        assert_eq!(raw.query(&format!("SELECT panic_in('{place}')")).await, "ERROR XX000, ready I");
+    }
+    assert_eq!(raw.query("SELECT 1").await, "T, (1), SELECT 1, ready I");
+}
+
+#[tokio::test]
 async fn a_panic_undoes_its_transaction_and_frees_its_locks() {
     if as_copy().is_none() {
         passes_in_copy();
@@ -134,6 +149,7 @@ async fn any_other_panic_stops_the_process() {
     }
     for (place, report) in [
         ("the engine", "a broken invariant of the engine"),
+        ("the engine in the background", "a broken invariant of the engine"),
         ("another library call", "split_to out of bounds"),
         ("shared state", "a bug under a mutex"),
         ("another task", "a bug in a task"),

@@ -168,7 +168,7 @@ async fn verifier(cx: &mut Context, password: Option<String>) -> Result<Option<S
         None if password.is_empty() => None,
         None => Some(ScramVerifier::from_password(&password, rand::random())),
     };
-    let verifier = tokio::task::spawn_blocking(unless_empty).await;
+    let verifier = crate::panics::spawn_pure(unless_empty).await;
     let verifier = verifier.map_err(|cause| SqlError::internal(cause.to_string()))?;
     if verifier.is_none() {
         cx.tell("empty string is not a valid password, clearing password");

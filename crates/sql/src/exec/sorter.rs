@@ -10,12 +10,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_value::{Result, SqlError, Value, key};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 
 use super::disk_reserve::write_temporary;
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
+use crate::panics::spawn_pure;
 use crate::plan::SlotOrder;
 use crate::session::Backend;
 
@@ -186,7 +187,7 @@ impl Sorter {
         };
         let start = self.runs.last().map_or(0, |run| run.end);
         self.runs.push(start..start + buffer.bytes.len() as u64);
-        self.writing = Some(spawn_blocking(move || buffer.write_sorted(&file, start)));
+        self.writing = Some(spawn_pure(move || buffer.write_sorted(&file, start)));
         self.budget.reset();
         self.full = false;
         Ok(())
@@ -213,7 +214,7 @@ impl Sorter {
             let buffer = if inline {
                 sort()
             } else {
-                self.backend.interruptible(spawn_blocking(sort)).await?.map_err(stopped)?
+                self.backend.interruptible(spawn_pure(sort)).await?.map_err(stopped)?
             };
             return Ok(Sorted { order: Order::Memory { buffer, next: 0 }, _budget: self.budget });
         };
@@ -335,7 +336,7 @@ mod tests {
         let node = Node::new(MemoryVolume::new().writer(), 1);
         // No sort can start while the only thread for it waits here.
         let (_hold, held) = std::sync::mpsc::channel::<()>();
-        spawn_blocking(move || held.recv());
+        tokio::task::spawn_blocking(move || held.recv());
 
         for spills in [false, true] {
             let session = Session::new(&node, None);
