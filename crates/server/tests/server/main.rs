@@ -16,6 +16,7 @@ mod long_lists;
 mod memory;
 mod moving_rows;
 mod node;
+mod oids;
 mod panics;
 mod raw;
 mod refusals;

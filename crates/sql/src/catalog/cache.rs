@@ -2,17 +2,16 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_engine::{Snapshot, Transaction};
-use ledgerline_value::{Result, error};
+use ledgerline_value::Result;
 use tokio::sync::Notify;
 
+use super::Catalog;
 use super::amend::Sources;
 use super::load::load;
+use super::oids::{Counter, Position};
 use super::store::{Origin, read_header};
-use super::{Catalog, Oid};
 use crate::EngineResult;
 use crate::panics::Mutex;
 
@@ -24,9 +23,8 @@ pub struct CatalogCache {
     versions: Mutex<Versions>,
     /// Notified when a load ends, however it ends.
     loaded: Notify,
-    /// Above every oid that this node has given out, or has read a catalog with. Each commit of DDL
-    /// stores it, so no later writer gives out an oid that a committed object has had.
-    next_oid: AtomicU32,
+    /// Locked before `versions`.
+    pub(super) oids: Mutex<Counter>,
 }
 
 #[derive(Default)]
@@ -64,16 +62,10 @@ impl CatalogCache {
         self.committed(txn, &latest).await
     }
 
-    /// Takes `count` consecutive oids. A rollback does not give them back.
-    pub(crate) fn allocate(&self, count: u32) -> Result<Oid> {
-        let taken = self.next_oid.fetch_update(Relaxed, Relaxed, |next| next.checked_add(count));
-        taken.map_err(|_| {
-            error!(PROGRAM_LIMIT_EXCEEDED, "the database has run out of object identifiers")
-        })
-    }
-
-    pub(super) fn next_oid(&self) -> Oid {
-        self.next_oid.load(Relaxed)
+    pub(super) fn take_oids(&self, count: u32) -> Result<Position> {
+        let mut counter = self.oids.lock();
+        let newest = self.versions.lock().kept.front().map(|(_, newest)| newest.clone());
+        counter.take(count, &newest.expect("DDL has read a catalog"))
     }
 
     async fn reload(
@@ -89,6 +81,7 @@ impl CatalogCache {
         if base.origin != Origin::of(snapshot) {
             let latest = txn.latest().sql()?;
             let newest = self.committed(txn, &latest).await?;
+            base.confirm_no_oid_reused(&newest)?;
             let mut amended = Catalog::amended(Sources { in_snapshot: base, newest });
             amended.origin = Origin::Amended {
                 in_snapshot: snapshot.catalog_version(),
@@ -122,7 +115,7 @@ impl CatalogCache {
 
         let snapshot = snapshot.without_own_writes();
         let header = read_header(txn, &snapshot).await?;
-        self.next_oid.fetch_max(header.next_oid, Relaxed);
+        self.oids.lock().advance_to(header.position());
         let mut catalog = match known.as_deref() {
             Some(same) if same.header.generation == header.generation => same.clone(),
             Some(other) => load(txn, &snapshot, header, other).await?,

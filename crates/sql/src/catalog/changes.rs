@@ -10,7 +10,7 @@ use super::encoding::plain_bytes;
 use super::load::{differences, needs_linking};
 use super::size::Growth;
 use super::store::{HEADER_KEY, Header, Origin};
-use super::{Catalog, CatalogCache, Claim, Index, Object, Oid};
+use super::{Catalog, CatalogCache, Claim, Index, Object, Oid, Position};
 use crate::EngineResult;
 
 #[derive(Clone, Debug)]
@@ -138,14 +138,23 @@ impl Catalog {
 impl CatalogCache {
     /// Writes the header, as the last thing that a transaction with changes does before it commits.
     /// Commits of DDL take turns here, and only here.
-    pub(crate) async fn seal(&self, txn: &mut Transaction, catalog: &Catalog) -> Result<()> {
+    pub(crate) async fn seal(
+        &self,
+        txn: &mut Transaction,
+        catalog: &Catalog,
+        first_draw: Option<Position>,
+    ) -> Result<()> {
         txn.lock_row(TreeId::CATALOG, HEADER_KEY, RowLock::NoKeyUpdate, Wait::Block).await.sql()?;
         // New versions then come no faster than they can be read, so no queue of readers builds up.
         let newest = self.newest(txn).await?;
         if let Some(changes) = &catalog.changes {
             changes.growth.check(&newest)?;
         }
-        let header = Header { generation: rand::random(), next_oid: self.next_oid() };
+        let header = {
+            let oids = self.oids.lock();
+            first_draw.map_or(Ok(()), |first| oids.confirm_recent(first))?;
+            Header::new(oids.position())
+        };
         txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()
     }
 }

@@ -13,6 +13,7 @@ mod load;
 pub(crate) mod mentions;
 mod names;
 mod object;
+mod oids;
 mod password;
 pub(crate) mod predefined;
 mod privilege;
@@ -34,6 +35,7 @@ pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, P
 pub use names::Namer;
 pub(crate) use names::schema_and_name;
 pub use object::{Database, EnumLabel, EnumType, Object, Schema};
+pub(crate) use oids::Position;
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{
@@ -44,9 +46,11 @@ pub(crate) use size::check_object_bytes;
 pub use snapshot::{Catalog, SearchPath};
 pub(crate) use store::altered_concurrently;
 pub use store::bootstrap;
+#[cfg(feature = "testing")]
+pub use store::set_oid_counter;
 
 pub use ledgerline_engine::TreeId;
-/// Names one object for good. Objects of all kinds draw from one counter.
+/// Names one object for as long as it exists. Objects of all kinds draw from one counter (`oids.rs`).
 pub use ledgerline_value::Oid;
 
 // Tools know these by number, so they are PostgreSQL's.

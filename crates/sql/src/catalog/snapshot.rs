@@ -103,7 +103,7 @@ macro_rules! by_oid {
             }
         }
 
-        /// In order of creation.
+        /// In the order of their oids.
         pub fn $all(&self) -> impl Iterator<Item = &Arc<$type>> {
             self.objects.values().filter_map(|object| match object {
                 Object::$variant(object) => Some(object),
@@ -138,13 +138,9 @@ impl Catalog {
         self.objects.get(&oid)
     }
 
-    /// In order of creation.
+    /// In the order of their oids.
     pub fn objects(&self) -> impl Iterator<Item = &Object> {
         self.objects.values()
-    }
-
-    pub(crate) fn last_oid(&self) -> Oid {
-        self.objects.get_max().map_or(0, |(oid, _)| *oid)
     }
 
     pub fn user_relations(&self) -> impl Iterator<Item = &Arc<Relation>> {

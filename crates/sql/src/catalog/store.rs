@@ -11,7 +11,7 @@ use super::amend::Sources;
 use super::encoding::{CATALOG_VERSION, decode, encode};
 use super::{
     BOOTSTRAP_SUPERUSER, Catalog, DATABASE_NAME, Database, EnumType, FIRST_USER_OID, Index, Object,
-    Oid, Relation, Role, Schema, ScramVerifier,
+    Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 use crate::EngineResult;
 
@@ -24,10 +24,22 @@ pub(super) struct Header {
     /// Drawn at random for each change, so that a rolled-back version is never mistaken for the
     /// one that took its place.
     pub(super) generation: u64,
-    pub(super) next_oid: Oid,
+    next_oid: Oid,
+    /// How often the counter of oids has gone round.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    oid_laps: u32,
 }
 
 impl Header {
+    pub(super) fn new(next: Position) -> Header {
+        Header { generation: rand::random(), next_oid: next.oid(), oid_laps: next.laps() }
+    }
+
+    /// That of the counter of oids.
+    pub(super) fn position(self) -> Position {
+        Position::new(self.oid_laps, self.next_oid)
+    }
+
     /// The version comes first and by itself, so that any build can tell which one it has met.
     pub(super) fn to_bytes(self) -> Vec<u8> {
         [vec![CATALOG_VERSION], encode(&self)].concat()
@@ -217,7 +229,7 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
     if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
         return Ok(());
     }
-    let header = Header { generation: rand::random(), next_oid: FIRST_USER_OID };
+    let header = Header::new(Position::new(0, FIRST_USER_OID));
     if txn.insert(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?.is_some() {
         return Ok(());
     }
@@ -270,4 +282,14 @@ async fn read_relation(
         Some(Object::Relation(relation)) => Ok(Some(relation)),
         _ => Ok(None),
     }
+}
+
+/// Commits a catalog whose counter of oids has gone round `laps` times, and stands at `next_oid`.
+#[cfg(feature = "testing")]
+pub async fn set_oid_counter(engine: &Arc<Engine>, laps: u32, next_oid: Oid) {
+    let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
+    let header = Header::new(Position::new(laps, next_oid));
+    txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.expect("this is the writer");
+    let ticket = txn.commit().await.expect("this is the writer");
+    ticket.wait().await.expect("this is the writer");
 }

@@ -92,7 +92,7 @@ async fn add_check(
     expression.columns.retain(|id| scalar.names_column(*id));
     let sole_column = if expression.columns.len() == 1 { &expression.columns[..] } else { &[] };
     let check = Check {
-        oid: cx.catalogs.allocate(1)?,
+        oid: cx.new_oids(1)?,
         name: name_or(cx, &constraint.conname, table, sole_column, "check"),
         expression,
         validated: contents == Contents::Empty || !constraint.skip_validation,
@@ -179,7 +179,7 @@ async fn adopt_index(
         cx.require_free(table.schema, &constraint.conname)?;
         index.name = constraint.conname.clone();
     }
-    index.constraint = Some(cx.catalogs.allocate(1)?);
+    index.constraint = Some(cx.new_oids(1)?);
     if !primary {
         table_mut(table)?.indexes[at] = index;
         return Ok(());
@@ -235,7 +235,7 @@ async fn add_foreign_key(
         bail!(INVALID_FOREIGN_KEY, "{message}");
     }
     let key = ForeignKey {
-        oid: cx.catalogs.allocate(1)?,
+        oid: cx.new_oids(1)?,
         name: name_or(cx, &constraint.conname, table, &columns, "fkey"),
         child: table.oid,
         columns,

@@ -42,7 +42,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Resu
     let schema = cx.creation_schema(schema)?;
     cx.look_up(|cx| check_new_name(cx, schema, name))?;
     check_label_count(statement.vals.len())?;
-    let oid = cx.catalogs.allocate(2)?;
+    let oid = cx.new_oids(2)?;
     let mut ty = EnumType {
         oid,
         array_oid: oid + 1,
@@ -66,7 +66,7 @@ fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result
     check_label_count(ty.labels.len() + 1)?;
     let below = at.checked_sub(1).map_or(&[][..], |below| &ty.labels[below].rank);
     let rank = rank_between(below, ty.labels.get(at).map(|above| &above.rank[..]));
-    ty.labels.insert(at, EnumLabel { oid: cx.catalogs.allocate(1)?, name: label.to_owned(), rank });
+    ty.labels.insert(at, EnumLabel { oid: cx.new_oids(1)?, name: label.to_owned(), rank });
     Ok(())
 }
 

@@ -72,7 +72,7 @@ pub(super) async fn create(
     match namesake(cx, &function) {
         None => {
             refuse_capture(cx, &function)?;
-            function.oid = cx.catalogs.allocate(1)?;
+            function.oid = cx.new_oids(1)?;
         }
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {

@@ -216,10 +216,16 @@ pub(super) async fn alter_defaults(
                 all.iter().position(|d| (d.role, d.schema, d.class) == (role, schema, class));
             let mut defaults = match known {
                 Some(at) => all.remove(at),
-                None => DefaultGrants::new(cx.catalogs.allocate(1)?, role, schema, class),
+                None => DefaultGrants::new(0, role, schema, class),
             };
             change.apply(&mut defaults.grants, class.all_privileges(), "this kind of object")?;
-            all.extend((!defaults.changes_nothing()).then_some(defaults));
+            if defaults.changes_nothing() {
+                continue;
+            }
+            if known.is_none() {
+                defaults.oid = cx.new_oids(1)?;
+            }
+            all.push(defaults);
         }
     }
     cx.save(database).await

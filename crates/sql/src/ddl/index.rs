@@ -238,7 +238,7 @@ pub(super) async fn add(
     if index.name.is_empty() {
         index.name = default_name(cx, table, &index, primary);
     }
-    index.oid = cx.catalogs.allocate(2)?;
+    index.oid = cx.new_oids(2)?;
     index.constraint = index.constraint.map(|_| index.oid + 1);
     let name = index.name.clone();
     if primary {

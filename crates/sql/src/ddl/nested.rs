@@ -4,21 +4,23 @@
 //! over the rows, and then save the copy. If such a function dropped a type, a function or an index
 //! that the copy names, saving the copy would leave a definition whose parts are gone.
 
+use std::sync::Arc;
+
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
 use super::syntax::refuse;
 use crate::Context;
-use crate::catalog::{Oid, Relation};
+use crate::catalog::{Catalog, Oid, Relation};
 
 /// The outermost running DDL statement whose functions must leave existing objects alone.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct OuterDdl {
     /// The session's `call_depth` as it began. Anything deeper is one of its functions.
     call_depth: usize,
-    /// The highest oid in the catalog as it began.
-    last_oid: Oid,
+    /// As it began.
+    catalog: Arc<Catalog>,
 }
 
 /// Whether the functions that a statement calls may change existing objects. `TRUNCATE` holds no copy
@@ -37,10 +39,9 @@ impl Context {
         &mut self,
         work: impl AsyncFnOnce(&mut Context) -> Result<T>,
     ) -> Result<T> {
-        let outer = self.session.outer_ddl;
-        let last_oid = self.catalog.last_oid();
-        let this = OuterDdl { call_depth: self.session.call_depth, last_oid };
-        self.session.outer_ddl = outer.or(Some(this));
+        let outer = self.session.outer_ddl.clone();
+        let this = OuterDdl { call_depth: self.session.call_depth, catalog: self.catalog.clone() };
+        self.session.outer_ddl.get_or_insert(this);
         let result = work(self).await;
         self.session.outer_ddl = outer;
         result
@@ -52,9 +53,9 @@ impl Context {
     /// index build or a rewrite may not: the index's name is not taken yet, and a `DROP` has already
     /// listed what depends on its target.
     pub(super) fn refuse_nested_ddl(&self, object: Oid) -> Result<()> {
-        let Some(outer) = self.session.outer_ddl else { return Ok(()) };
+        let Some(outer) = &self.session.outer_ddl else { return Ok(()) };
         let is_nested = self.session.call_depth > outer.call_depth;
-        let is_harmless = object > outer.last_oid && !self.is_restricted();
+        let is_harmless = outer.catalog.object(object).is_none() && !self.is_restricted();
         refuse(is_nested && !is_harmless, "this DDL in a function that other DDL has called")
     }
 

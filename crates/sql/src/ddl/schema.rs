@@ -31,6 +31,6 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateSchemaStmt) -> Re
     if !cx.should_create(statement.if_not_exists, |cx| check_new_name(cx, &name))? {
         return Ok(());
     }
-    let oid = cx.catalogs.allocate(1)?;
+    let oid = cx.new_oids(1)?;
     cx.save(Schema { oid, name, owner, acl: None, comment: None }).await
 }

@@ -29,7 +29,7 @@ pub(super) fn new_relation(
     columns: Vec<Column>,
     kind: RelationKind,
 ) -> Result<Relation> {
-    let oid = cx.catalogs.allocate(Relation::OIDS)?;
+    let oid = cx.new_oids(Relation::OIDS)?;
     let acl = cx.catalog.initial_acl(cx.path.role, schema, kind.object_class());
     let (name, owner) = (name.to_owned(), cx.path.role);
     Ok(Relation { oid, schema, name, owner, acl, comment: None, columns, kind })
@@ -372,7 +372,7 @@ async fn copy_constraints(
     }
     let Some(source) = model.table() else { return Ok(()) };
     for check in source.checks.iter().filter(|_| includes(including::CONSTRAINTS)) {
-        let check = Check { oid: cx.catalogs.allocate(1)?, validated: true, ..check.clone() };
+        let check = Check { oid: cx.new_oids(1)?, validated: true, ..check.clone() };
         table_mut(table)?.checks.push(check);
     }
     for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {

@@ -78,7 +78,7 @@ impl Context {
         if let Some(schema) = self.path.temporary {
             return Ok(schema);
         }
-        let (oid, name) = (self.catalogs.allocate(1)?, self.session.backend.temporary_schema());
+        let (oid, name) = (self.new_oids(1)?, self.session.backend.temporary_schema());
         self.session.temporaries =
             Some(Temporaries { schema: name.clone(), epoch: self.txn.epoch() });
         let acl = Some(vec![Grant { grantee: PUBLIC, privileges: Privileges::ALL_ON_SCHEMA }]);

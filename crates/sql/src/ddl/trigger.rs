@@ -33,7 +33,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
 
     let function = trigger_function(cx, Name::from_parts(&strings(&statement.funcname))?)?;
     let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
-    let oid = cx.catalogs.allocate(2)?;
+    let oid = cx.new_oids(2)?;
     let (deferrable, initially_deferred) = (statement.deferrable, statement.initdeferred);
     let mut trigger = Trigger {
         oid,

@@ -66,6 +66,8 @@ pub struct State {
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     pub(crate) call_depth: usize,
     pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
+    /// Where the counter stood when the current transaction first drew an oid.
+    pub(crate) first_draw: Option<crate::catalog::Position>,
     pub(crate) ddl_attempt: Option<crate::ddl::Attempt>,
     pub(crate) spare_buffers: Option<Buffers>,
 }
@@ -129,6 +131,7 @@ impl State {
             temporaries: None,
             call_depth: 0,
             outer_ddl: None,
+            first_draw: None,
             ddl_attempt: None,
             spare_buffers: None,
         }

@@ -74,6 +74,7 @@ impl Context {
         let session = &mut self.session;
         session.modes = session.settings.default_modes;
         (session.in_transaction, session.has_queried) = (true, false);
+        session.first_draw = None;
         self.txn.restart(session.modes.engine_isolation());
         self.exec.read_only = session.modes.read_only;
         self.env.transaction_time = self.env.statement_time;
@@ -105,7 +106,8 @@ impl Context {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
         if checked.is_ok() && self.catalog.is_changed() {
-            checked = Box::pin(self.catalogs.seal(&mut self.txn, &self.catalog)).await;
+            let seal = self.catalogs.seal(&mut self.txn, &self.catalog, self.session.first_draw);
+            checked = Box::pin(seal).await;
         }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
