@@ -44,6 +44,11 @@ pub trait Route: Send + Sync {
     fn queued_bytes(&self) -> usize;
     /// True while the connection is known to be closed or refused. A hint: silence leaves it false.
     fn is_broken(&self) -> bool;
+    /// True while dialling is refused, which suggests that the peer's process is gone. A connection that
+    /// merely broke does not.
+    fn is_refused(&self) -> bool {
+        self.is_broken()
+    }
 }
 
 pub trait Network: Send + Sync {

@@ -147,6 +147,28 @@ async fn dropping_a_dialled_link_closes_it() {
 }
 
 #[tokio::test]
+async fn a_link_that_breaks_is_not_called_refused_until_its_peers_port_closes() {
+    let (host, address) = (real::host(None), free_address());
+    host.network.listen(&address, echo()).unwrap();
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (inbox, mut heard) = collector();
+    let link = host.network.dial(&proxy.local_addr().unwrap().to_string(), inbox);
+    link.send("hello".into());
+    let mut near = proxy.accept().await.unwrap().0;
+    let mut far = tokio::net::TcpStream::connect(&address).await.unwrap();
+    tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link closed"),
+        _ = heard.recv() => drop(near),
+    }
+
+    // The peer has stalled: its port takes the next connection, and nothing answers.
+    let stalled = proxy.accept().await.unwrap();
+    assert!(!link.is_refused());
+    drop((stalled, proxy));
+    until(&host, || link.is_refused()).await;
+}
+
+#[tokio::test]
 async fn strangers_are_not_heard() {
     let (host, address) = (real::host(Some(new_cluster())), free_address());
     let (inbox, mut heard) = collector();

@@ -359,7 +359,7 @@ impl Follower<'_> {
             place: leader.place.clone(),
         };
         leader.link.send(codec::encode(&Call::Probe(probe)));
-        if leader.link.is_broken() {
+        if leader.link.is_refused() {
             leader.suspicion.handle_absent();
         }
     }

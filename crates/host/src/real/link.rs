@@ -80,6 +80,8 @@ pub(super) struct Channel {
     intake: Mutex<Option<Intake>>,
     queued_bytes: AtomicUsize,
     broken: AtomicBool,
+    /// The last attempt to connect was refused.
+    pub(super) refused: AtomicBool,
     /// Signalled when a sender leaves bytes for the task to write.
     backlog: Notify,
     pub(super) abandoned: Notify,
@@ -204,6 +206,10 @@ impl Route for Handle {
     fn is_broken(&self) -> bool {
         self.0.broken.load(Relaxed)
     }
+
+    fn is_refused(&self) -> bool {
+        self.0.refused.load(Relaxed)
+    }
 }
 
 impl Drop for Handle {
@@ -219,6 +225,7 @@ impl Channel {
             intake: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             broken: AtomicBool::new(false),
+            refused: AtomicBool::new(false),
             backlog: Notify::new(),
             abandoned: Notify::new(),
             traffic,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
@@ -190,7 +191,7 @@ impl Endpoint {
     ) {
         let (mut down_since, mut outage) = (Instant::now(), None);
         loop {
-            let mut reached = false;
+            let (mut reached, mut greeted) = (false, false);
             let connected = async {
                 let socket = connect(address).await?;
                 reached = true;
@@ -198,7 +199,8 @@ impl Endpoint {
             };
             let (error, in_handshake) = match Box::pin(connected).await {
                 Ok((socket, session)) => {
-                    outage = None;
+                    (outage, greeted) = (None, true);
+                    channel.refused.store(false, Relaxed);
                     let connection = Connection::new(socket, session);
                     let since = Instant::now();
                     let error = channel.serve(connection, handle, inbox).await;
@@ -217,6 +219,7 @@ impl Endpoint {
                 io::ErrorKind::TimedOut => DialFailure::Silent,
                 _ => DialFailure::Refused,
             };
+            channel.refused.store(failure == DialFailure::Refused && !greeted, Relaxed);
             channel.reset(failure == DialFailure::Refused);
             let outage = outage.get_or_insert_with(|| self.redials.begin_outage());
             sleep(outage.pause(failure, down_since.elapsed(), rand::random())).await;
