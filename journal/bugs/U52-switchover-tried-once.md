@@ -15,7 +15,8 @@ metadata store names it, so that a failover in that moment is not undone.
 
 At first the store was asked only after the command had waited for the silent writer. By then it could name the
 successor, and the role was moved a second time. So the store is now asked before anything else. If neither it nor the
-writer answers at first, the command still takes the first writer that it sees for the old one.
+writer answers at first, the old writer is one of the database nodes that were silent. So if a node that answered as
+a replica is later seen as the writer, the role has moved. That case used to move it twice as well.
 
 ## Cost
 A refusal by the writer is reported after 15 s, and not at once. A wrong name, or a cluster with no replica, is still
@@ -24,4 +25,5 @@ refused at once.
 ## Test
 `a_switchover_outlasts_a_pause_of_either_node`, `a_switchover_outlasts_a_successor_that_cannot_claim_for_a_while` and
 `a_failover_during_the_first_look_counts_as_the_switchover`, in
-`crates/ledgerline/tests/cluster/switchover.rs`.
+`crates/ledgerline/tests/cluster/switchover.rs`; and `a_writer_that_answered_as_a_replica_at_first_is_not_taken_for_the_old_one`,
+in `crates/ledgerline/src/switchover.rs`.

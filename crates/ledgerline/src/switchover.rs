@@ -27,11 +27,18 @@ const QUICK_POLL: Duration = Duration::from_millis(10);
 
 struct Switchover<'a> {
     observer: &'a Observer,
-    /// The node that was the writer at first. Without `to`, any other will do.
-    from: Option<String>,
+    /// Without `to`, any other node will do.
+    from: OldWriter,
     to: Option<String>,
     started: Instant,
     handovers: u32,
+}
+
+/// The node that was the writer when the command began.
+enum OldWriter {
+    Known(String),
+    /// Neither it nor the store answered. These are the database nodes that were silent, if any.
+    Among(Vec<String>),
 }
 
 /// Whether the role has arrived, or else what stands in its way for now.
@@ -50,8 +57,8 @@ pub async fn switchover(observer: &Observer, to: Option<String>) -> anyhow::Resu
             println!("{} is the writer already", writer.name);
             return Ok(());
         }
-        Some(writer) => Some(writer.name.clone()),
-        None => recorded,
+        Some(writer) => OldWriter::Known(writer.name.clone()),
+        None => recorded.map_or_else(|| OldWriter::among_silent(&status), OldWriter::Known),
     };
     let mut switchover = Switchover { observer, from, to, started: Instant::now(), handovers: 0 };
     while let Progress::Waiting(why) = switchover.step(&status).await? {
@@ -68,6 +75,29 @@ async fn recorded_holder(observer: &Observer) -> Option<String> {
     Some(timeout(STORE_LIMIT, read).await.ok()?.ok()??.value.holder.name)
 }
 
+impl OldWriter {
+    fn among_silent(status: &Status) -> OldWriter {
+        let silent = status.nodes.iter().filter(|node| node.role == NodeRole::Replica && !node.up);
+        OldWriter::Among(silent.map(|node| node.name.clone()).collect())
+    }
+
+    /// Whether the role has left it, now that `writer` is seen to have the role.
+    fn is_replaced_by(&mut self, writer: &str) -> bool {
+        match self {
+            OldWriter::Known(name) => name != writer,
+            OldWriter::Among(silent)
+                if !silent.is_empty() && silent.iter().all(|it| it != writer) =>
+            {
+                true
+            }
+            OldWriter::Among(_) => {
+                *self = OldWriter::Known(writer.to_owned());
+                false
+            }
+        }
+    }
+}
+
 impl Switchover<'_> {
     fn time_left(&self) -> Duration {
         SWITCHOVER_LIMIT.saturating_sub(self.started.elapsed())
@@ -78,8 +108,8 @@ impl Switchover<'_> {
         let Some(writer) = status.writer() else {
             return Ok(Progress::Waiting("there is no writer".to_owned()));
         };
-        let from = self.from.get_or_insert_with(|| writer.name.clone());
-        if self.to.as_ref().map_or(writer.name != *from, |to| writer.name == *to) {
+        let has_moved = self.from.is_replaced_by(&writer.name);
+        if self.to.as_ref().map_or(has_moved, |to| writer.name == *to) {
             return Ok(self.watch(writer).await);
         }
 
@@ -127,6 +157,22 @@ impl Switchover<'_> {
                 return Progress::Waiting(format!("{name} has not taken over"));
             }
             sleep(QUICK_POLL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_writer_that_answered_as_a_replica_at_first_is_not_taken_for_the_old_one() {
+        let among =
+            |silent: &[&str]| OldWriter::Among(silent.iter().map(|&it| it.into()).collect());
+        assert!(among(&["db-1"]).is_replaced_by("db-2"));
+        for mut old in [among(&["db-1", "db-2"]), among(&[])] {
+            assert!(!old.is_replaced_by("db-1"));
+            assert!(old.is_replaced_by("db-2"));
         }
     }
 }
