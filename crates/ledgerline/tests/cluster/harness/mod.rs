@@ -252,13 +252,13 @@ impl Cluster {
     }
 
     pub async fn until_gone(&self, name: &str) {
-        let descriptors = format!("/proc/{}/task", self.pid(name).as_raw_nonzero());
-        // An orphan may stay a zombie, with one task and nothing open.
-        let holds_files = |task: std::fs::DirEntry| {
-            std::fs::read_dir(task.path().join("fd")).is_ok_and(|mut open| open.next().is_some())
+        let tasks = format!("/proc/{}/task", self.pid(name).as_raw_nonzero());
+        // An orphan may stay a zombie. A dying task lists no files a moment before it has closed them.
+        let is_alive = |task: std::fs::DirEntry| {
+            let stat = std::fs::read_to_string(task.path().join("stat")).unwrap_or_default();
+            stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['Z', 'X']))
         };
-        let gone =
-            || !std::fs::read_dir(&descriptors).is_ok_and(|tasks| tasks.flatten().any(holds_files));
+        let gone = || !std::fs::read_dir(&tasks).is_ok_and(|tasks| tasks.flatten().any(is_alive));
         until("the process is gone", async || gone().then_some(())).await;
     }
 
