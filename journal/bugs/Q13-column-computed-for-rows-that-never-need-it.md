@@ -13,8 +13,7 @@ had a row if the join is an outer one, and a condition on
 joined rows computes it itself. A `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` takes it into its branches. Volatile expressions stay
 where they are, and so do those of a hundred nodes or more, and nothing leaves a `security_barrier` view.
 
-Two forms are still open. A condition is placed by the columns that each side is known to make, and a `WITH` query hides its inner ones, so a
-join's condition cannot take its expression. And a subquery's outer values are computed before it runs.
+One form is still open. A subquery's outer values are computed before it runs, so a `CASE` inside it does not guard them.
 
 ## Cost
 As in PostgreSQL, such an expression is now computed for each row of a join, and for each branch that reads it.

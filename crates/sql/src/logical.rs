@@ -406,6 +406,7 @@ impl Logical {
                 Cte { cte, columns } => {
                     made.extend(columns.iter().copied());
                     read.extend(cte.params.iter().copied());
+                    pending.extend(cte.sole_use_in_place().map(|body| &body.query));
                 }
                 System { columns, .. }
                 | Values { columns, .. }

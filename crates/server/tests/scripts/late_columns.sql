@@ -24,6 +24,7 @@ WITH p AS (TABLE priced) SELECT sale.id, round(price) FROM sale JOIN p ON p.id =
 SELECT count(*) FROM sale JOIN priced ON priced.id = sale.item WHERE price < sale.id;
 SELECT count(known) FROM sale LEFT JOIN priced ON priced.id = sale.item AND price < sale.id;
 SELECT count(*) FROM sale LEFT JOIN priced ON priced.id = sale.item WHERE known IS NULL OR price < sale.id;
+WITH p AS (TABLE priced) SELECT count(*) FROM sale JOIN p ON p.id = sale.item AND price < sale.id;
 UPDATE sale SET paid = price FROM priced WHERE priced.id = sale.item;
 -- An outer join still makes it null.
 SELECT n, known FROM (VALUES (1), (0)) v (n) LEFT JOIN priced ON priced.id = n ORDER BY 1;
