@@ -6,7 +6,7 @@ went wrong. [`docs/performance.md`](../docs/performance.md) has the current figu
 | Subject | Entries |
 |---|---|
 | Before any code | [Our own engine](sql-engine.md), [recovery's traps](recovery-protocol.md), [fan-out](fan-out.md) |
-| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md), [lost commits](lost-commits.md), [backoff](backoff.md), [handing over unasked](handing-over.md), [lost metadata](lost-metadata.md) |
+| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md), [lost commits](lost-commits.md), [old disks](old-disks.md), [backoff](backoff.md), [handing over unasked](handing-over.md), [lost metadata](lost-metadata.md) |
 | Storage | [A node's files](storage-node.md), [layers or an LSM store](layers-or-lsm.md), [page size](page-size.md), [page misses](page-misses.md), [scheduling reads](scheduling-reads.md), [bursts of merges](background-bursts.md), [bad blocks](bad-blocks.md), [copies](copies.md), [dropped data](dropped-data.md), [one read a page](one-read-a-page.md), [long merges](long-merges.md) |
 | The engine | [Old snapshots](old-snapshots.md), [ending them](snapshot-horizon.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [staging their leaves](staging-leaves.md), [loading](loading.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md), [following rows](following-rows.md), [increments that do not queue](escrow.md), [what the cache keeps](cache-admission.md), [taking over warm](warm-takeover.md), [early results](early-results.md), [seniority for retries](seniority.md), [large updates](large-updates.md) |
 | SQL and connections | [Plans without statistics](plans-without-statistics.md), [running ahead](running-ahead.md), [literals](literals.md), [other workloads](other-workloads.md), [stored SQL](stored-sql.md), [bounded statements](bounded-statements.md), [panics](statement-panics.md), [stale catalogs](stale-catalogs.md), [temporary tables](temporary-tables.md), [concurrent DDL](concurrent-ddl.md), [the memory budget](client-memory.md), [large loads](large-loads.md), [whose rights code runs with](owners-code.md), [decimals](numeric.md), [enum ranks](enum-ranks.md), [event loops](connection-threads.md), [stuck event loops](stuck-event-loops.md), [TLS](tls-cost.md) |

@@ -25,7 +25,7 @@ drawn another id, never tried again. It now does.
 The rebuild refused because a missing disk might know of a later cut. But an epoch acknowledges nothing, and holds no
 lease, until four nodes of a group know its cut. With at most three of them lost, a cut that no remaining disk knows was
 never used. The lost disks keep their seats until repair, and are condemned, since their history may differ. The operator
-must name them: otherwise a forgotten file would erase a good disk. With only three disks of a group left there are no
+must name them: otherwise a forgotten file would erase a good disk. With fewer than five disks of a group left there are no
 marks to check them against, so recovery also asks for `vouch` (R9).
 
 Later work decided [how the lost are counted](bugs/V13-rebuild-overlooks-a-disk.md),

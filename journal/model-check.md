@@ -26,4 +26,4 @@ that scope to 22,483.
 | A seat changes hands under two rival recoveries | 31,208,221 |
 | A seat changes hands between two batches | 381,895,461 |
 
-The last three, and the one of 14 million, are too long for CI; run them with `--ignored`. None broke a property. **Left out:** rolled-back disks and marks, leases, folding, and liveness.
+The last three, and the one of 14 million, are too long for CI; run them with `--ignored`. None broke a property. One disk's restarts have [a model of their own](old-disks.md). **Left out:** rolled-back disks and marks, leases, folding, and liveness.

@@ -28,6 +28,17 @@ pub trait Disk: Send + Sync {
     /// Makes all earlier creations, renames and removals durable.
     fn sync_names(&self) -> BoxFuture<'_, io::Result<()>>;
     fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>>;
+    /// This folder's memo of that name. An error says why the machine cannot keep one.
+    fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
+}
+
+/// A few bytes in the machine's memory. They outlive the process but not the machine's boot, and no
+/// copy of the folder has them. They may vanish at any time, but are never put back to older ones.
+pub trait Memo: Send + Sync {
+    /// What was last written, if it is still there.
+    fn read(&self) -> Option<Vec<u8>>;
+    /// Takes no longer than a system call. After an error the old bytes may still be there.
+    fn write(&self, bytes: &[u8]) -> io::Result<()>;
 }
 
 pub trait File: Send + Sync {

@@ -114,7 +114,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
-    /// State that these nodes' disks lost nothing, so that recovery need not wait for a fourth copy.
+    /// State that these nodes' disks lost nothing, so that recovery need not wait for more copies.
     /// If that is untrue, acknowledged commits can be lost
     Vouch {
         #[arg(required = true)]

@@ -88,7 +88,7 @@ pub async fn rebuild_metadata(
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
     if !lost.is_empty() {
-        println!("If a group has only three disks left, `status` will ask you to vouch for them.");
+        println!("If a group has fewer than five disks left, `status` will ask you to vouch.");
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use ledgerline_host::{Backoff, Instant};
 use ledgerline_log::Epoch;
 
+use crate::doubt::replies_needed;
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::status::{Blockage, Reason};
 use crate::{History, Layout, NodeId};
@@ -66,6 +67,8 @@ pub struct Suspicion {
     stuck_after: Duration,
     /// A recovery of ours was cut short by a later claim, and no epoch has opened since.
     ousted: bool,
+    /// The holder has yet to record its cut, so it may be waiting for a fifth reply (R9).
+    recovering: bool,
     /// When we last asked a node that had just been told by the holder that it is stuck.
     said_stuck: Option<Instant>,
     inquired: Option<Instant>,
@@ -89,6 +92,7 @@ impl Suspicion {
             stuck_since: None,
             stuck_after: STUCK,
             ousted: false,
+            recovering: false,
             said_stuck: None,
             inquired: None,
             surveyed: None,
@@ -117,6 +121,7 @@ impl Suspicion {
     pub fn handle_history(&mut self, epoch: Epoch, own: Epoch, history: &History) {
         self.stuck_after = allowance(STUCK, epoch, history);
         self.ousted = own < epoch && history.cuts().last().is_some_and(|cut| cut.epoch < own);
+        self.recovering = history.cuts().last().is_some_and(|cut| cut.epoch < epoch);
     }
 
     /// The metadata store has failed us, or is keeping us waiting.
@@ -195,7 +200,10 @@ impl Suspicion {
         let (silent, stuck) = (self.is_silent(now), self.is_stuck(now));
         let tallies = || self.witnesses(now, layout).iter().map(|seats| self.tally(now, seats));
         let lost_to_holder = |(answering, deaf): (usize, usize)| {
-            deaf >= READ_QUORUM || answering >= WRITE_QUORUM && answering - deaf < WRITE_QUORUM
+            let only_we_reach = |copies| answering >= copies && answering - deaf < copies;
+            deaf >= READ_QUORUM
+                || only_we_reach(WRITE_QUORUM)
+                || self.recovering && only_we_reach(replies_needed(COPIES))
         };
         // Two nodes that each reach their own three copies would oust each other for ever, always
         // before a third, which reaches four and hears both, has found either stuck.

@@ -6,6 +6,7 @@ pub mod batching;
 pub mod catch_up;
 pub mod codec;
 pub mod cut;
+pub mod doubt;
 pub mod durable;
 pub mod failover;
 pub mod feed;

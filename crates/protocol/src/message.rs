@@ -10,6 +10,7 @@ use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoding, Message};
+use crate::doubt::Continuity;
 use crate::rollback::Revision;
 use crate::{DurablePoint, Geometry, History, NodeId, SegmentId, View};
 
@@ -259,6 +260,8 @@ pub struct Report {
     /// The header of each batch named in some segment's `above`.
     pub batches: Vec<BatchHeader>,
     pub segments: Vec<SegmentReport>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub continuity: Continuity,
 }
 
 impl Report {

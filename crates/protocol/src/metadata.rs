@@ -80,9 +80,16 @@ pub struct Mark {
     /// The boot that wrote the frame at `position`: `boot`, or an earlier one.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub author: u64,
+    /// If `boot` is not checked, the last one that was.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub last_checked: Option<u64>,
 }
 
 impl Mark {
+    pub fn latest_checked(self) -> Option<u64> {
+        if self.checked { Some(self.boot) } else { self.last_checked }
+    }
+
     /// Whether a disk whose journal ends at `position`, in a frame that `author` wrote, has the marked
     /// frame. Two copies of one disk count their frames alike, so the position alone cannot say.
     ///

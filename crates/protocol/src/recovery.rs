@@ -3,7 +3,7 @@
 //! The claim comes before all this, in the metadata store. Copying is done by [`crate::repair`],
 //! which is told the cut as its target; this file decides when there is enough of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -11,6 +11,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Reports, extend_cut, find_cut};
+use crate::doubt::{Trust, replies_needed};
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
@@ -18,10 +19,13 @@ use crate::quorum::Quorum;
 use crate::rebuild::Evidence;
 use crate::roster::Roster;
 use crate::stall::Stall;
+use crate::status::Doubt;
 use crate::{DurablePoint, History, Layout, NodeId};
 
-/// How long to wait for further reports when some come from doubtful disks (R9).
+/// How long to wait for further reports when one of a group's comes from a doubtful disk (R9).
 const DOUBT_GRACE: Duration = Duration::from_millis(200);
+/// The same when several do. Their machines have started together, and the rest may be a little slower.
+const LONG_DOUBT_GRACE: Duration = Duration::from_secs(3);
 
 /// What recovery reads of its holder.
 #[derive(Clone, Copy)]
@@ -80,8 +84,10 @@ pub struct Recovery {
 pub enum Shortfall {
     /// Fewer than three of its voters have reported.
     Unreachable,
-    /// Three have, but one of those restarted unseen, so a fourth is needed.
+    /// Three have, but some of those restarted unseen, so a fourth or a fifth is needed.
     Doubtful,
+    /// Too few have, once those are left out that are known to be old.
+    Old,
     /// Enough have, but none of them has all that the claimant has applied, or knows to be durable.
     BelowApplied,
 }
@@ -175,8 +181,8 @@ impl Recovery {
                     return;
                 }
                 self.leases_end.get_or_insert(now + SUCCESSOR_WAIT);
-                let in_grace = now.since(*enough_since.get_or_insert(now)) < DOUBT_GRACE;
-                if in_grace && tallies().any(|tally| tally.doubtful && tally.replies < COPIES) {
+                let waited = now.since(*enough_since.get_or_insert(now));
+                if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
                 let cut = find_cut(facts.layout, facts.history, self.recorded, reports);
@@ -276,6 +282,30 @@ impl Recovery {
         let lacking = lacking.iter().map(|&group| (group, Shortfall::BelowApplied));
         lacking.chain(facts.layout.iter().filter_map(judge)).collect()
     }
+
+    /// What would end the wait of the groups that have three replies and need more.
+    pub fn doubt(&self, facts: Facts<'_>) -> Option<Doubt> {
+        let Step::Fencing { reports, .. } = &self.step else { return None };
+        let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
+        for seats in &facts.layout.groups {
+            let tally = Tally::of(seats, reports, facts.roster);
+            if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
+                continue;
+            }
+            let needed = replies_needed(tally.doubtful);
+            worst = worst.max(Some((needed - tally.votes(), needed)));
+            for (node, trust) in repliers(seats, reports, facts.roster) {
+                let name = || facts.layout.nodes[&node].name.clone();
+                match trust {
+                    Trust::Whole => {}
+                    Trust::Doubtful => _ = doubtful.insert(name()),
+                    Trust::Old => _ = old.insert(name()),
+                }
+            }
+        }
+        let (doubtful, old) = (Vec::from_iter(doubtful), Vec::from_iter(old));
+        worst.map(|(lacking, needed)| Doubt { replies: needed - lacking, needed, doubtful, old })
+    }
 }
 
 impl Step {
@@ -285,26 +315,58 @@ impl Step {
 }
 
 /// One group's reports. Newcomers are not counted: they have no vote (R8).
+#[derive(Default)]
 struct Tally {
-    replies: usize,
-    doubtful: bool,
+    whole: usize,
+    doubtful: usize,
+    old: usize,
 }
 
 impl Tally {
     fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
-        let replied = || seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
-        let doubtful =
-            replied().any(|(&node, report)| roster.is_doubtful(node, report.boot.number));
-        Self { replies: replied().count(), doubtful }
+        let mut tally = Self::default();
+        for (_, trust) in repliers(seats, reports, roster) {
+            match trust {
+                Trust::Whole => tally.whole += 1,
+                Trust::Doubtful => tally.doubtful += 1,
+                Trust::Old => tally.old += 1,
+            }
+        }
+        tally
+    }
+
+    fn votes(&self) -> usize {
+        self.whole + self.doubtful
     }
 
     fn shortfall(&self) -> Option<Shortfall> {
-        if self.replies < READ_QUORUM {
+        if self.votes() >= replies_needed(self.doubtful) {
+            None
+        } else if self.votes() + self.old < READ_QUORUM {
             Some(Shortfall::Unreachable)
         } else {
-            (self.replies == READ_QUORUM && self.doubtful).then_some(Shortfall::Doubtful)
+            Some(if self.old > 0 { Shortfall::Old } else { Shortfall::Doubtful })
         }
     }
+
+    /// How long to wait for the rest of the group, although these replies are enough.
+    fn grace(&self) -> Duration {
+        match self.doubtful {
+            _ if self.votes() + self.old == COPIES => Duration::ZERO,
+            0 => Duration::ZERO,
+            1 => DOUBT_GRACE,
+            _ => LONG_DOUBT_GRACE,
+        }
+    }
+}
+
+fn repliers<'a>(
+    seats: &'a Seats,
+    reports: &'a Reports,
+    roster: &'a Roster,
+) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
+    let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+    replies.map(|(&node, report)| (node, roster.trust(node, report.boot.number, report.continuity)))
 }
 
 fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports) -> Vec<&'a str> {

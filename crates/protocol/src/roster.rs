@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use rustc_hash::FxHashMap;
 
+use crate::doubt::{Continuity, Trust};
 use crate::message::{Ack, AssignmentId, Boot, Health};
 use crate::metadata::{Mark, Registration};
 use crate::{Layout, NodeId};
@@ -129,7 +130,9 @@ impl Roster {
         }
         if boot.number > contact.mark.boot {
             let Boot { number, position, author } = boot;
-            contact.mark = Mark { position, boot: number, checked: self.vouching, author };
+            let checked = self.vouching;
+            let last_checked = contact.mark.latest_checked().filter(|_| !checked);
+            contact.mark = Mark { position, boot: number, checked, author, last_checked };
             contact.assignment = None;
         }
         if position > contact.mark.position {
@@ -182,7 +185,7 @@ impl Roster {
     pub fn start_vouching(&mut self) {
         self.vouching = true;
         for contact in self.contacts.values_mut() {
-            contact.mark.checked = true;
+            (contact.mark.checked, contact.mark.last_checked) = (true, None);
         }
     }
 
@@ -200,6 +203,19 @@ impl Roster {
             let checked = contact.mark.checked && contact.mark.boot == boot;
             !checked && contact.vouched_boot != Some(boot)
         })
+    }
+
+    /// `continuity` is what that boot says. A disk that has lost nothing since a checked boot is as
+    /// good as checked.
+    pub fn trust(&self, node: NodeId, boot: u64, continuity: Continuity) -> Trust {
+        let checked = self.get(node).and_then(|contact| contact.mark.latest_checked());
+        if !self.is_doubtful(node, boot) || checked.is_some_and(|it| continuity.spans(it, boot)) {
+            Trust::Whole
+        } else if continuity.began_old {
+            Trust::Old
+        } else {
+            Trust::Doubtful
+        }
     }
 
     /// Whether this is the latest boot that we know, of a disk that is not condemned.

@@ -149,6 +149,20 @@ pub struct Blockage {
     pub reason: Reason,
     pub groups: Vec<GroupId>,
     pub nodes: Vec<String>,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub doubt: Option<Doubt>,
+}
+
+/// Why three replies are not enough (R9).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The replies that count, and those needed, in the group that lacks the most.
+    pub replies: usize,
+    pub needed: usize,
+    /// The nodes that answer for the waiting groups, and restarted unseen.
+    pub doubtful: Vec<String>,
+    /// Those whose disks are below their local marks.
+    pub old: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +174,7 @@ pub enum Reason {
     GrowthNotRecorded,
     AppliedCommitsMissing,
     WitnessesMissing,
+    OldDisks,
 }
 
 impl Blockage {
@@ -184,6 +199,7 @@ impl Blockage {
             reason,
             groups,
             nodes: nodes.into_iter().cloned().collect(),
+            doubt: None,
         })
     }
 }
@@ -192,8 +208,18 @@ impl fmt::Display for Blockage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let waiting = match self.reason {
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
-            Reason::DoubtfulDisks => {
-                "recovery waits for a fourth copy, as one of the three restarted unseen,"
+            Reason::DoubtfulDisks => match self.doubt.as_ref().map(|it| (it.replies, it.needed)) {
+                Some((3, 5)) => {
+                    "recovery waits for a fourth copy and a fifth, as several of the three restarted \
+                     unseen,"
+                }
+                Some((4, 5)) => {
+                    "recovery waits for a fifth copy, as several of the four restarted unseen,"
+                }
+                _ => "recovery waits for a fourth copy, as one of the three restarted unseen,",
+            },
+            Reason::OldDisks => {
+                "recovery waits for more copies, as some disks have lost what they had synced,"
             }
             Reason::AppliedCommitsMissing => {
                 "the disks that answer are old, and recovery waits for a copy of commits that were \
@@ -213,8 +239,20 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if self.reason == Reason::DoubtfulDisks {
-            write!(f, "; if none can return, `ledgerline vouch` for the disks that answer")?;
+        if let Some(Doubt { doubtful, old, .. }) = &self.doubt {
+            // Not abridged, since the command is there to be run.
+            let names = [&doubtful[..], old].concat().join(" ");
+            if old.is_empty() {
+                write!(f, "; if too few can return, and no disk was put back to a copy, ")?;
+            } else {
+                let old = abridge(old.iter().cloned());
+                write!(
+                    f,
+                    "; put the right disks back in {old}, or, to go on without the commits "
+                )?;
+                write!(f, "that they may lack, ")?;
+            }
+            write!(f, "`ledgerline vouch {names}`")?;
         }
         if self.reason == Reason::AppliedCommitsMissing {
             write!(

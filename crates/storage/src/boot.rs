@@ -18,6 +18,7 @@ use crate::background::{flush, merge, predecessors, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
+use crate::local_mark::Keeper;
 use crate::namesake::Whereabouts;
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
@@ -198,9 +199,12 @@ impl Process {
         };
         let last_admitted = loaded.orders.admitted.number;
         let boot = self.register(&key, identity.id, last_admitted, volume.as_ref()).await?;
+        // At once: a boot that dies before it has left a mark makes the next one doubtful.
+        let found = loaded.orders.reach(loaded.replayed.ring.position());
+        let local_mark = Keeper::new(&**disk, &identity, boot, found);
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
-        let (store, mut node) = self.assemble(identity, loaded, boot).await?;
+        let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
         node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
         if let Some((id, reason)) = condemned {
             tracing::warn!(
@@ -398,7 +402,7 @@ impl Process {
         &self,
         identity: Identity,
         loaded: Loaded,
-        boot: u64,
+        local_mark: Keeper,
     ) -> Result<(Arc<Store>, Node), LoadError> {
         let Loaded {
             orders,
@@ -431,7 +435,10 @@ impl Process {
         *store.interrupted_copies.lock() = interrupted;
 
         let store = Arc::new(store);
-        Ok((store.clone(), Node::new(store, boot, orders, orders_files, replayed.journal, headers)))
+        Ok((
+            store.clone(),
+            Node::new(store, local_mark, orders, orders_files, replayed.journal, headers),
+        ))
     }
 
     /// Repeats a call until the metadata store answers it.

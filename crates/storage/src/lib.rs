@@ -16,6 +16,7 @@ mod journal;
 mod layer;
 mod listing;
 mod load;
+mod local_mark;
 mod metrics;
 mod namesake;
 mod node;

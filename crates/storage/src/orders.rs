@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use ledgerline_host::{Disk, File, Host};
 use ledgerline_log::Epoch;
+use ledgerline_protocol::doubt::Reach;
 use ledgerline_protocol::message::{Assign, Boot};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::{History, codec};
@@ -42,6 +43,11 @@ impl Orders {
     pub fn claim(&self) -> Option<u32> {
         let first = self.first_claim.filter(|(epoch, _)| *epoch == self.epoch);
         self.history.opener(self.epoch).or(first.map(|(_, claim)| claim))
+    }
+
+    /// That of a disk with these orders, whose journal ends at `position`.
+    pub fn reach(&self, position: u64) -> Reach {
+        Reach { author: self.admitted.author_at(position), position, orders: self.generation }
     }
 
     pub fn layout_version(&self) -> u64 {

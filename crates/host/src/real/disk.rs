@@ -15,9 +15,9 @@ use futures::future::BoxFuture;
 use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::random_reads;
 use super::uncached::{self, Uncached};
-use crate::{Disk, File, KernelCache, RandomReader};
+use super::{memo, random_reads};
+use crate::{Disk, File, KernelCache, Memo, RandomReader};
 
 pub struct Folder {
     path: PathBuf,
@@ -166,6 +166,11 @@ impl Disk for Folder {
             let space = rustix::fs::fstatvfs(&self.handle)?;
             Ok(space.f_bavail.saturating_mul(space.f_frsize))
         })
+    }
+
+    fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
+        self.for_change()?;
+        Ok(Box::new(memo::open(&self.path, name)?))
     }
 }
 

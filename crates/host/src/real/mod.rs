@@ -5,6 +5,7 @@ mod frame;
 mod greeting;
 mod link;
 mod lobby;
+mod memo;
 mod network;
 mod random_reads;
 mod ring;

@@ -149,6 +149,7 @@ impl Holder {
                 reason: Reason::WitnessesMissing,
                 groups: self.state.layout.iter().map(|(group, _)| group).collect(),
                 nodes: awaited.into_iter().map(str::to_owned).collect(),
+                doubt: None,
             });
         }
         let unfenced = recovery.unfenced(self.facts());
@@ -157,11 +158,16 @@ impl Holder {
             Reason::TooFewReplies
         } else if any(Shortfall::BelowApplied) {
             Reason::AppliedCommitsMissing
+        } else if any(Shortfall::Old) {
+            Reason::OldDisks
         } else {
             Reason::DoubtfulDisks
         };
-        Blockage::new(reason, &self.state.layout, unfenced.into_keys().collect(), |_, voter| {
+        let groups = unfenced.into_keys().collect();
+        let blockage = Blockage::new(reason, &self.state.layout, groups, |_, voter| {
             recovery.wants_report(voter.node).is_some()
-        })
+        })?;
+        let is_doubt = matches!(reason, Reason::DoubtfulDisks | Reason::OldDisks);
+        Some(Blockage { doubt: recovery.doubt(self.facts()).filter(|_| is_doubt), ..blockage })
     }
 }

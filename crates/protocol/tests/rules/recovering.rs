@@ -34,10 +34,9 @@ impl Script {
             (layout(6, 2), History::default(), Quorum::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
         quorum.set_layout(&layout);
-        let marks = layout
-            .nodes
-            .keys()
-            .map(|&node| (node, Mark { position: 10, boot: 1, checked: true, author: 1 }));
+        let marks = layout.nodes.keys().map(|&node| {
+            (node, Mark { position: 10, boot: 1, checked: true, author: 1, last_checked: None })
+        });
         Self {
             roster: Roster::new(at(0), &marks.collect()),
             layout,

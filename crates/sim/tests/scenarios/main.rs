@@ -6,6 +6,7 @@
 mod bulk;
 mod client;
 mod disks;
+mod doubt;
 mod failover;
 mod feed;
 mod handover;

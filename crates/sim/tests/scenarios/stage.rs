@@ -13,6 +13,7 @@ use ledgerline_sim::healing::PATIENCE;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::wire::Sent;
 use ledgerline_simhost::Fate;
+use ledgerline_volume::admin;
 use ledgerline_volume::status::Blockage;
 
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -237,6 +238,20 @@ impl Stage {
 
     pub fn restart(&self, nodes: &[Node]) {
         nodes.iter().for_each(|node| self.boot(node));
+    }
+
+    /// Gives an operator's word for these nodes' disks, once recovery asks for it.
+    pub async fn vouch(&self, nodes: &[Node]) {
+        let doubted =
+            || self.blockage().and_then(|it| it.doubt).map(|it| [it.doubtful, it.old].concat());
+        let is_asked = || {
+            doubted()
+                .is_some_and(|names| nodes.iter().all(|it| names.contains(&it.name().to_owned())))
+        };
+        self.until("recovery asks for an operator", is_asked).await;
+        for node in nodes {
+            admin::vouch(&*self.bystander, node.name()).await.unwrap();
+        }
     }
 
     /// Cuts `side` off from every other node, or mends that.

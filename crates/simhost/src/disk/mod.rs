@@ -87,6 +87,8 @@ struct State {
     unsynced_names: VecDeque<NameChange>,
     /// Changes of names ever made, so that a sync covers only those made before it began.
     name_changes: u64,
+    /// In the machine's memory, so no image has them.
+    memos: BTreeMap<String, Vec<u8>>,
 }
 
 /// A creation, a removal or a rename. Each is atomic.
@@ -115,6 +117,7 @@ impl Drive {
             durable_names: Names::new(),
             unsynced_names: VecDeque::new(),
             name_changes: 0,
+            memos: BTreeMap::new(),
         };
         Self { executor, state: Arc::new(Mutex::new(state)) }
     }
@@ -174,6 +177,7 @@ impl Drive {
     }
 
     pub(crate) fn lose_power(&self) {
+        self.state.lock().memos.clear();
         let State { rng, names, durable_names, unsynced_names, .. } = &mut *self.state.lock();
         // A journalling file system keeps a prefix of the changes; POSIX allows any subset.
         let prefix = rng.below(unsynced_names.len() + 1);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use ledgerline_host::{Disk, File};
+use ledgerline_host::{Disk, File, Memo};
 use parking_lot::Mutex;
 
 use super::content::Inode;
@@ -24,6 +24,11 @@ pub(super) struct Mount {
 struct Handle {
     mount: Mount,
     inode: Arc<Mutex<Inode>>,
+}
+
+struct NamedMemo {
+    mount: Mount,
+    name: String,
 }
 
 impl Mount {
@@ -120,6 +125,23 @@ impl Disk for Mount {
 
     fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>> {
         self.call(|state| Ok(state.free_bytes()))
+    }
+
+    fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
+        Ok(Box::new(NamedMemo { mount: self.clone(), name: name.to_owned() }))
+    }
+}
+
+impl Memo for NamedMemo {
+    fn read(&self) -> Option<Vec<u8>> {
+        self.mount.drive.state.lock().memos.get(&self.name).cloned()
+    }
+
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        if self.mount.process.is_alive() {
+            self.mount.drive.state.lock().memos.insert(self.name.clone(), bytes.to_vec());
+        }
+        Ok(())
     }
 }
 

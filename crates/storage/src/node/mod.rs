@@ -26,6 +26,7 @@ use ledgerline_protocol::{DurablePoint, NodeId};
 
 use crate::door;
 use crate::journal::{Journal, NotSaved, Stamp};
+use crate::local_mark;
 use crate::orders::{Orders, OrdersFiles};
 use crate::peer::copy::CopyError;
 use crate::store::{Known, Store, WRITE_RETRY};
@@ -69,6 +70,7 @@ pub enum Event {
 pub struct Node {
     store: Arc<Store>,
     boot: Boot,
+    local_mark: local_mark::Keeper,
     orders: Orders,
     orders_files: OrdersFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
@@ -112,16 +114,17 @@ struct OwedToHolder {
 impl Node {
     pub fn new(
         store: Arc<Store>,
-        boot: u64,
+        local_mark: local_mark::Keeper,
         orders: Orders,
         orders_files: OrdersFiles,
         journal: Journal,
         headers: BTreeMap<Lsn, BatchHeader>,
     ) -> Self {
-        let position = store.ring.lock().position();
+        let (boot, position) = (local_mark.boot(), store.ring.lock().position());
         store.orders_generation.store(orders.generation, SeqCst);
         Self {
             boot: Boot { number: boot, position, author: orders.admitted.author_at(position) },
+            local_mark,
             orders,
             orders_files,
             admitted: false,
@@ -156,7 +159,7 @@ impl Node {
             }
             self.fill_holes();
             self.save().await;
-            self.answer_holder();
+            self.answer_holder().await;
         }
     }
 
@@ -232,15 +235,26 @@ impl Node {
         }
     }
 
-    fn answer_holder(&mut self) {
+    async fn answer_holder(&mut self) {
         let store = &*self.store;
         let position = store.ring.lock().position();
+        self.local_mark.raise(&store.host, self.orders.reach(position)).await;
         if let Some((link, attempt)) = self.holder.fence.take() {
             let (boot, Known { durable, digest, .. }) = (self.boot, store.known());
+            let continuity = self.local_mark.continuity();
             let (segments, batches) = self.intake.report(durable);
             let assignment = self.orders.assignment.as_ref().map(|it| it.id);
-            let report =
-                Report { attempt, boot, position, durable, digest, assignment, batches, segments };
+            let report = Report {
+                attempt,
+                boot,
+                position,
+                durable,
+                digest,
+                assignment,
+                batches,
+                segments,
+                continuity,
+            };
             store.reply(&link, Answer::Report(report));
         }
         let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));

@@ -221,7 +221,7 @@ impl Node {
             return;
         }
         self.save().await;
-        self.answer_holder();
+        self.answer_holder().await;
         self.holder.wants_ack = true;
         let store = self.store.clone();
         let known = store.known();

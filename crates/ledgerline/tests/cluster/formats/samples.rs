@@ -9,7 +9,7 @@ use std::path::Path;
 
 use ledgerline_meta::embedded::formats as embedded;
 use ledgerline_protocol::codec::{self, Encoding, Message};
-use ledgerline_protocol::{feed, message, metadata};
+use ledgerline_protocol::{doubt, feed, message, metadata};
 use ledgerline_sql::catalog::{self, encoding::CATALOG_VERSION};
 use ledgerline_storage::formats as storage;
 use serde::Serialize;
@@ -33,6 +33,7 @@ fn wire() -> Format {
     format.message::<storage::PeerAnswer>("PeerAnswer");
     format.message::<embedded::Request>("MetadataRequest");
     format.message::<embedded::Reply>("MetadataReply");
+    format.message::<doubt::LocalMark>("LocalMark");
     format
 }
 

@@ -1,0 +1,100 @@
+//! Which restarted disks recovery may believe, and how many replies make up for the others (R9).
+//!
+//! A commit is on four of six copies, so any `r` repliers include `r - 2` that acknowledged it. It is
+//! lost only if all of those have been put back to old copies.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Encoding, Message};
+use crate::layout::READ_QUORUM;
+
+/// So many old disks in one group lose no commit. With one more, a power cut and one dead disk would
+/// wait for an operator (`journal/old-disks.md`).
+pub const OLD_DISKS: usize = 2;
+
+/// The replies that a group needs, when `doubtful` of those that it has may be from old disks.
+pub fn replies_needed(doubtful: usize) -> usize {
+    READ_QUORUM + doubtful.min(OLD_DISKS)
+}
+
+/// What a holder knows of one boot's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Trust {
+    /// It has all that it acknowledged and that still matters, or an operator has said so.
+    Whole,
+    /// It restarted unseen, and may have lost what it acknowledged after its last recorded mark.
+    Doubtful,
+    /// Its machine remembers more of it than it has. It has no vote until a cut is made without it.
+    Old,
+}
+
+/// What a node's machine can say of the disk, from its [`LocalMark`]. The default says nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Continuity {
+    /// How many boots just before this one the disk has come through whole.
+    pub boots: u64,
+    /// The first of those, or this one if there are none, found the disk below its local mark.
+    pub began_old: bool,
+}
+
+impl Continuity {
+    /// Whether the disk has lost nothing from the start of boot `earlier` to that of `boot`.
+    pub fn spans(self, earlier: u64, boot: u64) -> bool {
+        (boot.saturating_sub(self.boots)..=boot).contains(&earlier)
+    }
+}
+
+/// How far a disk has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reach {
+    /// The boot that wrote the frame at `position`.
+    pub author: u64,
+    /// In its journal.
+    pub position: u64,
+    /// The generation of its orders, which hold its epoch, history and assignment.
+    pub orders: u64,
+}
+
+/// Kept in the machine's memory, and written after each fsync and before the reply that relies on it.
+/// Unlike the recorded mark it is never behind an acknowledgment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LocalMark {
+    pub boot: u64,
+    pub continuity: Continuity,
+    pub reach: Reach,
+}
+
+impl Message for LocalMark {
+    fn encoding(&self) -> Encoding {
+        Encoding::Positional
+    }
+}
+
+impl LocalMark {
+    /// The first mark of `boot`, which has found the disk at `found`, and `last` in memory.
+    pub fn at_start(last: Option<Self>, boot: u64, found: Reach) -> Self {
+        let mut first = Self { boot, continuity: Continuity::default(), reach: found };
+        let Some(last) = last else { return first };
+        if found.position < last.reach.position || found.orders < last.reach.orders {
+            first.continuity.began_old = true;
+            return first;
+        }
+        // A boot in between may have acknowledged more, on another machine.
+        if boot.checked_sub(last.boot) == Some(1) && last.leads_to(found) {
+            // This clears no doubt of the first of those boots, so the holder must judge that one.
+            first.continuity = Continuity { boots: last.continuity.boots + 1, ..last.continuity };
+            // What was found beyond the mark may never have been synced.
+            first.reach = last.reach;
+        }
+        first
+    }
+
+    /// Whether a disk that is not below the mark is the marked one, and not another copy of it. A
+    /// process can die between an fsync and its mark.
+    fn leads_to(self, found: Reach) -> bool {
+        match found.position == self.reach.position {
+            true => found.author == self.reach.author,
+            false => self.continuity.spans(found.author, self.boot),
+        }
+    }
+}

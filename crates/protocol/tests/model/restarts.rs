@@ -1,0 +1,280 @@
+//! Local marks (R9): a disk that recovery takes for whole has all that it acknowledged.
+//!
+//! One disk runs on either of two machines, through kills at every step, power cuts, and old copies
+//! of it and of the metadata. The shipped `LocalMark` and `Roster` judge it. What follows for a whole
+//! group is checked in `rules/doubting.rs`.
+
+use std::collections::BTreeMap;
+
+use ledgerline_host::Instant;
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::doubt::{LocalMark, Reach, Trust};
+use ledgerline_protocol::message::Boot;
+use ledgerline_protocol::metadata::Mark;
+use ledgerline_protocol::roster::{Roster, Verdict};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const NOW: Instant = Instant::from_nanos(0);
+const NODE: NodeId = NodeId(0);
+const FRAMES: u8 = 2;
+const SAFE: &str = "a whole disk has all that it owes";
+
+#[derive(Clone, Copy)]
+struct Scope {
+    machines: usize,
+    restores: Restores,
+    starts: u8,
+}
+
+/// When an old copy of the metadata may be put back.
+#[derive(Clone, Copy, PartialEq)]
+enum Restores {
+    Never,
+    WhileTheNodeIsDown,
+    AtAnyTime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Disk {
+    /// A bit for each frame that it holds. No two frames ever written have the same bit.
+    frames: u8,
+    admitted: Boot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Process {
+    machine: usize,
+    boot: Boot,
+    mark: LocalMark,
+    admitted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Metadata {
+    boot: u64,
+    mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct World {
+    disk: Disk,
+    copy: Option<Disk>,
+    memories: [Option<LocalMark>; 2],
+    process: Option<Process>,
+    metadata: Metadata,
+    metadata_copy: Option<Metadata>,
+    /// The holder's own mark of the node, and whether it has recorded its cut.
+    mark: Mark,
+    open: bool,
+    /// The frames that commits since the last cut rest on.
+    owed: u8,
+    written: u8,
+    starts_left: u8,
+    /// Nothing has happened to the node but kills of a process that had left its mark.
+    only_killed: bool,
+    /// What a recovering holder has just concluded.
+    trust: Option<Trust>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Start { machine: usize },
+    DieAfterRegistering,
+    Kill,
+    CutPower { machine: usize },
+    Sync,
+    RaiseMark,
+    Reply,
+    CopyDisk,
+    SwapDisks,
+    CopyMetadata,
+    RestoreMetadata,
+    Record,
+    Claim,
+    Cut,
+}
+
+impl Disk {
+    fn reach(self) -> Reach {
+        let position = self.frames.count_ones().into();
+        Reach { author: self.admitted.author_at(position), position, orders: 0 }
+    }
+}
+
+impl World {
+    fn register(&mut self) -> Option<u64> {
+        self.starts_left = self.starts_left.checked_sub(1).filter(|_| self.process.is_none())?;
+        let Metadata { boot, mark } = &mut self.metadata;
+        *boot = (*boot).max(mark.boot).max(self.disk.admitted.number) + 1;
+        Some(*boot)
+    }
+
+    /// `None` if the holder does not believe the reply, which then changes nothing that matters here.
+    fn reply(&mut self) -> Option<()> {
+        let process = self.process.as_mut().filter(|it| it.mark.reach == self.disk.reach())?;
+        let mut roster = Roster::new(NOW, &BTreeMap::from([(NODE, self.mark)]));
+        if self.open {
+            roster.start_vouching();
+        }
+        let verdict = roster.check(NOW, NODE, process.boot, process.mark.reach.position);
+        (verdict == Verdict::Sound).then_some(())?;
+        self.mark = roster.marks()[&NODE];
+        (process.admitted, self.disk.admitted) = (true, process.boot);
+        if self.open {
+            self.owed |= self.disk.frames;
+        } else {
+            self.trust = Some(roster.trust(NODE, process.boot.number, process.mark.continuity));
+        }
+        Some(())
+    }
+
+    fn take(&mut self, step: Step) -> Option<()> {
+        self.trust = None;
+        match step {
+            Step::Start { machine } => {
+                let (number, found) = (self.register()?, self.disk.reach());
+                let mark = LocalMark::at_start(self.memories[machine], number, found);
+                let boot = Boot { number, position: found.position, author: found.author };
+                self.memories[machine] = Some(mark);
+                self.process = Some(Process { machine, boot, mark, admitted: false });
+                self.only_killed &= machine == 0;
+            }
+            Step::DieAfterRegistering => self.only_killed = self.register().map(|_| false)?,
+            Step::Kill => self.process = None,
+            Step::CutPower { machine } => {
+                self.process = self.process.filter(|it| it.machine != machine);
+                (self.memories[machine], self.only_killed) = (None, false);
+            }
+            Step::Sync => {
+                self.process.filter(|it| it.admitted && self.written < FRAMES)?;
+                self.disk.frames |= 1 << self.written;
+                self.written += 1;
+            }
+            Step::RaiseMark => {
+                let process = self.process.as_mut()?;
+                process.mark.reach = self.disk.reach();
+                self.memories[process.machine] = Some(process.mark);
+            }
+            Step::Reply => self.reply()?,
+            Step::CopyDisk => self.copy = Some(self.disk),
+            Step::SwapDisks => {
+                let copy = self.copy.as_mut().filter(|_| self.process.is_none())?;
+                std::mem::swap(copy, &mut self.disk);
+                self.only_killed = false;
+            }
+            Step::CopyMetadata => self.metadata_copy = Some(self.metadata),
+            Step::RestoreMetadata => {
+                (self.metadata, self.only_killed) = (self.metadata_copy?, false);
+                self.take(Step::Claim)?;
+            }
+            Step::Record => self.metadata.mark = self.mark,
+            Step::Claim => (self.mark, self.open) = (self.metadata.mark, false),
+            // All that was committed is then on four copies, and a restore from before is refused.
+            Step::Cut if !self.open => {
+                self.mark = Mark { checked: true, last_checked: None, ..self.mark };
+                (self.open, self.owed) = (true, 0);
+                (self.metadata.mark, self.metadata_copy) = (self.mark, None);
+            }
+            Step::Cut => return None,
+        }
+        Some(())
+    }
+}
+
+impl Model for Scope {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let boot = Boot { number: 1, ..Boot::default() };
+        let disk = Disk { frames: 0, admitted: boot };
+        let local = LocalMark::at_start(None, boot.number, disk.reach());
+        let mark = Mark { boot: boot.number, checked: true, ..Mark::default() };
+        vec![World {
+            disk,
+            copy: None,
+            memories: [Some(local), None],
+            process: Some(Process { machine: 0, boot, mark: local, admitted: true }),
+            metadata: Metadata { boot: boot.number, mark },
+            metadata_copy: None,
+            mark,
+            open: true,
+            owed: 0,
+            written: 0,
+            starts_left: self.starts,
+            only_killed: true,
+            trust: None,
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        use Step::*;
+        steps.extend([DieAfterRegistering, Kill, Sync, RaiseMark, Reply, CopyDisk, SwapDisks]);
+        steps.extend([Record, Claim, Cut]);
+        steps.extend(
+            (0..self.machines).flat_map(|machine| [Start { machine }, CutPower { machine }]),
+        );
+        steps.extend((self.restores != Restores::Never).then_some(CopyMetadata));
+        let is_down = self.restores == Restores::WhileTheNodeIsDown && world.process.is_none();
+        steps.extend((is_down || self.restores == Restores::AtAnyTime).then_some(RestoreMetadata));
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut next = *world;
+        next.take(step).map(|()| next).filter(|next| next != world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |_, world: &World| {
+                world.trust != Some(Trust::Whole) || world.owed & !world.disk.frames == 0
+            }),
+            Property::always("kills alone cause no doubt", |_, world: &World| {
+                world.trust.is_none_or(|it| it == Trust::Whole) || !world.only_killed
+            }),
+            Property::sometimes("an old disk is noticed", |_, world: &World| {
+                world.trust == Some(Trust::Old)
+            }),
+            Property::sometimes("a disk is whole after every start", |_, world: &World| {
+                world.trust == Some(Trust::Whole) && world.only_killed && world.starts_left == 0
+            }),
+        ]
+    }
+}
+
+fn check(scope: Scope) {
+    let checker = scope.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{} distinct states", checker.unique_state_count());
+    checker.assert_no_discovery(SAFE);
+    checker.assert_properties();
+}
+
+#[test]
+fn a_disk_that_is_taken_for_whole_is_so_wherever_it_has_run() {
+    check(Scope { machines: 2, restores: Restores::Never, starts: 3 });
+}
+
+#[test]
+fn a_disk_that_is_taken_for_whole_is_so_under_old_metadata() {
+    check(Scope { machines: 1, restores: Restores::WhileTheNodeIsDown, starts: 2 });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_disk_that_is_taken_for_whole_is_so_under_old_metadata_through_three_starts() {
+    check(Scope { machines: 1, restores: Restores::WhileTheNodeIsDown, starts: 3 });
+}
+
+/// A known limit: with the disk and the metadata both put back, nothing shows the stay elsewhere.
+#[test]
+#[should_panic(expected = "a whole disk has all that it owes")]
+fn a_disk_that_is_taken_for_whole_is_so_after_a_move_that_old_metadata_forgets() {
+    check(Scope { machines: 2, restores: Restores::WhileTheNodeIsDown, starts: 2 });
+}
+
+/// A known limit (W1), with local marks or without: the next boot takes the running one's number.
+#[test]
+#[should_panic(expected = "a whole disk has all that it owes")]
+fn a_disk_that_is_taken_for_whole_is_so_if_the_metadata_is_put_back_under_a_running_node() {
+    check(Scope { machines: 1, restores: Restores::AtAnyTime, starts: 2 });
+}

@@ -1,0 +1,119 @@
+//! How many replies a group needs when some may be from old disks (R9).
+
+use ledgerline_log::{BatchHeader, Epoch, Lsn};
+use ledgerline_protocol::History;
+use ledgerline_protocol::doubt::Continuity;
+use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::message::{Boot, Report, SegmentReport};
+use ledgerline_protocol::metadata::Mark;
+use ledgerline_protocol::quorum::Quorum;
+use ledgerline_protocol::recovery::{Facts, Recovery};
+use ledgerline_protocol::roster::Roster;
+use ledgerline_protocol::status::{Blockage, Doubt, Reason};
+
+use crate::{at, layout, lsn};
+
+/// What has become of a node since a commit that the first four of six acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Silent,
+    Running,
+    Killed,
+    Rebooted,
+    /// On a copy from before the commit.
+    KilledAndPutBack,
+    RebootedAndPutBack,
+}
+
+use Fate::*;
+
+/// Whether the cut keeps the commit, or why there is none `millis` after the replies.
+fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
+    let (layout, mut history, commit) = (layout(6, 1), History::default(), lsn("1/1"));
+    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
+    let mark = Mark { boot: 1, checked: true, ..Mark::default() };
+    let mut roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
+    let mut recovery = Recovery::new(at(0), true);
+    for (index, (seat, fate)) in layout.groups[0].iter().zip(fates).enumerate() {
+        let (number, boots, began_old) = match fate {
+            Silent => continue,
+            Running => (1, 0, false),
+            Killed => (2, 1, false),
+            KilledAndPutBack => (2, 0, true),
+            Rebooted | RebootedAndPutBack => (2, 0, false),
+        };
+        let boot = Boot { number, ..Boot::default() };
+        roster.check(at(0), seat.voter.node, boot, 0);
+        let continuity = Continuity { boots, began_old };
+        let has_it = index < 4 && !matches!(fate, KilledAndPutBack | RebootedAndPutBack);
+        let header = BatchHeader { lsn: commit, previous: Lsn::ZERO, groups: 1 };
+        let (above, batches) = (has_it.then_some(commit), Vec::from_iter(has_it.then_some(header)));
+        let (segment, above) = (seat.voter.id, Vec::from_iter(above));
+        let segments = vec![SegmentReport { segment, settled: Lsn::ZERO, above }];
+        recovery.handle_report(
+            seat.voter.node,
+            Report { boot, batches, segments, continuity, ..Report::default() },
+        );
+    }
+    let quorum = Quorum::default();
+    let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
+    for now in [0, millis] {
+        recovery.advance(at(now), facts);
+        if let Some(cut) = recovery.cut() {
+            return Ok(cut.lsn == commit);
+        }
+    }
+    Err(recovery.doubt(facts))
+}
+
+/// With at most this many disks put back unnoticed, and any number noticed.
+fn no_cut_loses_the_commit(old_disks: usize) {
+    const FATES: [Fate; 6] =
+        [Silent, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
+    for number in 0..6_usize.pow(6) {
+        let fates = std::array::from_fn(|node| FATES[number / 6_usize.pow(node as u32) % 6]);
+        if fates.iter().filter(|&&fate| fate == RebootedAndPutBack).count() <= old_disks {
+            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
+        }
+    }
+}
+
+#[test]
+fn two_old_disks_lose_no_commit() {
+    no_cut_loses_the_commit(2);
+}
+
+/// A known limit: these replies are just those of a power cut and one dead disk.
+#[test]
+#[should_panic(expected = "the commit is lost")]
+fn three_old_disks_lose_no_commit() {
+    no_cut_loses_the_commit(3);
+}
+
+#[test]
+fn killed_processes_cost_no_reply_and_no_grace() {
+    assert_eq!(recover([Killed, Silent, Silent, Silent, Killed, Killed], 0), Ok(true));
+}
+
+#[test]
+fn a_power_cut_and_one_dead_disk_cost_a_grace_of_seconds_and_no_operator() {
+    let fates = [Silent, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
+    assert_eq!(recover(fates, 2900), Err(None));
+    assert_eq!(recover(fates, 3000), Ok(true));
+    assert_eq!(recover([Rebooted; 6], 0), Ok(true));
+}
+
+#[test]
+fn a_wait_says_which_copy_and_which_word_would_end_it() {
+    let says = |reason, fates| {
+        let (doubt, nodes) = (recover(fates, 60_000).unwrap_err(), vec!["away".to_owned()]);
+        Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string()
+    };
+    let fifth = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Running, Running, Silent, Silent]);
+    assert!(fifth.starts_with("recovery waits for a fifth copy"), "{fifth}");
+    assert!(fifth.ends_with("`ledgerline vouch store-0 store-3`"), "{fifth}");
+    let both = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Running, Silent, Silent, Silent]);
+    assert!(both.starts_with("recovery waits for a fourth copy and a fifth"), "{both}");
+    let old = says(Reason::OldDisks, [KilledAndPutBack, Running, Running, Silent, Silent, Silent]);
+    assert!(old.contains("put the right disks back in store-0,"), "{old}");
+}

@@ -1,0 +1,161 @@
+//! Disks that restarted unseen, with their machines' local marks and without them (R9).
+
+use ledgerline_log::Lsn;
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_volume::status::Reason;
+
+use crate::stage::{SECOND, Stage, play, six_nodes};
+
+/// A kill leaves the machine's local mark, and a power cut does not.
+type Stop = fn(&Node);
+const KILL: Stop = |node| node.kill();
+const POWER_CUT: Stop = |node| node.power_off();
+
+/// Zone c misses a commit, everything stops at once, and `old` go back to before that commit. Then
+/// all but `away` start. Gives the commit.
+async fn put_back(stage: &Stage, stop: Stop, old: &str, away: &str) -> Lsn {
+    stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    stage.storage_in(2).iter().for_each(stop);
+    // So that no later mark is recorded.
+    stop(&stage.named("meta"));
+    let (old, away) = (stage.nodes(old), stage.nodes(away));
+    let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+    let acknowledged = stage.commit().await;
+    stage.all().iter().for_each(stop);
+    old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|node| !away.contains(node))));
+    acknowledged
+}
+
+#[test]
+fn two_old_disks_and_two_that_missed_a_commit_wait_for_a_fifth() {
+    for (stop, reason) in [(KILL, Reason::OldDisks), (POWER_CUT, Reason::DoubtfulDisks)] {
+        for old in ["a1 a2", "meta a1 a2"] {
+            play(six_nodes, async |stage| {
+                let acknowledged = put_back(stage, stop, old, "b1 b2").await;
+                stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+                let blockage = stage.blockage().unwrap();
+                assert_eq!(
+                    (blockage.reason, blockage.nodes),
+                    (reason, vec!["b1".into(), "b2".into()])
+                );
+                stage.heal_and_audit().await;
+                assert_eq!(stage.last_cut(), acknowledged);
+                assert_eq!(stage.counter("storage_condemned"), 0);
+            });
+        }
+    }
+}
+
+#[test]
+fn restarting_an_old_disk_again_does_not_clear_it() {
+    for (first, again) in [(KILL, KILL), (POWER_CUT, KILL), (KILL, POWER_CUT)] {
+        play(six_nodes, async |stage| {
+            let acknowledged = put_back(stage, first, "a1 a2", "b1 b2").await;
+            for _ in 0..3 {
+                stage.always("there is no writer", 8 * SECOND, || stage.writer().is_none()).await;
+                let running = Vec::from_iter(stage.all().into_iter().filter(|it| it.is_running()));
+                running.iter().for_each(again);
+                stage.restart(&running);
+            }
+            stage.heal_and_audit().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+async fn three_old_disks_wait_for_the_sixth(stage: &Stage, stop: Stop) {
+    let acknowledged = put_back(stage, stop, "a1 a2 b1", "b2").await;
+    // The assertion below is to speak first.
+    stage.referee().lose_commits_after(Lsn(acknowledged.0 - 1));
+    let opens = stage.within(20 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without an acknowledged commit");
+}
+
+#[test]
+fn three_old_disks_lose_no_commit_on_machines_that_stayed_up() {
+    play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, KILL).await);
+}
+
+/// A known limit: recovery hears just what it would after a power cut and one dead disk.
+#[test]
+#[should_panic(expected = "the volume opens without an acknowledged commit")]
+fn three_old_disks_lose_no_commit_after_a_power_cut() {
+    play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, POWER_CUT).await);
+}
+
+#[test]
+fn a_sixth_copy_that_is_two_seconds_late_is_heard() {
+    play(six_nodes, async |stage| {
+        let acknowledged = put_back(stage, POWER_CUT, "a1 a2 b1", "b2").await;
+        let epoch = stage.epoch();
+        stage.until("there is a claim", || stage.epoch() > epoch).await;
+        stage.wait(2 * SECOND).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+#[test]
+fn killing_every_process_needs_no_operator_though_a_zone_stays_away() {
+    play(
+        |plan| plan.load = ledgerline_sim::plan::Load::Transactions { connections: 4 },
+        async |stage| {
+            let zone = stage.storage_in(1);
+            let rest = Vec::from_iter(stage.all().into_iter().filter(|it| !zone.contains(it)));
+            for _ in 0..3 {
+                stage.workloads.burst(stage.sim.now() + SECOND);
+                stage.wait(SECOND / 5).await;
+                stage.all().iter().for_each(KILL);
+                stage.restart(&rest);
+                stage.await_writer().await;
+            }
+            stage.restart(&zone);
+            stage.demand_progress().await;
+            stage.workloads.stop();
+            stage.demand_all_data().await;
+        },
+    );
+}
+
+#[test]
+fn a_power_cut_needs_no_operator_with_one_dead_disk_and_needs_one_with_two() {
+    for (dead, asks) in [("b1", false), ("b1 b2", true)] {
+        play(six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            stage.power_off(&stage.all());
+            stage.wipe(&stage.nodes(dead));
+            stage.restart(&stage.all());
+            assert_eq!(stage.within(20 * SECOND, || stage.writer().is_some()).await, !asks);
+            if asks {
+                let said = stage.blockage().unwrap().to_string();
+                assert!(
+                    said.contains("a fifth copy") && said.ends_with("vouch a1 a2 c1 c2`"),
+                    "{said}"
+                );
+                stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
+            }
+            stage.heal_and_audit().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_reaches_a_fifth_copy_takes_over_from_a_claimant_that_does_not() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.power_off(&stage.all());
+        let (databases, net) = (stage.of_kind(Kind::Database), stage.sim.net());
+        for node in stage.storage_in(1) {
+            net.cut(databases[0].id(), node.id());
+        }
+        stage.restart(&[stage.nodes("meta"), stage.of_kind(Kind::Storage)].concat());
+        stage.boot(&databases[0]);
+        let reason = || stage.blockage().map(|blockage| blockage.reason);
+        stage.until("it asks for a fifth copy", || reason() == Some(Reason::DoubtfulDisks)).await;
+        stage.boot(&databases[1]);
+        assert_eq!(stage.await_writer().await, databases[1]);
+    });
+}
