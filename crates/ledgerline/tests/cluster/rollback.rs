@@ -32,6 +32,14 @@ async fn commits_lost_to_a_restore_are_kept_and_reported_by_the_zone_that_return
     restored.iter().for_each(|name| cluster.restore(name));
     cluster.start(&restored).await;
     cluster.start(&["store-c1", "store-c2", "db-1", "db-2"]).await;
+    // The commits are lost only on an operator's false word.
+    let answering = ["store-a1", "store-a2", "store-c1", "store-c2"];
+    let asked = cluster.until_status("recovery asks for an operator", |status| {
+        status.complaints().contains("ledgerline vouch")
+            && answering.iter().all(|it| status.node(it).up)
+    });
+    assert!(!asked.await.writable);
+    cluster.run(&format!("vouch {}", answering.join(" "))).await;
     let rows = async || query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap();
     assert_eq!(rows().await, "1");
 

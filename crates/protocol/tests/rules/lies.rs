@@ -7,7 +7,7 @@ use ledgerline_protocol::codec::{decode_metadata as decode, encode_metadata as e
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::holder::{Action, Holder};
 use ledgerline_protocol::message::{Answer, Boot, Reply, Report};
-use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::metadata::{Mark, VolumeState};
 use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::{History, NodeId};
 
@@ -52,8 +52,11 @@ fn a_volume_that_contradicts_itself_does_not_decode() {
 
 #[test]
 fn a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut() {
+    // No disk is doubtful, so that recovery does not wait for the sixth.
+    let mark = Mark { boot: 1, checked: true, ..Mark::default() };
+    let state = VolumeState { marks: (0..6).map(|node| (NodeId(node), mark)).collect(), ..state() };
     let mut holder =
-        Holder::new(at(0), state(), registrations(6), FanOut::Direct, Default::default(), true);
+        Holder::new(at(0), state, registrations(6), FanOut::Direct, Default::default(), true);
     for node in 0..6 {
         let durable = lsn(if node == 0 { "2/1" } else { "1/5" });
         let report = Report {

@@ -207,6 +207,7 @@ fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
         writer.kill();
         stage.wipe(&voters[..3]);
         for _ in 0..2 {
+            voters[3].power_off();
             stage.restart(&voters[3..4]);
             stage.always("recovery waits", 5 * SECOND, || stage.writer().is_none()).await;
         }

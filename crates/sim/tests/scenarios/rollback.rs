@@ -23,7 +23,8 @@ async fn stored_volume(stage: &Stage) -> VolumeState {
 }
 
 /// Zone c misses some commits, and zone b, with `bystanders`, is cut off. Then the metadata and zone
-/// a go back to before those commits, and the volume opens. Gives the cut, and the last lost batch.
+/// a go back to before those commits, and an operator wrongly has the volume open. Gives the cut, and
+/// the last lost batch.
 async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
     let kept = stage.commit().await;
     stage.wait(2 * SECOND).await;
@@ -41,6 +42,7 @@ async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Ls
     restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
     stage.referee().lose_commits_after(kept);
     stage.restart(&others);
+    stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
     stage.commit().await;
     assert_eq!(stage.last_cut(), kept);
     (kept, last)
@@ -180,6 +182,7 @@ fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_poi
             stage.referee().lose_commits_after(kept);
             stage.referee().log.forget_last_cut();
             stage.restart(&others);
+            stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
             stage.await_writer().await;
             assert_eq!((stage.epoch(), stage.last_cut()), (used, kept));
 
@@ -318,6 +321,7 @@ async fn use_an_epoch_twice(stage: &Stage, writer_is_away: bool) -> Node {
     stage.referee().lose_commits_after(kept);
     stage.referee().log.forget_last_cut();
     stage.restart(&[restored, stage.storage_in(2), vec![first]].concat());
+    stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
     stage.await_writer().await;
     assert_eq!((stage.epoch(), stage.last_cut()), (used, kept));
     away
@@ -369,6 +373,7 @@ fn a_replica_that_takes_over_records_no_cut_below_what_it_has_shown() {
             late.iter().for_each(|node| node.pause());
             old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
             stage.restart(&[behind, old].concat());
+            stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
             stage.always("it waits", 15 * SECOND, || stage.last_cut() == Lsn::ZERO).await;
             assert!(stage.blockage().unwrap().nodes.contains(&"b1".to_owned()));
             late.iter().for_each(|node| node.resume());
