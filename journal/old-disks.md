@@ -50,5 +50,6 @@ number, and inherit that. Now each report is judged by what it says itself.
 - **A virtual machine that is put back with its memory** takes its mark back with it (V3). It is now believed even if its process then restarts.
 - **A boot's number that is used twice** (W1), which the model found, and which has nothing to do with local marks. Old metadata is put back under a running node. A writer
   checks that boot, and before it has recorded so the node restarts on an old disk and takes the same number. A random number in each boot and in its marks would mend it.
+- **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), when every other copy of the later commits is gone too.
 - A kill in the instant between a node's registration and its first mark leaves a gap, and so a doubt.
 - After a rebuild, the wait for silent nodes whose accounts may be out of date still allows for one old disk among the others, not two.

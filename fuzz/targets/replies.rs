@@ -94,6 +94,7 @@ impl Writer {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            sealed: false,
         };
         let policy = RepairPolicy { away_grace: Duration::from_secs(1), ..Default::default() };
         Self { now, holder: Holder::new(now, state, fleet, fan_out, policy, true), open: None }

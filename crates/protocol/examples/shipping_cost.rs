@@ -87,6 +87,7 @@ impl Writer {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            sealed: false,
         };
         let holder = Holder::new(now, state, fleet, FanOut::Auto, policy, true);
         Self { now, holder, segments, tails: None, cost: Cost::default() }

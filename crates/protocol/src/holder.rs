@@ -3,6 +3,7 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
+mod seal;
 mod sending;
 mod status;
 mod upkeep;
@@ -82,6 +83,8 @@ pub struct Holder {
     /// That of the layout which the claim found. No earlier epoch can have assigned a later one.
     claimed_layout_version: u64,
     registrations: BTreeMap<String, Registration>,
+    /// When the metadata store last listed them.
+    store_heard: Option<Instant>,
     phase: Phase,
     roster: Roster,
     quorum: Quorum,
@@ -145,6 +148,7 @@ impl Holder {
             state,
             proposed: None,
             registrations,
+            store_heard: None,
             quorum: Quorum::default(),
             rounds: Rounds::default(),
             changes: Changes::default(),
@@ -161,6 +165,7 @@ impl Holder {
             due: Due { last_tick: now, ..Due::default() },
             actions: VecDeque::new(),
         };
+        holder.roster.set_sealed(holder.state.sealed);
         holder.adopt_layout();
         holder.tick(now);
         holder
@@ -231,7 +236,7 @@ impl Holder {
 
     pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
         self.roster.handle_registrations(&self.state.layout, &registrations);
-        self.registrations = registrations;
+        (self.registrations, self.store_heard) = (registrations, Some(self.due.last_tick));
     }
 
     /// Takes a reply. [`Self::flush`] draws the consequences. Returns an error for each reply
@@ -359,7 +364,9 @@ impl Holder {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
-        if let Phase::Open(shipping) = &mut self.phase {
+        if !self.is_sealed()
+            && let Phase::Open(shipping) = &mut self.phase
+        {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }

@@ -228,6 +228,7 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
         cluster: Some(*cluster),
         inherited_layout: None,
         rebuilt_from: Some(evidence),
+        sealed: false,
     };
     Ok(Rebuilt { cluster: *cluster, state, registrations })
 }

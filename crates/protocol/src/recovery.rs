@@ -366,7 +366,14 @@ fn repliers<'a>(
     roster: &'a Roster,
 ) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
     let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
-    replies.map(|(&node, report)| (node, roster.trust(node, report.boot.number, report.continuity)))
+    let voters = seats.iter().map(|seat| seat.voter.node);
+    let is_settled = roster.is_settled_by_seal(voters.filter(|node| !reports.contains_key(node)));
+    replies.map(move |(&node, report)| {
+        match roster.trust(node, report.boot.number, report.continuity) {
+            Trust::Doubtful if is_settled => (node, Trust::Whole),
+            trust => (node, trust),
+        }
+    })
 }
 
 fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports) -> Vec<&'a str> {

@@ -175,6 +175,7 @@ pub enum Reason {
     AppliedCommitsMissing,
     WitnessesMissing,
     OldDisks,
+    SealNotLifted,
 }
 
 impl Blockage {
@@ -230,6 +231,9 @@ impl fmt::Display for Blockage {
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
+            Reason::SealNotLifted => {
+                "commits wait for the metadata store to record the end of a stall on three copies"
+            }
             Reason::GrowthNotRecorded => {
                 "the volume is full, and commits wait for the metadata store to record its growth"
             }

@@ -122,6 +122,7 @@ pub async fn claim(
                     cluster,
                     inherited_layout: None,
                     rebuilt_from: None,
+                    sealed: false,
                 }
             }
             _ => return Ok(None),

@@ -210,7 +210,9 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
     if let Some(blockage) = findings.blockage {
         let remedy = match blockage.reason {
-            Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
+            Reason::GrowthNotRecorded | Reason::SealNotLifted => {
+                "It resumes by itself once the store answers."
+            }
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)

@@ -27,6 +27,7 @@ fn state() -> VolumeState {
         cluster: None,
         inherited_layout: None,
         rebuilt_from: None,
+        sealed: false,
     }
 }
 

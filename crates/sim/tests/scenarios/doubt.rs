@@ -159,3 +159,99 @@ fn a_replica_that_reaches_a_fifth_copy_takes_over_from_a_claimant_that_does_not(
         assert_eq!(stage.await_writer().await, databases[1]);
     });
 }
+
+/// Stops commits for long enough that the writer seals its marks.
+async fn stall(stage: &Stage) -> Vec<Node> {
+    let lost = stage.nodes("b1 c1 c2");
+    stage.power_off(&lost);
+    stage.wait(5 * SECOND).await;
+    lost
+}
+
+#[test]
+fn a_power_cut_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
+    for is_idle in [true, false] {
+        play(six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            stage.power_off(&stage.nodes("b1 c1 c2"));
+            if !is_idle {
+                stage.append(0..3);
+            }
+            let lost = stall(stage).await;
+            stage.wipe(&lost);
+            // The seal outlasts a recovery that does not end.
+            stage.power_off(&stage.all());
+            stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|it| !lost.contains(it))));
+            stage.always("there is no writer", 8 * SECOND, || stage.writer().is_none()).await;
+            stage.power_off(&stage.all());
+            stage.heal_and_audit().await;
+            assert!(stage.last_cut() >= acknowledged && !stage.recorded().unwrap().sealed);
+        });
+    }
+}
+
+#[test]
+fn nothing_is_acknowledged_while_the_store_holds_a_seal() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (lost, meta) = (stall(stage).await, stage.nodes("meta"));
+        let writer = stage.writer().unwrap();
+        stage.replicas().iter().for_each(KILL);
+        stage.sim.net().cut(writer.id(), meta[0].id());
+        stage.restart(&lost);
+        let lsn = stage.append(0..3);
+        stage.always("the commit waits", 10 * SECOND, || !stage.is_kept(lsn)).await;
+        assert_eq!(stage.blockage().unwrap().reason, Reason::SealNotLifted);
+        stage.sim.net().mend(writer.id(), meta[0].id());
+        stage.until("the commit is durable", || stage.is_kept(lsn)).await;
+        assert!(!stage.recorded().unwrap().sealed);
+    });
+}
+
+#[test]
+fn a_stall_that_begins_while_the_store_is_down_ends_without_it() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&stage.nodes("meta"));
+        let paused = stage.nodes("b1 c1 c2");
+        paused.iter().for_each(|node| node.pause());
+        stage.wait(10 * SECOND).await;
+        paused.iter().for_each(|node| node.resume());
+        stage.commit().await;
+    });
+}
+
+#[test]
+fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_old_disks() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stall(stage).await;
+        let old = stage.nodes("meta a1 a2");
+        let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+        stage.restart(&stage.nodes("b1"));
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+        old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().forget_metadata();
+        stage.restart(&[old, stage.storage_in(2), stage.of_kind(Kind::Database)].concat());
+        stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+/// A known limit: the same three replies would follow if one of those disks had been put back, and the
+/// last commit had been on it and on the three that are lost.
+#[test]
+#[should_panic(expected = "recovery waits for an operator")]
+fn a_power_cut_that_destroys_a_zone_and_a_node_needs_no_operator() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("b1 c1 c2"));
+        stage.restart(&stage.all());
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(opens, "recovery waits for an operator");
+    });
+}
