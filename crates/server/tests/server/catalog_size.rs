@@ -82,8 +82,8 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
     eve.batch_execute("CREATE TABLE small (a int, b int)").await.unwrap();
 }
 
-#[tokio::test]
-async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_out() {
+/// A writer's client, and a replica that takes longer to read the catalog than a login may wait.
+async fn slow_replica_of_a_large_catalog() -> (Node, Client, Node) {
     let node = Node::writer();
     let admin = node.client().await;
     let (small_cache, delay) =
@@ -100,5 +100,23 @@ async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_
             (SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 2000)));
         END LOOP; END $$";
     admin.batch_execute(grow).await.unwrap();
+    (node, admin, replica)
+}
+
+#[tokio::test]
+async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_out() {
+    let (_node, _admin, replica) = slow_replica_of_a_large_catalog().await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
+}
+
+/// Known bug W64: after any DDL a node reads the whole catalog again, and a login must wait for that.
+#[tokio::test]
+#[should_panic(expected = "57P03")]
+async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
+    let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
+    admin.batch_execute("CREATE TABLE small ()").await.unwrap();
+    if let refused @ Err(_) = connect(&replica.dsn()).await {
+        panic!("{}", code(refused));
+    }
 }
