@@ -4,8 +4,8 @@ from rig import *
 
 with Cluster(replicas=0) as cluster:
     sql = cluster.session()
-    sql.must("create table t (n int); insert into t values (200000000); set statement_timeout = '1200ms'")
+    sql.must("create table t (n int); insert into t values (240000000); set statement_timeout = '250ms'")
     started = time.monotonic()
-    answer = sql("select length(translate(repeat('aé', n / 3), 'aébcdefghijk', 'éx')) from t")
-    late = time.monotonic() - started - 1.2
+    answer = sql("select quote_literal(repeat('aé', n / 3)) is null from t")
+    late = time.monotonic() - started - 0.25
 verdict(late > 0.3, f"{answer} came {late:.1f} s after the timeout")

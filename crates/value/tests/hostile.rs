@@ -1,5 +1,9 @@
 //! Whatever a client sends, the outcome is a value or an error. Release builds abort on a panic.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use ledgerline_value::interrupt::{Watch, interruptible};
 use ledgerline_value::{Body, Context, TimeZone, Type, Value, builtin, state, wire};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -112,5 +116,36 @@ fn a_like_that_would_run_for_hours_gives_up() {
 fn deep_nesting_is_an_error_and_not_a_stack_overflow() {
     for (ty, open) in [(Type::Json, "["), (Type::Jsonb, "{\"a\":"), (Type::Int4.array(), "{ ")] {
         assert!(wire::parse_text(&Context::new(), &ty, &open.repeat(1_000_000)).is_err());
+    }
+}
+
+#[test]
+fn a_cancel_ends_a_slow_pass_over_one_value() {
+    let (context, long) = (Context::new(), "a".repeat(1 << 20));
+    let slow =
+        ["translate", "reverse", "initcap", "btrim", "split_part", "md5", "sha256", "sha512"];
+    for function in builtin::all().filter(|function| slow.contains(&function.name)) {
+        let argument = |(at, param): (usize, &Type)| match (param, at) {
+            (Type::Text, 0) => Some(long.as_str().into()),
+            (Type::Text, _) => Some("a".into()),
+            (Type::Bytea, 0) => Some(Value::Bytea(long.as_bytes().into())),
+            (Type::Int4, _) => wire::parse_text(&context, param, "-1").ok(),
+            _ => None,
+        };
+        let args: Option<Vec<_>> =
+            function.signature.params.iter().enumerate().map(argument).collect();
+        // Trimming spaces from letters takes no time.
+        let is_quick = function.name == "btrim" && function.signature.params.len() == 1;
+        let (Body::Scalar(call), Some(args), false) = (function.body, args, is_quick) else {
+            continue;
+        };
+        let flag = Arc::new(AtomicU8::new(0));
+        let outcome = Watch::new(flag.clone()).during(|| {
+            interruptible(|| {
+                flag.store(1, Ordering::Relaxed);
+                call(&context, &args).map(drop)
+            })
+        });
+        assert_eq!(outcome.map_err(|it| it.state), Err(state::QUERY_CANCELED), "{}", function.name);
     }
 }

@@ -8,6 +8,7 @@ use md5::{Digest, Md5};
 
 use super::text::{overlaid_range, wanted_range};
 use super::{Args, Registry};
+use crate::interrupt::checkpoint;
 use crate::value::check_size;
 use crate::{Result, SqlError, Value, bail, error, wire};
 
@@ -53,12 +54,12 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("hashtextextended(text, int8) int8", |_, a| {
         Ok((lookup3(a.str(0)?.as_bytes(), a.int(1)? as u64) as i64).into())
     });
-    r.scalar("md5(text) text", |_, a| Ok(wire::hex(&Md5::digest(a.str(0)?)).into()));
-    r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&Md5::digest(a.bytes(0)?)).into()));
-    r.scalar("sha224(bytea) bytea", |_, a| concat(&[&sha2::Sha224::digest(a.bytes(0)?)]));
-    r.scalar("sha256(bytea) bytea", |_, a| concat(&[&sha2::Sha256::digest(a.bytes(0)?)]));
-    r.scalar("sha384(bytea) bytea", |_, a| concat(&[&sha2::Sha384::digest(a.bytes(0)?)]));
-    r.scalar("sha512(bytea) bytea", |_, a| concat(&[&sha2::Sha512::digest(a.bytes(0)?)]));
+    r.scalar("md5(text) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.str(0)?.as_bytes())).into()));
+    r.scalar("md5(bytea) text", |_, a| Ok(wire::hex(&hash::<Md5>(a.bytes(0)?)).into()));
+    r.scalar("sha224(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha224>(a.bytes(0)?)]));
+    r.scalar("sha256(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha256>(a.bytes(0)?)]));
+    r.scalar("sha384(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha384>(a.bytes(0)?)]));
+    r.scalar("sha512(bytea) bytea", |_, a| concat(&[&hash::<sha2::Sha512>(a.bytes(0)?)]));
 
     r.scalar("gen_random_uuid() uuid", |cx, _| {
         let mut bytes = (cx.entropy)().to_be_bytes();
@@ -68,6 +69,16 @@ pub(super) fn register(r: &mut Registry) {
         Ok(Value::Uuid(bytes))
     })
     .volatile();
+}
+
+/// In pieces, so that a cancel need not wait for all of it.
+fn hash<Hash: Digest>(data: &[u8]) -> md5::digest::Output<Hash> {
+    let mut hash = Hash::new();
+    for piece in data.chunks(64 << 10) {
+        checkpoint();
+        hash.update(piece);
+    }
+    hash.finalize()
 }
 
 /// Bob Jenkins's hash, seeded as PostgreSQL seeds it. Applications name advisory locks with it.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Args, MAX_SCANNED, Registry, out_of_range};
+use crate::interrupt::checkpoint;
 use crate::value::{check_size, unpadded};
 use crate::{Context, Result, Value, bail, wire};
 
@@ -34,7 +35,9 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("lower(text) text", |_, a| Ok(a.str(0)?.to_ascii_lowercase().into()));
     r.scalar("upper(text) text", |_, a| Ok(a.str(0)?.to_ascii_uppercase().into()));
     r.scalar("initcap(text) text", |_, a| Ok(initcap(a.str(0)?).into()));
-    r.scalar("reverse(text) text", |_, a| Ok(a.str(0)?.chars().rev().collect::<String>().into()));
+    r.scalar("reverse(text) text", |_, a| {
+        Ok(a.str(0)?.chars().rev().inspect(|_| checkpoint()).collect::<String>().into())
+    });
     r.scalar("ascii(text) int4", |_, a| Ok(a.str(0)?.chars().next().map_or(0, u32::from).into()));
     r.scalar("chr(int4) text", |_, a| chr(a.int(0)?));
 
@@ -77,7 +80,12 @@ pub(super) fn register(r: &mut Registry) {
         let (mut changes, mut to) = (BTreeMap::new(), a.str(2)?.chars());
         a.str(1)?.chars().for_each(|from| _ = changes.entry(from).or_insert(to.next()));
         let change = |c| changes.get(&c).copied().unwrap_or(Some(c));
-        Ok(a.str(0)?.chars().filter_map(change).collect::<String>().into())
+        Ok(a.str(0)?
+            .chars()
+            .inspect(|_| checkpoint())
+            .filter_map(change)
+            .collect::<String>()
+            .into())
     });
     r.scalar("split_part(text, text, int4) text", |_, a| {
         let (text, separator) = (a.str(0)?, a.str(1)?);
@@ -130,6 +138,7 @@ pub(super) fn overlaid_range(args: &[Value], default_count: i64) -> Result<Range
 /// An empty separator splits nothing.
 pub(super) fn split<'a>(text: &'a str, separator: &'a str) -> impl Iterator<Item = &'a str> {
     text.splitn(if separator.is_empty() { 1 } else { usize::MAX }, separator)
+        .inspect(|_| checkpoint())
 }
 
 pub(super) fn join(parts: impl IntoIterator<Item: AsRef<str>>, separator: &str) -> Result<Value> {
@@ -160,7 +169,10 @@ pub(super) fn as_text(context: &Context, value: &Value) -> String {
 fn trimmed(args: &[Value]) -> impl Fn(char) -> bool {
     let set = args.optional_str(1).unwrap_or(" ");
     let sorted = (set.len() > MAX_SCANNED).then(|| BTreeSet::from_iter(set.chars()));
-    move |c| sorted.as_ref().map_or_else(|| set.contains(c), |sorted| sorted.contains(&c))
+    move |c| {
+        checkpoint();
+        sorted.as_ref().map_or_else(|| set.contains(c), |sorted| sorted.contains(&c))
+    }
 }
 
 /// The text, cut to the width, and the filling that it still needs.
@@ -177,7 +189,7 @@ fn initcap(text: &str) -> String {
         true => c.to_ascii_lowercase(),
         false => c.to_ascii_uppercase(),
     };
-    text.chars().map(change).collect()
+    text.chars().inspect(|_| checkpoint()).map(change).collect()
 }
 
 fn chr(code: i64) -> Result<Value> {
