@@ -104,8 +104,9 @@ impl Plan {
             ..Self::scripted(seed)
         };
         if let Load::Transactions { .. } = plan.load {
-            // A journal must hold well more than the engine's largest commits in flight.
-            (plan.limits.journal_bytes, plan.limits.queue_bytes) = (16 << 20, 16 << 20);
+            // From the least that an operator can set, for which the engine has to split its commits.
+            plan.limits.journal_bytes = [1, 16, 2][(seed % 3) as usize] << 20;
+            plan.limits.queue_bytes = 16 << 20;
         }
         if seed % LARGE_EVERY == LARGE_EVERY - 1 {
             let huge = seed % HUGE_EVERY == HUGE_EVERY - 1;
