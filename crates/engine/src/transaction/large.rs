@@ -12,8 +12,8 @@ use super::Transaction;
 use super::rows::Demand;
 use crate::commit::{Commit, Large, LoggedValues, RowKey, Task, Write, Writes};
 use crate::tree::{
-    External, Graft, MAX_STAGED_LEAVES, PAGES_PER_STEP, Records, Reservation, Shares, Sorted,
-    Staged, Stager, Watch,
+    External, Graft, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Records, Reservation,
+    Shares, Sorted, Staged, Stager, Watch,
 };
 use crate::{Error, Result, TreeId};
 
@@ -25,8 +25,8 @@ const COMMIT_READS: usize = 64;
 const STEPS_IN_FLIGHT: usize = 3;
 /// The same while there are no others to wait, so that storage's round trip does not bound a load.
 const STEPS_IN_FLIGHT_ALONE: usize = 16;
-/// The applier merges a commit that is below all of these in a few milliseconds, so it is not staged.
-const MIN_STAGED_ROWS: usize = 16 << 10;
+/// The applier merges a commit that is below these and [`MIN_STAGED_ROWS`] in a few milliseconds, so it
+/// is not staged.
 const MIN_STAGED_BYTES: usize = 2 << 20;
 const MIN_STAGED_LEAVES: usize = 1024;
 /// A commit is also staged if its leaves would take this fraction of the cache.

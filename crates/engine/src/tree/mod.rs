@@ -43,7 +43,7 @@ pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shares::Shares;
 pub(crate) use space::{Extent, Space};
 pub(crate) use staging::{
-    Candidate, MAX_STAGED_LEAVES, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
+    Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
 };
 pub use summary::FirstColumn;
 pub use survey::TreeSize;

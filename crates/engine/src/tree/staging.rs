@@ -35,6 +35,9 @@ use crate::{Error, Key, Result};
 
 /// Each replaced leaf and each new page costs the last batch a short record, of this size at most.
 const SHORT_RECORD_BYTES: usize = 8;
+/// The applier merges fewer rows in a few milliseconds. A commit with more stages even the leaves that it
+/// could write blind.
+pub(crate) const MIN_STAGED_ROWS: usize = 16 << 10;
 pub(crate) const MAX_STAGED_LEAVES: usize = 512 << 10;
 /// New pages that are logged in one step, which costs the applier about half a millisecond.
 pub(crate) const PAGES_PER_STEP: usize = 24;
@@ -256,7 +259,8 @@ impl<'r> Stager<'r> {
                 window.push((id, rows, base.read_ahead(id)));
             } else if leaf.is_some()
                 && !is_grafted
-                && !rows.all(|at| self.sorted.row(at).hint.is_blind())
+                && !(self.sorted.writes.all().len() < MIN_STAGED_ROWS
+                    && rows.all(|at| self.sorted.row(at).hint.is_blind()))
             {
                 self.staged.skipped += 1;
             }

@@ -284,13 +284,13 @@ async fn a_long_value_that_spills_is_logged_in_steps_before_the_spill_is_ordered
     assert!(writer.stats().log_bytes < 17 << 20);
 }
 
-/// Two transactions that each add a row beside every row of `even_keys`.
+/// Two transactions that each add a row beside every row of `even_keys`, too large to be written blind.
 async fn two_over_the_same_leaves(writer: &Arc<Engine>) -> (TreeId, Model, [Transaction; 2]) {
     let (tree, mut model) = even_keys(writer, 3000, 1500).await;
     let (mut both, mut rng) = ([begin(writer), begin(writer)], StdRng::seed_from_u64(1));
     for (suffix, large) in both.iter_mut().enumerate() {
         for row in 0..3000 {
-            let (key, value) = ([key(2 * row), vec![suffix as u8]].concat(), noise(&mut rng, 700));
+            let (key, value) = ([key(2 * row), vec![suffix as u8]].concat(), noise(&mut rng, 2600));
             large.put(tree, &key, &value).await.unwrap();
             model.insert(key, value);
         }
