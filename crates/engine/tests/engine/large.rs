@@ -1,9 +1,11 @@
 //! Large transactions, whose leaves are prepared before they are ordered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::FutureExt;
 use ledgerline_engine::{Error, RowLock, Wait};
+use ledgerline_simhost::Sim;
 use rand::prelude::*;
 
 use crate::*;
@@ -205,15 +207,24 @@ async fn the_last_write_of_a_key_counts_in_a_commit_with_few_writes_and_a_large_
     }
 }
 
+/// In simulated time, what meets in one round is the same on every run.
+fn simulate(script: impl AsyncFnOnce(&Sim, &Arc<MemoryVolume>)) {
+    let sim = Sim::new(1);
+    let machine = sim.machine("writer");
+    let empty = tokio::runtime::Runtime::new().unwrap().block_on(async { MemoryVolume::new() });
+    sim.run(script(&sim, &empty.copy_on(machine.start().host())));
+    assert_eq!(machine.halted(), None);
+}
+
 /// Commits, and checks what the applier does once all other commits wait for it: it reads next to
 /// no leaf, logs little, and does not swell the cache.
-async fn commit_briefly(writer: &Arc<Engine>, transaction: Transaction) {
+async fn commit_briefly(sim: &Sim, writer: &Arc<Engine>, transaction: Transaction) {
     let ordered = transaction.commit().await.unwrap();
     let before = writer.stats();
     let (mut peak, mut durable) = (0, std::pin::pin!(ordered.wait()));
     while durable.as_mut().now_or_never().map(Result::unwrap).is_none() {
         peak = peak.max(writer.stats().cached_bytes);
-        tokio::task::yield_now().await;
+        sim.sleep(Duration::from_micros(10)).await;
     }
     let after = writer.stats();
     let (reads, logged) =
@@ -223,65 +234,68 @@ async fn commit_briefly(writer: &Arc<Engine>, transaction: Transaction) {
     assert!(peak < 4 * TINY_CACHE.cache_bytes as u64, "the cache grew to {peak} bytes");
 }
 
-#[tokio::test]
-async fn long_values_come_and_go_without_the_applier_reading_their_leaves_and_leak_no_page() {
-    let volume = MemoryVolume::new();
-    let writer = tiny_writer(&volume);
-    let ((tree, mut model), mut rng) =
-        (even_keys(&writer, 4000, 1500).await, StdRng::seed_from_u64(1));
-    let mut pages = Vec::new();
-    for bytes in [9000, 3000, 0, 9000, 1500].repeat(3) {
-        let mut large = begin(&writer);
-        for key in (0..1000).map(|row| key(8 * row)) {
-            // Only a key's last value may take pages.
-            large.put(tree, &key, &[0; 3000]).await.unwrap();
-            if bytes == 0 {
-                large.delete(tree, &key).await.unwrap();
-                model.remove(&key);
-            } else {
-                let value = noise(&mut rng, bytes);
-                large.put(tree, &key, &value).await.unwrap();
-                model.insert(key, value);
+#[test]
+fn long_values_come_and_go_without_the_applier_reading_their_leaves_and_leak_no_page() {
+    simulate(async |sim, volume| {
+        let writer = tiny_writer(volume);
+        let ((tree, mut model), mut rng) =
+            (even_keys(&writer, 4000, 1500).await, StdRng::seed_from_u64(1));
+        let mut pages = Vec::new();
+        for bytes in [9000, 3000, 0, 9000, 1500].repeat(3) {
+            let mut large = begin(&writer);
+            for key in (0..1000).map(|row| key(8 * row)) {
+                // Only a key's last value may take pages.
+                large.put(tree, &key, &[0; 3000]).await.unwrap();
+                if bytes == 0 {
+                    large.delete(tree, &key).await.unwrap();
+                    model.remove(&key);
+                } else {
+                    let value = noise(&mut rng, bytes);
+                    large.put(tree, &key, &value).await.unwrap();
+                    model.insert(key, value);
+                }
             }
+            commit_briefly(sim, &writer, large).await;
+            for engine in [&writer, &volume.replica()] {
+                let rows = all_rows(&mut begin(engine), tree).await.unwrap();
+                assert!(rows.into_iter().eq(model.clone()));
+            }
+            pages.push(volume.pages());
         }
-        commit_briefly(&writer, large).await;
-        for engine in [&writer, &volume.replica()] {
-            let rows = all_rows(&mut begin(engine), tree).await.unwrap();
-            assert!(rows.into_iter().eq(model.clone()));
-        }
-        pages.push(volume.pages());
-    }
-    assert!(pages[14] < pages[9] + 500, "{pages:?}");
+        assert!(pages[14] < pages[9] + 500, "{pages:?}");
+    });
 }
 
-#[tokio::test]
-async fn a_logged_value_that_is_replaced_in_its_own_round_gives_its_pages_back() {
-    let volume = MemoryVolume::new();
-    let writer = volume.writer();
-    let tree = tree_with(&writer, &[]).await;
-    for _ in 0..4 {
-        let mut long = begin(&writer);
-        long.put(tree, b"key", &vec![1; 4 << 20]).await.unwrap();
-        long.commit().await.unwrap();
-        put(&writer, tree, "key", "short").await;
-    }
-    assert!(volume.pages() < 600, "{} pages", volume.pages());
+#[test]
+fn a_logged_value_that_is_replaced_in_its_own_round_gives_its_pages_back() {
+    simulate(async |_, volume| {
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        for _ in 0..4 {
+            let mut long = begin(&writer);
+            long.put(tree, b"key", &vec![1; 4 << 20]).await.unwrap();
+            long.commit().await.unwrap();
+            put(&writer, tree, "key", "short").await;
+        }
+        assert!(volume.pages() < 600, "{} pages", volume.pages());
+    });
 }
 
-#[tokio::test]
-async fn a_long_value_that_spills_is_logged_in_steps_before_the_spill_is_ordered() {
-    let volume = MemoryVolume::new();
-    let writer = volume.writer();
-    let (mut loader, value) = (begin(&writer), noise(&mut StdRng::seed_from_u64(1), 16 << 20));
-    let tree = loader.create_tree().await.unwrap();
-    loader.put(tree, b"key", &vec![0; 1 << 20]).await.unwrap();
-    loader.put(tree, b"key", &value).await.unwrap();
-    loader.spill(tree).await.unwrap();
-    assert!(writer.stats().log_bytes > 16 << 20 && loader.buffered_bytes() < 1 << 20);
-    commit(loader).await;
-    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
-    assert!(rows == [(b"key".to_vec(), value)]);
-    assert!(writer.stats().log_bytes < 17 << 20);
+#[test]
+fn a_long_value_that_spills_is_logged_in_steps_before_the_spill_is_ordered() {
+    simulate(async |_, volume| {
+        let writer = volume.writer();
+        let (mut loader, value) = (begin(&writer), noise(&mut StdRng::seed_from_u64(1), 16 << 20));
+        let tree = loader.create_tree().await.unwrap();
+        loader.put(tree, b"key", &vec![0; 1 << 20]).await.unwrap();
+        loader.put(tree, b"key", &value).await.unwrap();
+        loader.spill(tree).await.unwrap();
+        assert!(writer.stats().log_bytes > 16 << 20 && loader.buffered_bytes() < 1 << 20);
+        commit(loader).await;
+        let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+        assert!(rows == [(b"key".to_vec(), value)]);
+        assert!(writer.stats().log_bytes < 17 << 20);
+    });
 }
 
 /// Two transactions that each add a row beside every row of `even_keys`, too large to be written blind.
@@ -298,56 +312,64 @@ async fn two_over_the_same_leaves(writer: &Arc<Engine>) -> (TreeId, Model, [Tran
     (tree, model, both)
 }
 
-#[tokio::test]
-async fn leaves_that_another_large_commit_has_changed_are_staged_again() {
+#[test]
+fn leaves_that_another_large_commit_has_changed_are_staged_again() {
     for at_once in [false, true] {
-        let volume = MemoryVolume::new();
-        let writer = tiny_writer(&volume);
-        let (tree, model, [first, second]) = two_over_the_same_leaves(&writer).await;
-        if at_once {
-            let order = async |large: Transaction| large.commit().await.unwrap();
-            let tickets = futures::future::join_all([first, second].map(order)).await;
-            let before = writer.stats().cache_misses;
-            futures::future::try_join_all(tickets.iter().map(|it| it.wait())).await.unwrap();
-            let reads = writer.stats().cache_misses - before;
-            assert!(reads < 20, "{reads} reads after both were ordered");
-        } else {
-            commit(first).await;
-            commit_briefly(&writer, second).await;
-        }
-        let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
-        assert!(rows.into_iter().eq(model));
+        simulate(async |sim, volume| {
+            let writer = tiny_writer(volume);
+            let (tree, model, [first, second]) = two_over_the_same_leaves(&writer).await;
+            if at_once {
+                let order = async |large: Transaction| large.commit().await.unwrap();
+                let tickets = futures::future::join_all([first, second].map(order)).await;
+                let before = writer.stats().cache_misses;
+                futures::future::try_join_all(tickets.iter().map(|it| it.wait())).await.unwrap();
+                let reads = writer.stats().cache_misses - before;
+                assert!(reads < 20, "{reads} reads after both were ordered");
+            } else {
+                commit(first).await;
+                commit_briefly(sim, &writer, second).await;
+            }
+            let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+            assert!(rows.into_iter().eq(model));
+        });
     }
 }
 
-#[tokio::test]
-async fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
+#[test]
+fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
     for (budget, fits) in [(0, false), (1 << 30, true)] {
-        let writer = tiny_writer(&MemoryVolume::new());
-        let (tree, model) = even_keys(&writer, 4000, 1500).await;
-        let mut large = begin(&writer);
-        for row in 0..4000 {
-            large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
-        }
-        writer.memory().set_limit(budget);
-        let committing = tokio::spawn(large.commit());
-        // Each of these changes seven leaves, too few to be staged.
-        for (turn, keys) in Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate() {
-            if committing.is_finished() {
-                break;
+        simulate(async |_, volume| {
+            let writer = tiny_writer(volume);
+            let (tree, model) = even_keys(&writer, 4000, 1500).await;
+            let mut large = begin(&writer);
+            for row in 0..4000 {
+                large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
             }
-            let mut small = begin(&writer);
-            for key in keys {
-                small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
+            writer.memory().set_limit(budget);
+            // Each of these changes seven leaves, too few to be staged.
+            let spoil = async {
+                for (turn, keys) in
+                    Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate()
+                {
+                    let mut small = begin(&writer);
+                    for key in keys {
+                        small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
+                    }
+                    commit(small).await;
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = large.commit() => outcome,
+                () = spoil => unreachable!("it goes on for ever"),
+            };
+            match outcome {
+                Ok(ticket) if fits => ticket.wait().await.unwrap(),
+                Err(Error::OutOfMemory(_)) if !fits => {}
+                outcome => panic!("{:?} on a budget of {budget}", outcome.err()),
             }
-            small.commit().await.unwrap();
-        }
-        match committing.await.unwrap() {
-            Ok(ticket) if fits => ticket.wait().await.unwrap(),
-            Err(Error::OutOfMemory(_)) if !fits => {}
-            outcome => panic!("{:?} on a budget of {budget}", outcome.err()),
-        }
-        put(&writer, tree, "later", "").await;
-        assert_eq!(writer.memory().used(), 0);
+            put(&writer, tree, "later", "").await;
+            assert_eq!(writer.memory().used(), 0);
+        });
     }
 }
