@@ -81,7 +81,9 @@ impl Assignments {
             return None;
         }
         assignment.sent = Some((now, boot));
+        let name = |(peer, _): &(NodeId, _)| (*peer, state.layout.nodes[peer].name.clone());
         Some(Assign {
+            names: assignment.addresses.iter().map(name).collect(),
             id: assignment.id,
             boot,
             history: state.history.clone(),

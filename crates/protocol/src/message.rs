@@ -306,6 +306,9 @@ pub struct Assign {
     pub geometry: Geometry,
     pub segments: Vec<Assigned>,
     pub addresses: Vec<(NodeId, String)>,
+    /// The same peers' names, only so that a rebuild can tell whose disk is missing.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub names: Vec<(NodeId, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

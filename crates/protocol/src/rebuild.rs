@@ -52,7 +52,7 @@ impl Witness {
     }
 }
 
-/// A node whose disk an operator declares gone for good. The disks know it only by its address.
+/// A node whose disk an operator declares gone for good.
 #[derive(Clone, Debug)]
 pub struct LostNode {
     pub name: String,
@@ -181,12 +181,14 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     let named: BTreeSet<NodeId> = groups.values().flat_map(|it| &it.named).copied().collect();
     let lost: BTreeSet<NodeId> =
         named.into_iter().filter(|id| !layout.nodes.contains_key(id)).collect();
+    let names = names(&witnesses);
     for (&id, address) in
         addresses.iter().filter(|(id, _)| witnesses.iter().all(|it| it.id != **id))
     {
-        if let Some(LostNode { name, zone, .. }) =
-            lost_nodes.iter().find(|it| it.address == *address)
-        {
+        // An address may have passed to another node, but is all that an older build's disks know.
+        let is_owner =
+            |it: &&LostNode| names.get(&id).map_or(it.address == *address, |name| it.name == *name);
+        if let Some(LostNode { name, zone, .. }) = lost_nodes.iter().find(is_owner) {
             let entry = registration(id, zone, address, &layout);
             placement::enrol(&mut layout, name, &entry);
             registrations.entry(name.clone()).or_insert(entry).condemned.push(id);
@@ -194,7 +196,8 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     }
     if let Some(id) = lost.iter().find(|id| !layout.nodes.contains_key(id)) {
         let address = addresses.get(id).map_or(NOWHERE, |it| it);
-        return Err(Unsafe::Missing(format!("the node at {address}")));
+        let name = names.get(id).cloned().unwrap_or_else(|| format!("the node at {address}"));
+        return Err(Unsafe::Missing(name));
     }
 
     // Groups are added a stripe at a time.
@@ -253,6 +256,11 @@ fn by_age(witnesses: &[Witness]) -> Vec<&Witness> {
 fn addresses(by_age: &[&Witness]) -> BTreeMap<NodeId, String> {
     let assignments = by_age.iter().flat_map(|witness| &witness.description.assignment);
     assignments.flat_map(|assign| assign.addresses.clone()).collect()
+}
+
+fn names(witnesses: &[&Witness]) -> BTreeMap<NodeId, String> {
+    let assignments = witnesses.iter().flat_map(|witness| &witness.description.assignment);
+    assignments.flat_map(|assign| assign.names.clone()).collect()
 }
 
 /// The description whose history all the others begin.

@@ -24,6 +24,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
     let peers = segments.iter().flat_map(|segment| &segment.peers);
     let addresses = peers.map(|peer| (*peer, layout.nodes[peer].address.clone())).collect();
     let assignment = Assign {
+        names: Vec::new(),
         id: AssignmentId { epoch: Epoch(1), layout_version: layout.version },
         boot: 1,
         history: History::default(),
@@ -167,6 +168,28 @@ fn a_group_that_only_lost_disks_had_heard_of_is_made_anew() {
     let witnesses: Vec<_> = left.map(account).collect();
     let lost: Vec<_> = voters[..3].iter().map(|&id| declare(&after, id)).collect();
     assert_eq!(rebuild(&witnesses, &lost).unwrap().state.layout.groups.len(), 4);
+}
+
+#[test]
+fn a_lost_disk_is_known_by_its_nodes_name_whoever_has_its_address_now() {
+    let layout = layout(6, 1);
+    let account = |id| {
+        let mut witness = witness(&layout, NodeId(id));
+        let assign = witness.description.assignment.as_mut().unwrap();
+        let name = |(peer, _): &(NodeId, _)| (*peer, layout.nodes[peer].name.clone());
+        assign.names = assign.addresses.iter().map(name).collect();
+        witness
+    };
+    let witnesses = [1, 2, 3, 4, 5].map(account);
+    let moved = LostNode { address: "elsewhere".into(), ..declare(&layout, NodeId(0)) };
+    assert_eq!(
+        rebuild(&witnesses, &[moved]).unwrap().registrations["store-0"].condemned,
+        [NodeId(0)]
+    );
+
+    // Its disk would be erased on return, though nobody has said that it is lost.
+    let heir = LostNode { name: "store-6".into(), ..declare(&layout, NodeId(0)) };
+    assert_eq!(rebuild(&witnesses, &[heir]).err(), Some(Unsafe::Missing("store-0".into())));
 }
 
 /// Follows the runbook: declares lost each node that is missed, and gives `--stopped-together`.

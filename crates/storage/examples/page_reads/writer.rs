@@ -141,6 +141,7 @@ impl Writer {
             peers: vec![],
         };
         self.link.send(self.encode(Ask::Assign(Assign {
+            names: Vec::new(),
             id: AssignmentId { epoch: EPOCH, layout_version: 1 },
             boot: self.node.boot,
             history: self.history.clone(),

@@ -246,6 +246,7 @@ impl Holder {
             geometry: GEOMETRY,
             segments: groups().map(assigned).collect(),
             addresses: others.iter().map(address).collect(),
+            names: Vec::new(),
         }
     }
 
