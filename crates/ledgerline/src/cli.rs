@@ -151,6 +151,10 @@ pub enum Command {
         /// the others were away. If they did, those commits are lost
         #[arg(long, requires = "lost")]
         stopped_together: bool,
+        /// Vouch that the disks given have every commit, however many are lost. If they have not,
+        /// commits are lost, and perhaps parts of transactions
+        #[arg(long, requires = "lost")]
+        disks_suffice: bool,
         #[command(flatten)]
         cluster: Locate,
     },
@@ -254,8 +258,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await
         }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
-        Command::RebuildMetadata { sources, lost, stopped_together, cluster } => {
-            offline::rebuild_metadata(&observe(cluster).await?, sources, &lost, stopped_together)
+        Command::RebuildMetadata { sources, lost, stopped_together, disks_suffice, cluster } => {
+            let observer = observe(cluster).await?;
+            offline::rebuild_metadata(&observer, sources, &lost, stopped_together, disks_suffice)
                 .await
         }
         Command::Certs { out, hosts } => {

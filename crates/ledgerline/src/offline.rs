@@ -11,7 +11,7 @@ use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Error::Unavailable;
 use ledgerline_protocol::{NodeId, SegmentId};
 use ledgerline_storage::Inspection;
-use ledgerline_volume::admin::{self, LostNode, Witness};
+use ledgerline_volume::admin::{self, Grounds, LostNode, Witness};
 use serde::Deserialize;
 use tokio::time::sleep;
 
@@ -43,6 +43,7 @@ pub async fn rebuild_metadata(
     sources: Vec<PathBuf>,
     lost: &[String],
     stopped_together: bool,
+    disks_suffice: bool,
 ) -> anyhow::Result<()> {
     let describe = |name: &String| {
         let node = observer.cluster.with_role(Role::Storage).find(|node| node.name == *name);
@@ -74,11 +75,14 @@ pub async fn rebuild_metadata(
     let storage = observer.cluster.with_role(Role::Storage);
     let addresses: BTreeMap<_, _> =
         storage.map(|it| (it.name.clone(), it.advertised().to_string())).collect();
-    admin::check_fleet(&witnesses, &lost, addresses.keys(), stopped_together)
+    admin::check_fleet(&witnesses, &lost, addresses.keys(), stopped_together || disks_suffice)
         .map_err(admin::Error::from)?;
+    let grounds = if disks_suffice { Grounds::OperatorsWord } else { Grounds::Accounts };
     let since = Instant::now();
     let state = loop {
-        match admin::rebuild_metadata(&*observer.meta, &witnesses, &lost, &addresses).await {
+        match admin::rebuild_metadata_on(grounds, &*observer.meta, &witnesses, &lost, &addresses)
+            .await
+        {
             Err(admin::Error::Meta(Unavailable(_))) if since.elapsed() < STORE_PATIENCE => {
                 sleep(RETRY_PAUSE).await
             }

@@ -91,9 +91,17 @@ pub enum Unsafe {
     Twins(String),
     #[error("the disk of {0} is missing; if it is gone for good, say so with --lost")]
     Missing(String),
-    #[error("group {} has lost more than three disks, and perhaps commits with them", .0.0)]
+    #[error(
+        "group {} has lost more than three disks, and perhaps commits with them; see \
+         --disks-suffice in the runbook", .0.0
+    )]
     TooManyLost(GroupId),
-    #[error("two disks or more are missing in every zone, and may have held all copies of a group")]
+    #[error("fewer than three of the disks can vote in group {}", .0.0)]
+    TooFewLeft(GroupId),
+    #[error(
+        "two disks or more are missing in every zone, and may have held all copies of a group; see \
+         --disks-suffice in the runbook"
+    )]
     GroupMayBeLost,
     #[error(
         "the lost nodes are more than a zone and a node, and could have made commits that no other \
@@ -160,10 +168,28 @@ pub fn check_fleet<'a>(
 
 /// The fleet must have passed [`check_fleet`].
 pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt, Unsafe> {
+    rebuild_on(Grounds::Accounts, witnesses, lost_nodes)
+}
+
+/// Why the witnesses are taken to have every commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grounds {
+    /// Their accounts prove it.
+    Accounts,
+    /// An operator says so. No account shows whether a missing disk had given up its seat, or whether
+    /// anything was committed after it took one. Each group still needs three disks (P5).
+    OperatorsWord,
+}
+
+pub fn rebuild_on(
+    grounds: Grounds,
+    witnesses: &[Witness],
+    lost_nodes: &[LostNode],
+) -> Result<Rebuilt, Unsafe> {
     let witnesses = by_age(witnesses);
     let Description { cluster, history, .. } = longest_history(&witnesses)?;
     // Only a group's own disks know of it, so the others would describe a volume without its pages.
-    if most_seats(places(lost_nodes)) >= COPIES {
+    if grounds == Grounds::Accounts && most_seats(places(lost_nodes)) >= COPIES {
         return Err(Unsafe::GroupMayBeLost);
     }
     let mut layout = empty_layout(&witnesses).ok_or(Unsafe::NoVolume)?;
@@ -204,9 +230,11 @@ pub fn rebuild(witnesses: &[Witness], lost_nodes: &[LostNode]) -> Result<Rebuilt
     let (last, any) = groups.last_key_value().ok_or(Unsafe::NoVolume)?;
     for id in (0..(last.0 + 1).next_multiple_of(layout.geometry.stripe_groups)).map(GroupId) {
         let seats = match groups.get(&id) {
-            Some(group) => group.seat(id, &lost, &mut layout)?,
-            None if unknown_groups_are_empty(&witnesses, lost_nodes) => {
-                any.empty_twin().seat(id, &lost, &mut layout)?
+            Some(group) => group.seat(grounds, id, &lost, &mut layout)?,
+            None if grounds == Grounds::OperatorsWord
+                || unknown_groups_are_empty(&witnesses, lost_nodes) =>
+            {
+                any.empty_twin().seat(grounds, id, &lost, &mut layout)?
             }
             None => return Err(Unsafe::TooManyLost(id)),
         };

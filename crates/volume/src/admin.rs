@@ -7,7 +7,7 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rebuild::{self, Rebuilt};
-pub use ledgerline_protocol::rebuild::{LostNode, Witness, check_fleet};
+pub use ledgerline_protocol::rebuild::{Grounds, LostNode, Witness, check_fleet};
 use ledgerline_protocol::rollback::LostCommits;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -97,7 +97,17 @@ pub async fn rebuild_metadata(
     lost: &[LostNode],
     addresses: &BTreeMap<String, String>,
 ) -> Result<VolumeState, Error> {
-    let mut rebuilt = rebuild::rebuild(witnesses, lost)?;
+    rebuild_metadata_on(Grounds::Accounts, store, witnesses, lost, addresses).await
+}
+
+pub async fn rebuild_metadata_on(
+    grounds: Grounds,
+    store: &dyn Store,
+    witnesses: &[Witness],
+    lost: &[LostNode],
+    addresses: &BTreeMap<String, String>,
+) -> Result<VolumeState, Error> {
+    let mut rebuilt = rebuild::rebuild_on(grounds, witnesses, lost)?;
     rebuilt.relocate(addresses);
     let Rebuilt { cluster, state, registrations } = rebuilt;
     for (name, entry) in registrations {

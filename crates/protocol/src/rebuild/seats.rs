@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{GroupId, Lsn};
 
-use super::{Unsafe, Witness, could_hide_a_commit};
-use crate::layout::{COPIES_PER_ZONE, Seat, Seats, Segment};
+use super::{Grounds, Unsafe, Witness, could_hide_a_commit};
+use crate::layout::{COPIES_PER_ZONE, READ_QUORUM, Seat, Seats, Segment};
 use crate::{History, Layout, NodeId, SegmentId};
 
 /// What the disks say of one group.
@@ -68,12 +68,15 @@ impl Group {
     /// heard of its segment has acknowledged nothing of it, and is given an empty one.
     pub fn seat(
         &self,
+        grounds: Grounds,
         id: GroupId,
         lost: &BTreeSet<NodeId>,
         layout: &mut Layout,
     ) -> Result<Seats, Unsafe> {
         let lost_nodes = self.named.intersection(lost).map(|node| &layout.nodes[node]);
-        if could_hide_a_commit(lost_nodes.map(|node| (&*node.name, &*node.zone))) {
+        if grounds == Grounds::Accounts
+            && could_hide_a_commit(lost_nodes.map(|node| (&*node.name, &*node.zone)))
+        {
             return Err(Unsafe::TooManyLost(id));
         }
         let claim = |node: &NodeId| match self.held.get(node) {
@@ -83,7 +86,10 @@ impl Group {
             _ if lost.contains(node) => Claim::Lost,
             _ => Claim::Empty,
         };
-        let mut candidates = Vec::from_iter(self.named.iter().copied());
+        // The seats may have gone to disks that are missing, and those that gave them up be all there is.
+        let former = self.held.keys().filter(|_| grounds == Grounds::OperatorsWord);
+        let former = former.filter(|node| !self.named.contains(node));
+        let mut candidates = Vec::from_iter(self.named.iter().chain(former).copied());
         candidates.sort_by_key(|node| (&layout.nodes[node].zone, Reverse(claim(node))));
         let zone_of = |node: &NodeId| &layout.nodes[node].zone;
         let mut voters = Vec::new();
@@ -91,6 +97,10 @@ impl Group {
             let mut machines = BTreeSet::new();
             let apart = zone.iter().filter(|node| machines.insert(&layout.nodes[node].name));
             voters.extend(apart.take(COPIES_PER_ZONE).copied());
+        }
+        let left = voters.iter().filter(|node| !lost.contains(node));
+        if grounds == Grounds::OperatorsWord && left.count() < READ_QUORUM {
+            return Err(Unsafe::TooFewLeft(id));
         }
         let seat = |node| {
             let kept = self.held.get(&node).map(|held| Segment { id: held.segment, node });
