@@ -12,12 +12,13 @@ six seats went to the empty folders.
 No seat of an empty group changes hands while some group that has pages has fewer than four voters that answer. At first the rule
 applied only if none answered. But nodes are restarted one after another, and the first seats then moved before the last node had fallen silent.
 
+If the restart is slow, small groups that do have pages are copied and change hands, while a large one does not. That cannot be told from
+a deliberate replacement of every disk, and recovery on the real disks is right to wait: the other folders may hold later commits. An
+operator who knows that they do not can now [rebuild the metadata](V7-N3-N5-K1-rebuild-refuses-a-sound-fleet.md) from the real disks, with
+`--lost` for every node and `--disks-suffice`.
+
 ## Cost
 After the loss of a zone and a node, empty groups get their fourth copy only once the groups with pages have theirs.
 
 ## Test
-`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the test after it, in `crates/sim/tests/scenarios/disks.rs`.
-
-## What remains
-A related case is still open, and is among the [known issues](../../README.md#known-issues) as V15. It is shown by
-`a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks`, which is expected to fail.
+`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the two tests after it, in `crates/sim/tests/scenarios/disks.rs`.

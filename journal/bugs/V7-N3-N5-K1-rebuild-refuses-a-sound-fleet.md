@@ -26,12 +26,19 @@ The folder of a node that is declared lost is skipped if it cannot be read, or h
 One doubt remains. If all that is left of a group names a disk that was emptied earlier, nothing shows whether that disk had been
 replaced. Its node must be declared lost, and with a zone and another node that takes `--stopped-together`.
 
+That still left fleets which had every commit, and which no option would open: a zone and a node lost just after two emptied disks of
+another zone had been refilled, or just after three nodes had joined. The disks cannot settle either. In the first, they read the same
+if the new disk that is left was still copying, and the last commit was on the two emptied disks and the lost zone. In the second, they read
+the same if the three nodes have been running for long, hold a stripe of their own, and were inspected with their disks not mounted.
+So the refusal stays, and `--disks-suffice` overrides it on the operator's word. Lost nodes are then not counted, and a disk that
+holds a segment may be seated even if the newest assignment no longer names it. Each group must still have three disks (P5).
+
+## Cost
+Those fleets need an operator, who can lose commits by being wrong.
+
 ## Test
 `the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice`, in `crates/sim/tests/scenarios/seeds.rs`,
 stops random seeds after their faults, and rebuilds without each zone and node in turn. Each result must seat every commit, and
 the cluster is started on one. `a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild` is in `rebuilding.rs` beside
-it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above.
-
-## What remains
-A related case is still open, and is among the [known issues](../../README.md#known-issues) as V7. It is shown by
-the two tests of fleets that are refused just after a repair or a join, in `crates/protocol/tests/rules/rebuilding.rs`, which are expected to fail.
+it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above, the two that need
+`--disks-suffice` included.

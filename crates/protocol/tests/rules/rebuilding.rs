@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, GroupId};
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
-use ledgerline_protocol::rebuild::{LostNode, Unsafe, Witness, check_fleet, rebuild};
+use ledgerline_protocol::rebuild::{
+    Grounds, LostNode, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
+};
 use ledgerline_protocol::{History, Layout, NodeId, placement};
 
 use crate::{layout, lsn, registrations};
@@ -193,13 +195,19 @@ fn a_lost_disk_is_known_by_its_nodes_name_whoever_has_its_address_now() {
 }
 
 /// Follows the runbook: declares lost each node that is missed, and gives `--stopped-together`.
-fn rebuild_as_told(configured: &Layout, witnesses: &[Witness]) -> Result<(), Unsafe> {
+/// Gives the first group's voters.
+fn rebuild_as_told(
+    grounds: Grounds,
+    configured: &Layout,
+    witnesses: &[Witness],
+) -> Result<Vec<NodeId>, Unsafe> {
     let mut unnamed = Vec::from_iter(configured.nodes.keys().map(|&id| declare(configured, id)));
     let names = Vec::from_iter(unnamed.iter().map(|node| node.name.clone()));
     let mut lost = Vec::new();
     loop {
         let checked = check_fleet(witnesses, &lost, &names, true);
-        let outcome = checked.and_then(|()| rebuild(witnesses, &lost).map(drop));
+        let outcome = checked.and_then(|()| rebuild_on(grounds, witnesses, &lost));
+        let outcome = outcome.map(|rebuilt| nodes_of(&rebuilt.state.layout, GroupId(0)));
         let Err(Unsafe::Missing(missed)) = &outcome else { return outcome };
         let is_missed =
             |it: &LostNode| *missed == it.name || *missed == format!("the node at {}", it.address);
@@ -208,9 +216,8 @@ fn rebuild_as_told(configured: &Layout, witnesses: &[Witness]) -> Result<(), Uns
     }
 }
 
-/// A known limit: no disk that is left has heard that the emptied disks gave up their seats.
+/// No disk that is left has heard that the emptied disks gave up their seats, so it takes an operator.
 #[test]
-#[should_panic(expected = "a fleet with every commit is refused: TooManyLost")]
 fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
     // Nodes 1 and 4 have started on empty folders, and their new disks have caught up.
     let configured = layout(6, 1);
@@ -234,13 +241,18 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
 
     // They are seated, and before any disk is told, zone 2 and node 4 are lost.
     let witnesses = [NodeId(0), NodeId(3), new_disks[0]].map(account);
-    rebuild_as_told(&configured, &witnesses).expect("a fleet with every commit is refused");
+    let unproven = rebuild_as_told(Grounds::Accounts, &configured, &witnesses);
+    assert_eq!(unproven, Err(Unsafe::TooManyLost(GroupId(0))));
+    let voters = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses).unwrap();
+    assert!(witnesses.iter().all(|witness| voters.contains(&witness.id)));
+
+    let too_few = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses[..2]);
+    assert_eq!(too_few, Err(Unsafe::TooFewLeft(GroupId(0))));
 }
 
-/// A known limit: a disk without an assignment may stand in for one that is not mounted, so its
+/// A disk without an assignment may stand in for one that is not mounted, so its
 /// node counts as lost.
 #[test]
-#[should_panic(expected = "a fleet with every commit is refused: GroupMayBeLost")]
 fn a_zone_and_a_node_may_be_lost_just_after_three_nodes_have_joined() {
     let (mut layout, joined) = (layout(6, 1), [7, 8, 11].map(NodeId));
     for (name, entry) in registrations(12).iter().filter(|(_, it)| joined.contains(&it.id)) {
@@ -255,5 +267,11 @@ fn a_zone_and_a_node_may_be_lost_just_after_three_nodes_have_joined() {
     // Zone 0 and node 1 are lost.
     let voters = [2, 4, 5].map(|id| witness(&layout, NodeId(id)));
     let witnesses = [voters, joined.map(unassigned)].concat();
-    rebuild_as_told(&layout, &witnesses).expect("a fleet with every commit is refused");
+    assert_eq!(
+        rebuild_as_told(Grounds::Accounts, &layout, &witnesses),
+        Err(Unsafe::GroupMayBeLost)
+    );
+    let voters = rebuild_as_told(Grounds::OperatorsWord, &layout, &witnesses).unwrap();
+    assert_eq!(voters.len(), 6);
+    assert!(nodes_of(&layout, GroupId(0)).iter().all(|node| voters.contains(node)));
 }

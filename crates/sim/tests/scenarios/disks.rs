@@ -6,9 +6,12 @@ use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_sim::cluster::{Above, Kind};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
+use ledgerline_sim::rebuilding::lost_node;
 use ledgerline_simhost::{DiskConditions, FailedSync};
+use ledgerline_volume::admin::{self, Grounds};
 use ledgerline_volume::status::Reason;
 
+use crate::recovery::witnesses;
 use crate::stage::{MILLISECOND, SECOND, play, play_from_the_start, play_times, six_nodes};
 
 #[test]
@@ -279,9 +282,9 @@ fn a_fleet_that_was_restarted_on_empty_folders_node_by_node_opens_again_on_its_d
     });
 }
 
-/// A known limit: small groups move to the wrong folders while a large one stays on the real disks.
+/// Small groups move to the wrong folders while a large one stays on the real disks. Only an operator
+/// can know that nothing was committed to those folders.
 #[test]
-#[should_panic(expected = "the real disks do not open the volume")]
 fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks() {
     play(six_nodes, async |stage| {
         let mut acknowledged = stage.commit().await;
@@ -306,8 +309,20 @@ fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks()
         stage.stop_steering();
         storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
         stage.restart(&stage.all());
-        let opens = stage.within(60 * SECOND, || stage.is_serving()).await;
-        assert!(opens, "the real disks do not open the volume: {}", stage.describe());
+        stage.always("recovery waits", 10 * SECOND, || stage.writer().is_none()).await;
+
+        stage.power_off(&stage.all());
+        let (witnesses, lost) =
+            (witnesses(stage).await, Vec::from_iter(storage.iter().map(lost_node)));
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        let (store, addresses) = (&*stage.bystander, Default::default());
+        admin::rebuild_metadata_on(Grounds::OperatorsWord, store, &witnesses, &lost, &addresses)
+            .await
+            .unwrap();
+        stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged);
     });
 }
