@@ -232,7 +232,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Status { json, all, wait, cluster } => {
-            status(&connect(cluster)?, json, all, wait).await
+            status(&connect(cluster).await?, json, all, wait).await
         }
         Command::Psql { cluster, arguments } => {
             clients::psql(&observe(cluster).await?, &arguments).await
@@ -244,7 +244,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
         Command::Switchover { to, cluster } => {
-            crate::switchover::switchover(&connect(cluster)?, to).await
+            crate::switchover::switchover(&connect(cluster).await?, to).await
         }
         Command::Drain { name, cancel: true, cluster, .. } => {
             admin::undrain(&observe(cluster).await?, &name).await
@@ -279,16 +279,21 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
 
 /// For a tool that acts on the cluster. A copied folder's addresses and secrets lead to the original.
 pub async fn observe(locate: Locate) -> anyhow::Result<Observer> {
-    let observer = connect(locate)?;
+    let observer = connect(locate).await?;
     if observer.dir.is_some() {
         observer.check_home(&observer.observe(false).await)?;
     }
     Ok(observer)
 }
 
-fn connect(locate: Locate) -> anyhow::Result<Observer> {
-    let dir = locate.dir.clone();
-    Observer::connect(locate.cluster()?, dir.as_deref())
+async fn connect(locate: Locate) -> anyhow::Result<Observer> {
+    let (dir, file_dir) = (locate.dir.clone(), locate.local_folder_of_file());
+    let cluster = locate.cluster()?;
+    if let Some(dir) = file_dir.filter(|dir| !local::is_running_from(dir, &cluster)) {
+        let observer = Observer::connect(cluster.clone(), Some(&dir))?;
+        observer.check_home(&observer.observe(false).await)?;
+    }
+    Observer::connect(cluster, dir.as_deref())
 }
 
 async fn status(

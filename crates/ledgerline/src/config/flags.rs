@@ -208,6 +208,13 @@ impl Locate {
         dir.is_some() || config.is_some() || flags.meta.is_some() || !flags.etcd.is_empty()
     }
 
+    /// The folder that `--config` names the file of, if `up` has started nodes from it or its original.
+    pub fn local_folder_of_file(&self) -> Option<PathBuf> {
+        let file = self.config.as_ref()?.canonicalize().ok()?;
+        let dir = file.parent()?;
+        (file.ends_with(LOCAL_FILE) && dir.join("run").is_dir()).then(|| dir.to_owned())
+    }
+
     pub fn cluster(self) -> anyhow::Result<Cluster> {
         ensure!(self.is_given(), "say which cluster, with --dir, --config, --etcd or --meta");
         match (self.dir, self.config) {

@@ -186,6 +186,11 @@ pub fn original(dir: &Path, cluster: &Cluster) -> Option<String> {
     cluster.nodes.iter().find_map(holder)
 }
 
+/// Whether some node runs that was started from this very folder.
+pub fn is_running_from(dir: &Path, cluster: &Cluster) -> bool {
+    cluster.nodes.iter().any(|node| Process::find(dir, &node.name).is_some())
+}
+
 pub fn processes(dir: &Path) -> anyhow::Result<Vec<Process>> {
     let cluster = Cluster::read_local(dir)?;
     Ok(cluster.nodes.iter().filter_map(|node| Process::find(dir, &node.name)).collect())

@@ -62,6 +62,17 @@ async fn a_copied_folder_is_known_for_one_while_the_original_is_silent() {
     assert!(said.contains("runs at the addresses"), "{said}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_file_of_a_copied_folder_does_not_lead_to_the_original() {
+    let cluster = Cluster::up(SMALL).await;
+    let file = copy_of(&cluster).await.join("cluster.toml");
+    for arguments in ["drain store-a1 --cancel", "switchover", "status"] {
+        let said = complaint(ledgerline(arguments).arg("--config").arg(&file)).await;
+        assert!(said.contains("runs at the addresses"), "{arguments}: {said}");
+    }
+    succeed(ledgerline("status --config").arg(cluster.dir.join("cluster.toml"))).await;
+}
+
 /// Replaces the first `old` that follows `after` in the cluster's file.
 fn edit_file(cluster: &Cluster, after: &str, old: &str, new: &str) {
     let path = cluster.dir.join("cluster.toml");
