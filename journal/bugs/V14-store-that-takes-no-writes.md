@@ -15,8 +15,7 @@ seconds. That write is judged apart from the volume's, since a store may refuse 
 
 This begins no hand-over. A replica that only reads would seem better placed, and is not.
 
-The history is still never pruned. The volume's value would outgrow etcd's default limit after some 66,000 failovers, which
-would now be reported in the same way.
+A value that outgrew etcd's limit on a request had the same effect. It is now [written in parts](W21-metadata-outgrew-a-request.md).
 
 ## Cost
 The holder makes one small write every four or five seconds.

@@ -4,8 +4,9 @@
 //! A read goes to the member that last answered, and to the others too if that one is slow. A write
 //! is sent once only, since a repeat could report a conflict with its own first copy; so a read goes
 //! ahead of it, to find a member that works. `unity` keeps out a member that has become a cluster of
-//! its own.
+//! its own, and `parts` splits a value that is too large for one request.
 
+mod parts;
 mod unity;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -205,11 +206,21 @@ impl Client {
         if let Some(entry) = current.filter(|entry| entry.value().len() <= MOST_COMPARED_BYTES) {
             unchanged.push(Compare::value(&*key, CompareOp::Equal, entry.value()));
         }
-        let change = match &value {
-            Some(value) => TxnOp::put(key, value.clone(), None),
-            None => TxnOp::delete(key, None),
-        };
-        let response = member.txn(Txn::new().when(unchanged).and_then([change])).await;
+        let bytes = value.as_ref().map_or(0, Bytes::len);
+        let split = value.as_ref().and_then(|value| parts::Split::of(&key, value));
+        let value = split.as_ref().map(parts::Split::index).or(value);
+        let mut changes = vec![match &value {
+            Some(value) => TxnOp::put(&*key, value.clone(), None),
+            None => TxnOp::delete(&*key, None),
+        }];
+        if let Some(split) = &split {
+            split.upload(&member, revision).await?;
+            unchanged.extend(split.are_present());
+            changes.extend(split.delete_others());
+        } else if current.is_some_and(parts::is_index) {
+            changes.push(parts::delete_all(&key));
+        }
+        let response = member.txn(Txn::new().when(unchanged).and_then(changes)).await;
         let response = response.map_err(|error| Unavailable(gist(&error)))?;
         if !response.succeeded() {
             return Ok(None);
@@ -217,7 +228,7 @@ impl Client {
         let header =
             response.header().ok_or_else(|| Unavailable("etcd gave no revision".into()))?;
         let value = value.unwrap_or_default();
-        self.collect_garbage(member, value.len() + WRITE_OVERHEAD_BYTES, header.revision());
+        self.collect_garbage(member, bytes + WRITE_OVERHEAD_BYTES, header.revision());
         Ok(Some(version(header.revision(), &value)))
     }
 
@@ -256,8 +267,17 @@ fn version_of(entry: &KeyValue) -> Version {
     version(entry.mod_revision(), entry.value())
 }
 
-fn versioned(entry: &KeyValue) -> Versioned {
-    Versioned { value: Bytes::copy_from_slice(entry.value()), version: version_of(entry) }
+/// `entry` is one of those that `member` has `found`.
+async fn versioned(
+    member: &KvClient,
+    found: &GetResponse,
+    entry: &KeyValue,
+) -> Result<Versioned, Unavailable> {
+    let value = match parts::is_index(entry) {
+        true => parts::join(member, entry, found.header().map_or(0, |it| it.revision())).await?,
+        false => Bytes::copy_from_slice(entry.value()),
+    };
+    Ok(Versioned { value, version: version_of(entry) })
 }
 
 /// gRPC's own text is a debug dump of every layer beneath it.
@@ -271,8 +291,9 @@ fn gist(error: &etcd_client::Error) -> String {
 impl Store for Client {
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
         self.limited(async move {
-            let (_, found) = self.read(&self.full_key(key), GetOptions::new()).await?;
-            Ok(found.kvs().first().map(versioned))
+            let (member, found) = self.read(&self.full_key(key), GetOptions::new()).await?;
+            let Some(entry) = found.kvs().first() else { return Ok(None) };
+            versioned(&member, &found, entry).await.map(Some)
         })
     }
 
@@ -282,12 +303,15 @@ impl Store for Client {
     ) -> BoxFuture<'a, Result<Vec<(String, Versioned)>, Unavailable>> {
         self.limited(async move {
             let options = GetOptions::new().with_prefix();
-            let (_, found) = self.read(&self.full_key(prefix), options).await?;
-            let named = |entry: &KeyValue| {
-                let key = entry.key_str().ok()?.strip_prefix(&self.prefix)?;
-                Some((key.to_owned(), versioned(entry)))
-            };
-            Ok(found.kvs().iter().filter_map(named).collect())
+            let (member, found) = self.read(&self.full_key(prefix), options).await?;
+            let mut entries = Vec::new();
+            for entry in found.kvs().iter().filter(|entry| !parts::is_part(entry)) {
+                if let Some(key) = entry.key_str().ok().and_then(|it| it.strip_prefix(&self.prefix))
+                {
+                    entries.push((key.to_owned(), versioned(&member, &found, entry).await?));
+                }
+            }
+            Ok(entries)
         })
     }
 

@@ -233,6 +233,31 @@ async fn tls_admits_only_a_client_with_a_certificate() {
 }
 
 #[tokio::test]
+async fn a_value_may_be_larger_than_a_request_and_leaves_nothing_behind() {
+    let etcd = Etcd::start(false).await;
+    let client = Client::new(Config { patient: true, ..etcd.config.clone() });
+    let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
+    for (bytes, keys) in [(3 << 20, 5), (2 << 20, 4), (3 << 20, 5), (100, 1)] {
+        let value = Bytes::from_iter((0..bytes).map(|at| ((at + bytes) % 251) as u8));
+        // On a busy machine any call may run out of time.
+        until(async || {
+            let Ok(stored) = client.list("").await else { return false };
+            assert!(stored.iter().all(|(key, _)| key == "volume"));
+            let stored = stored.first().map(|(_, stored)| stored);
+            if stored.is_some_and(|stored| stored.value == value) {
+                return client.get("volume").await.is_ok_and(|it| it.as_ref() == stored);
+            }
+            let written = client.put_if("volume", stored.map(|it| it.version), value.clone()).await;
+            assert!(!format!("{written:?}").contains("large"), "{written:?}");
+            false
+        })
+        .await;
+        let all = etcd_client::GetOptions::new().with_prefix().with_count_only();
+        assert_eq!(direct.get("/ledgerline/", Some(all)).await.unwrap().count(), keys);
+    }
+}
+
+#[tokio::test]
 async fn old_revisions_are_compacted_away() {
     let etcd = Etcd::start(false).await;
     let client = etcd.client();

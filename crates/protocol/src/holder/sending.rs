@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::Instant;
+use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::failover::STALL_NOTICE_EVERY;
@@ -173,8 +173,12 @@ impl Holder {
 
     /// Through relays, except to nodes that they do not seem to reach.
     pub(super) fn send_each(&mut self, now: Instant, asks: Vec<(NodeId, Ask)>) {
-        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask))).collect();
-        self.send_or_bypass(now, frames);
+        // A long history in each of a lane's frames would be more than a link can carry at once.
+        let share = MAX_MESSAGE_BYTES / 2 / self.state.layout.nodes.len().max(1);
+        let frames = asks.into_iter().map(|(node, ask)| (node, self.frame(node, ask)));
+        let (large, small): (Frames, Frames) = frames.partition(|(_, frame)| frame.len() > share);
+        self.send_frames(large);
+        self.send_or_bypass(now, small);
     }
 
     fn send_or_bypass(&mut self, now: Instant, frames: Frames) {
