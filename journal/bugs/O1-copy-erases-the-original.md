@@ -42,6 +42,12 @@ could decide, and then no node could come back by itself at a new one. No commit
 original that restarts gives its disk up only once three other copies answer. The operations guide says how to go back, and
 `a_copy_does_not_take_the_place_of_an_original_that_is_switched_off` is expected to fail.
 
+Telling a copy by its files' inode numbers was considered too. It would stop a folder that is moved to another machine or restored there
+from a backup, and miss a cloned volume or machine, which is the usual copy. Nor is it the system that loses anything here. Each later commit
+is on four disks that passed their checks. If most of those are the copy's, the originals are below their marks: they do not vote, keep their
+files, and recovery waits for the copy's disks (`originals_keep_their_files_when_copies_have_replaced_them_all`). A commit is lost only when an
+operator discards more than three disks of a group, which P1 does not cover.
+
 Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
 
 ## Cost
