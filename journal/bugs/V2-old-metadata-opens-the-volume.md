@@ -25,13 +25,39 @@ past the witnesses'. The next claimant then noticed nothing, and a witness that 
 cut notes the version that it found (`VolumeState::inherited_layout`), until the next cut. Acknowledgments, reports and a starting
 node's own orders are held against that.
 
-One case cannot be refused: only the replaced nodes answer, with a new one as their fourth copy. They all agree with the old copy.
+The last case was that only the three replaced nodes answer, with a new one as their fourth copy. They all agree with the old copy. What
+they and the store say is just what they would say if the writer had died with a zone and a node, at the moment that the copy was made.
+So no rule can refuse the one and open the other, unless it looks at what happened to the store in between. Two things do show that
+(`volume/src/provenance.rs`).
+
+- A store that is put back starts again. It has an *incarnation*: a random number for each start of the embedded store, and etcd's
+  cluster id and Raft term. A writer that finds the volume's value current stores the incarnation under a key of its own.
+- A node that has read the store at least every ten seconds since it last heard a writer would have seen it go back.
+
+If the stored incarnation is not the present one, and the claimant has not kept such a watch, three replies of a group are not enough.
+It takes a fourth, a seal or `vouch`. An ordinary failover after the loss of a zone and a node is as before, even if etcd loses its leader
+with the zone, since the replica that takes over has been watching.
 
 ## Cost
-The volume's value has a new field during a recovery, and a report has one.
+The volume's value has a new field during a recovery, and a report has one. The store has a new key, and the writer makes one more small
+read of it twice a second.
+
+An operator is needed in one more case in which nothing was put back: a group has only three copies, the writer is lost, the store
+restarts or holds an election, and either every database node has restarted or the store was out of reach for ten seconds.
 
 ## Test
 `metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late`, in
 `crates/sim/tests/scenarios/rollback.rs`, and `a_writer_stays_if_the_metadata_store_has_just_become_an_old_copy` in `handover.rs` beside it.
-`old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses` shows the hole. The test after it shows the case
-that remains, and is expected to fail.
+`old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses` shows the hole, and the test after it the last case.
+The three after that show the cost, and its bounds.
+
+## What remains
+The volume can still open on old metadata that no answering node contradicts, in these cases.
+
+- Four replaced nodes of a group answer. That reads the same as the loss of a zone and the writer with a restart of the store. To refuse
+  it, recovery would have to wait for five or six copies whenever everything is restarted, so that a cluster could not start by itself
+  while a zone is out. `old_metadata_is_refused_though_four_replaced_nodes_answer` shows it, and is expected to fail.
+- The restore leaves the incarnation as it was: only keys are written back, the store's machine is put back with its memory, or an etcd
+  is restored with the same id and comes to the same term.
+- The copy is from before any writer of this build confirmed the store, or was made under a seal or a `vouch` for the same three nodes.
+- The nodes are cut off and replaced, and the store is restored, all within ten seconds.

@@ -336,4 +336,12 @@ impl Store for Client {
             Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
         })
     }
+
+    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
+        self.limited(async move {
+            let (_, found) = self.read(&self.full_key("any"), GetOptions::new()).await?;
+            let header = found.header().ok_or_else(|| Unavailable("etcd gave no term".into()))?;
+            Ok(header.cluster_id().wrapping_add(header.raft_term()))
+        })
+    }
 }

@@ -69,4 +69,8 @@ pub trait Store: Send + Sync {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
+
+    /// A number that changes whenever the store may have been put back to a copy: at each start of the
+    /// embedded one, and at each election in etcd.
+    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>>;
 }

@@ -178,6 +178,13 @@ impl Holder {
         }
     }
 
+    /// The claim may have been made on an old copy of the metadata. To be called before any reply is handled.
+    pub fn doubt_layout(&mut self) {
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.doubt_layout();
+        }
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

@@ -17,6 +17,8 @@ use crate::{DurablePoint, History, Layout, NodeId};
 pub const VOLUME_KEY: &str = "volume";
 /// A `u64`, drawn by the first storage node. A disk that bears another is refused.
 pub const CLUSTER_KEY: &str = "cluster";
+/// A `u64`: the store's own incarnation when a writer last found the volume's value current.
+pub const CONFIRMED_KEY: &str = "confirmed";
 /// Followed by the node's name; the value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// Followed by the node's name; the value is a [`DatabaseNode`].

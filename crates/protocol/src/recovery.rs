@@ -77,6 +77,8 @@ pub struct Recovery {
     recorded: DurablePoint,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
+    /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
+    is_layout_in_doubt: bool,
 }
 
 /// Why a group holds recovery up.
@@ -104,6 +106,7 @@ impl Recovery {
             told_durable: Lsn::ZERO,
             recorded: DurablePoint::default(),
             evidence: None,
+            is_layout_in_doubt: false,
         }
     }
 
@@ -124,6 +127,18 @@ impl Recovery {
 
     pub fn set_evidence(&mut self, evidence: Option<Evidence>) {
         self.evidence = evidence;
+    }
+
+    pub fn doubt_layout(&mut self) {
+        self.is_layout_in_doubt = true;
+    }
+
+    /// The groups that fencing is waiting for because the layout is in doubt.
+    pub fn unconfirmed_groups(&self, facts: Facts<'_>) -> Vec<GroupId> {
+        match &self.step {
+            Step::Fencing { reports, .. } if self.is_layout_in_doubt => unconfirmed(reports, facts),
+            _ => Vec::new(),
+        }
     }
 
     /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
@@ -176,6 +191,7 @@ impl Recovery {
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
                     || !awaited(self.evidence.as_ref(), reports).is_empty()
+                    || self.is_layout_in_doubt && !unconfirmed(reports, facts).is_empty()
                 {
                     *enough_since = None;
                     return;
@@ -378,6 +394,19 @@ fn repliers<'a>(
 
 fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports) -> Vec<&'a str> {
     evidence.map_or(Vec::new(), |it| it.awaited(|node| reports.contains_key(&node)))
+}
+
+/// The groups with just three replies, unless a seal or an operator vouches for them.
+fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
+    let is_unconfirmed = |seats: &Seats| {
+        let replies = || seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+        let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
+        let silent = seats.iter().map(|it| it.voter.node).filter(|it| !reports.contains_key(it));
+        replies().count() == READ_QUORUM
+            && !facts.roster.is_settled_by_seal(silent)
+            && replies().any(|(&node, report)| vouched_boot(node) != Some(report.boot.number))
+    };
+    facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
 }
 
 /// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the

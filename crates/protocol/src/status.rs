@@ -169,6 +169,7 @@ pub struct Doubt {
 pub enum Reason {
     TooFewReplies,
     DoubtfulDisks,
+    StoreRestarted,
     CutShortOfCopies,
     CommitShortOfCopies,
     GrowthNotRecorded,
@@ -230,6 +231,10 @@ impl fmt::Display for Blockage {
                 "recovery waits for the disks from which the metadata was rebuilt"
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
+            Reason::StoreRestarted => {
+                "the metadata store restarted unseen, and may be an old copy, so recovery waits for a \
+                 fourth copy"
+            }
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
             Reason::SealNotLifted => {
                 "commits wait for the metadata store to record the end of a stall on three copies"
@@ -263,6 +268,10 @@ impl fmt::Display for Blockage {
                 f,
                 "; restarting this node before such a copy answers could lose those commits"
             )?;
+        }
+        if self.reason == Reason::StoreRestarted {
+            write!(f, "; if none can return, and the store was not restored, ")?;
+            write!(f, "`ledgerline vouch` for the disks that answer")?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, placement};
 
 use crate::failed_writes::Write;
 use crate::node::Node;
+use crate::provenance;
 
 /// The holder's writes of its marks can come between our read and our write.
 const ATTEMPTS: usize = 4;
@@ -25,6 +26,8 @@ pub struct Claim {
     pub registrations: Registrations,
     /// The epoch just before this one gave its lease up.
     pub handed_over: bool,
+    /// The store may have been put back to an old copy without this node being able to tell.
+    pub is_unconfirmed: bool,
 }
 
 /// Names a claim. After a restore from old copies an epoch's number alone may not (R13).
@@ -83,6 +86,8 @@ pub async fn claim(
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
     let is_new = suspected.is_none() && cluster.is_some();
     let registrations = read_registrations(store).await?;
+    let has_watched = node.bulletin.lock().watch.is_unbroken(node.host.now());
+    let is_unconfirmed = !has_watched && provenance::has_restarted_unseen(store).await?;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
@@ -97,6 +102,7 @@ pub async fn claim(
                     version: ours.version,
                     registrations,
                     handed_over: false,
+                    is_unconfirmed,
                 }));
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => VolumeState {
@@ -130,7 +136,13 @@ pub async fn claim(
         let written = meta::write_if(store, VOLUME_KEY, expected, &state).await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
-            return Ok(Some(Claim { state, version, registrations, handed_over: false }));
+            return Ok(Some(Claim {
+                state,
+                version,
+                registrations,
+                handed_over: false,
+                is_unconfirmed,
+            }));
         }
     }
     Ok(None)

@@ -243,6 +243,7 @@ impl Follower<'_> {
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.bulletin.lock().failed_writes = FailedWrites::default();
+                self.node.bulletin.lock().watch.handle_writer(sent);
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                 }
@@ -296,6 +297,7 @@ impl Follower<'_> {
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
         self.halt_if_contradicted(&state.history).await;
+        self.node.bulletin.lock().watch.handle_look(now);
         let claim = ClaimId::of(&state);
         let VolumeState { epoch, holder, history, layout, .. } = state;
         let map = Map { epoch, history, layout };

@@ -157,7 +157,7 @@ struct Holding<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over } = claim;
+    let Claim { state, version, registrations, handed_over, is_unconfirmed } = claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -204,6 +204,9 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
     };
+    if is_unconfirmed {
+        holding.holder.doubt_layout();
+    }
     if let Some(applied) = holding.replica.applied() {
         holding.holder.set_applied(applied.clone());
     }
@@ -440,6 +443,7 @@ impl Holding<'_> {
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
+        self.node.bulletin.lock().watch.handle_writer(self.node.host.now());
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);

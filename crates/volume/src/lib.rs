@@ -16,6 +16,7 @@ mod namesake;
 mod node;
 mod pacing;
 mod points;
+mod provenance;
 mod publisher;
 mod reach;
 mod reader;

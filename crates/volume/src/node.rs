@@ -18,6 +18,7 @@ use crate::failed_writes::{FailedWrites, Write};
 use crate::feed_inbox::FeedInbox;
 use crate::holding::Input;
 use crate::points::Points;
+use crate::provenance::Watch;
 use crate::reader::Reader;
 use crate::{Config, HandOverError};
 
@@ -52,6 +53,7 @@ pub struct Bulletin {
     /// No other process was found under this node's name, so it may register.
     pub owns_name: bool,
     pub failed_writes: FailedWrites,
+    pub watch: Watch,
 }
 
 pub struct Node {

@@ -6,13 +6,14 @@ use std::time::Duration;
 use ledgerline_meta::{self as meta, Put, Unavailable, Version, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
+use ledgerline_protocol::status::Role;
 use tokio::sync::mpsc;
 
 use crate::claim::{ClaimId, read_registrations};
 use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
-use crate::pacing;
+use crate::{pacing, provenance};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
@@ -58,9 +59,11 @@ pub async fn record(
 /// of a store that has been emptied.
 pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     let host = &node.host;
-    let mut next_list = host.now();
+    let (mut next_list, mut confirmed) = (host.now(), None);
     while !inputs.is_closed() {
         host.sleep(WATCH_EVERY).await;
+        let is_writer = node.bulletin.lock().status.role == Role::Writer;
+        let incarnation = if is_writer { node.meta.incarnation().await.ok() } else { None };
         let stored = match read_current(&node, ours).await {
             Found::Current(stored) => stored.value,
             Found::Empty => {
@@ -74,6 +77,12 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             Found::Unusable => continue,
         };
         let _ = inputs.send(Input::StoreAnswered).await;
+        node.bulletin.lock().watch.handle_look(host.now());
+        if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some(it))
+            && provenance::confirm(&*node.meta, incarnation).await.is_ok()
+        {
+            confirmed = Some(incarnation);
+        }
         let began = host.now();
         if began >= next_list {
             // An empty list means that the store was emptied between the two reads.

@@ -217,6 +217,27 @@ async fn endpoints_of_two_clusters_are_refused() {
 }
 
 #[tokio::test]
+async fn the_incarnation_changes_when_every_member_starts_again() {
+    let mut etcd = Etcd::start(false).await;
+    let client = etcd.client();
+    let incarnation = async || {
+        let mut found = None;
+        until(async || {
+            found = client.incarnation().await.ok();
+            found.is_some()
+        })
+        .await;
+        found
+    };
+    let before = incarnation().await;
+    etcd.members.iter_mut().for_each(Member::kill);
+    for member in &mut etcd.members {
+        member.process = member.command.spawn().unwrap();
+    }
+    assert_ne!(incarnation().await, before);
+}
+
+#[tokio::test]
 async fn clusters_with_different_prefixes_share_nothing() {
     let etcd = Etcd::start(false).await;
     put(&etcd.client(), "volume", None, "ours").await;

@@ -8,7 +8,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Holder, Phase};
 use crate::NodeId;
-use crate::layout::{Seats, WRITE_QUORUM};
+use crate::layout::{Seats, Segment, WRITE_QUORUM};
 use crate::recovery::Shortfall;
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
@@ -162,6 +162,16 @@ impl Holder {
             });
         }
         let unfenced = recovery.unfenced(self.facts());
+        let unconfirmed = recovery.unconfirmed_groups(self.facts());
+        if unfenced.is_empty() && !unconfirmed.is_empty() {
+            let is_silent = |_, voter: Segment| recovery.wants_report(voter.node).is_some();
+            return Blockage::new(
+                Reason::StoreRestarted,
+                &self.state.layout,
+                unconfirmed,
+                is_silent,
+            );
+        }
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies

@@ -119,4 +119,8 @@ impl Store for WatchedStore {
     ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
         self.inner.delete_if(key, expected)
     }
+
+    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
+        self.inner.incarnation()
+    }
 }

@@ -6,6 +6,7 @@ use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, Vo
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::admin;
+use ledgerline_volume::status::Reason;
 
 use crate::stage::{SECOND, Stage, play, six_nodes};
 
@@ -277,9 +278,8 @@ fn old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_wit
     }
 }
 
-/// A known limit: every node that answers agrees with the old copy.
+/// Every node that answers agrees with the old copy.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
     play(six_nodes, async |stage| {
         let kept = stage.commit().await;
@@ -294,6 +294,79 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
         stage.nodes(REPLACED).iter().for_each(|node| node.resume());
         stage.restart(&[stage.named("meta"), databases[0].clone()]);
         stage.add(Kind::Storage, 0);
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without acknowledged commits");
+        assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+    });
+}
+
+/// The writer dies with a zone and a node, and the metadata store is off for so long.
+async fn lose_three_nodes_and_restart_the_store(stage: &Stage, seconds: u32) -> Lsn {
+    let (acknowledged, meta) = (stage.commit().await, stage.named("meta"));
+    stage.power_off(&[stage.nodes(STAYED), vec![stage.writer().unwrap(), meta.clone()]].concat());
+    stage.wait(seconds * SECOND).await;
+    stage.boot(&meta);
+    stage.add(Kind::Storage, 0);
+    acknowledged
+}
+
+/// To the claimant this is the same as the test before.
+#[test]
+fn three_copies_need_an_operators_word_if_the_store_has_restarted_unseen() {
+    play(six_nodes, async |stage| {
+        let acknowledged = lose_three_nodes_and_restart_the_store(stage, 15).await;
+        let reason = || stage.blockage().map(|it| it.reason);
+        stage.until("it says why it waits", || reason() == Some(Reason::StoreRestarted)).await;
+        for node in stage.nodes(REPLACED) {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+        stage.commit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+#[test]
+fn three_copies_suffice_for_a_replica_that_has_watched_the_store_restart() {
+    play(six_nodes, async |stage| {
+        lose_three_nodes_and_restart_the_store(stage, 4).await;
+        stage.commit().await;
+    });
+}
+
+#[test]
+fn three_copies_suffice_for_a_new_process_if_a_writer_has_seen_the_store_restart() {
+    play(six_nodes, async |stage| {
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(5 * SECOND).await;
+        stage.power_off(&stage.nodes(STAYED));
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.add(Kind::Storage, 0);
+        stage.commit().await;
+    });
+}
+
+/// A known limit: four replies are enough, since the loss of a zone must need no operator.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_four_replaced_nodes_answer() {
+    play(six_nodes, async |stage| {
+        let kept = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let (meta, replaced) = (stage.named("meta"), stage.nodes("b1 b2 c1 c2"));
+        let old_image = meta.drive().image();
+        let added = [1, 1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        stage.set_partition(&replaced, true);
+        let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+        stage.until("they are replaced", is_repaired).await;
+        stage.commit().await;
+
+        let databases = stage.of_kind(Kind::Database);
+        stage.power_off(&[&databases[..], &added, &stage.nodes("meta a1 a2")].concat());
+        stage.wait(20 * SECOND).await;
+        stage.set_partition(&replaced, false);
+        stage.referee().lose_commits_after(kept);
+        meta.drive().restore(&old_image);
+        stage.restart(&[meta, databases[0].clone()]);
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without acknowledged commits");
     });
