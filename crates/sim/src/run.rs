@@ -217,7 +217,9 @@ pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
     let is_asked = || {
         let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
-        blockage.is_some_and(|blockage| blockage.reason == Reason::DoubtfulDisks)
+        blockage.is_some_and(|blockage| {
+            matches!(blockage.reason, Reason::DoubtfulDisks | Reason::StoreRestarted)
+        })
     };
     loop {
         let was_asked = is_asked();
