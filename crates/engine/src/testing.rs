@@ -41,6 +41,8 @@ struct Nodes {
     replicas: Vec<Weak<Engine>>,
     durable: Lsn,
     stalled: bool,
+    /// It stalls once so many more batches are durable.
+    batches_until_stall: Option<usize>,
     short_of_room: bool,
     batch_bytes: Option<usize>,
     largest_batch_bytes: usize,
@@ -134,6 +136,15 @@ impl MemoryVolume {
         self.settle();
     }
 
+    /// Stalls once so many more batches are durable, which must be at least one.
+    pub fn stall_after(&self, batches: usize) {
+        self.nodes.lock().batches_until_stall = Some(batches);
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.nodes.lock().stalled
+    }
+
     pub fn set_short_of_room(&self, short: bool) {
         self.nodes.lock().short_of_room = short;
     }
@@ -171,6 +182,8 @@ impl MemoryVolume {
                 stored.records.push((lsn, change.clone()));
             }
             nodes.durable = lsn;
+            nodes.stalled = nodes.batches_until_stall == Some(1);
+            nodes.batches_until_stall = nodes.batches_until_stall.and_then(|it| it.checked_sub(1));
             let records: Vec<_> =
                 records.iter().map(|(page, change)| Record { page: *page, change }).collect();
             for replica in nodes.replicas.iter().filter_map(Weak::upgrade) {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
+use ledgerline_log::page::frees_page;
 use ledgerline_log::port::Log;
 use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
@@ -61,8 +62,10 @@ pub(super) struct Applier {
     history_bytes: usize,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
-    /// Pages that this round erases, unless it puts them to use.
-    to_erase: Vec<PageId>,
+    /// How many free pages the round may erase.
+    to_erase: usize,
+    /// Set if the round's new pages go ahead of its last batch: the records that go before even those.
+    marks_ahead: Option<Records>,
 }
 
 impl Applier {
@@ -74,11 +77,11 @@ impl Applier {
         };
         Self {
             helpers: (1..=helpers).map(|lane| Helper::start(host, cache.clone(), lane)).collect(),
+            space: Arc::new(Mutex::new(Space::new(cache.clone(), writer.unerased.clone()))),
             writer,
             cache: cache.clone(),
             base: cut.clone(),
             log,
-            space: Arc::new(Mutex::new(Space::new(cache.clone()))),
             notes: Arc::default(),
             next_lsn: first,
             point: cut.point.clone(),
@@ -88,7 +91,8 @@ impl Applier {
             history: VecDeque::new(),
             history_bytes: 0,
             watches: Vec::new(),
-            to_erase: Vec::new(),
+            to_erase: 0,
+            marks_ahead: None,
         }
     }
 
@@ -198,15 +202,23 @@ impl Applier {
                 space.claim(pages).await?;
             }
         }
-        // Nothing is allocated from here on, so a page that is free has no other record.
-        self.to_erase.sort_unstable();
-        self.to_erase.dedup();
-        for page in self.to_erase.drain(..) {
-            if space.is_free(page).await? {
-                chores.unheld.disown(page);
-            }
+        // Those that were linked have been claimed.
+        for graft in closed.chunks.iter().flat_map(|chunk| chunk.grafts()) {
+            space.abandon(&graft.pages);
         }
-        space.finish(&mut chores.changes).await?;
+        // Nothing is allocated from here on.
+        let all = || plans.iter().map(|planned| &planned.plan).chain([&chores]);
+        let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
+        self.marks_ahead = (new_bytes > shares.prelude()).then(|| space.mark_taken());
+        let mut emptied = Vec::new();
+        if space.is_freeing() {
+            let records = all().flat_map(Plan::records_of_old_pages);
+            emptied.extend(records.filter(|it| frees_page(it.change)).map(|it| it.page));
+        }
+        if self.to_erase > 0 {
+            space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
+        }
+        space.finish(&emptied, &mut chores.changes).await?;
         // A commit that changes nothing here may change much after a failover. Only a batch that
         // follows it can show that there has been none (P3).
         let is_idle = |plan: &Plan| plan.records_of_old_pages().next().is_none();
@@ -241,11 +253,11 @@ impl Applier {
                 own.push(RowKey::new(TreeId::DOOMED, &tree.key()), Some(&[]), Hint::default());
                 _ = slot.set(tree);
             }
-            Task::Free { tree, extents } => {
-                tree.into_iter().for_each(|tree| plan.changes.disown(tree.root()));
+            Task::Free { root, extents } => {
+                root.iter().for_each(|record| plan.changes.push(record.page, record.change));
                 extents.into_iter().for_each(|extent| space.free(extent));
             }
-            Task::Erase(pages) => self.to_erase.extend(pages),
+            Task::Erase(pages) => self.to_erase += pages,
             Task::Prebuild { leaves, pages } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let records =
@@ -275,8 +287,10 @@ impl Applier {
         shipped: impl Fn(Lsn) -> Shipped,
     ) -> Result<()> {
         let all = || plans.iter().map(|planned| &planned.plan);
-        let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
-        let preluded = new_bytes > Shares(self.log.batch_bytes()).prelude();
+        let preluded = self.marks_ahead.is_some();
+        if let Some(marks) = self.marks_ahead.take() {
+            self.ship_preludes(&marks, Cache::apply).await?;
+        }
         let (mut records, mut stamps) = (Vec::new(), Records::default());
         for plan in all() {
             if preluded {

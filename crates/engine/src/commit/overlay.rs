@@ -164,6 +164,12 @@ impl Chunk {
         self.commits(self.len()).next().filter(|_| self.is_large())
     }
 
+    /// The grafts of its commit, if that is a large one.
+    pub fn grafts(&self) -> &[Graft] {
+        let large = self.large_commit().and_then(|commit| commit.large.as_ref());
+        large.map_or(&[], |large| &large.grafts)
+    }
+
     pub fn is_large(&self) -> bool {
         self.buckets.is_empty()
     }

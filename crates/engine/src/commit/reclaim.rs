@@ -1,28 +1,32 @@
-//! Giving the pages of doomed trees back, in the background.
+//! Giving pages back, in the background.
 //!
 //! A tree is listed as doomed when it is created, struck off when its creator commits, and listed
 //! again by the commit that drops it. So whatever a rollback or a crash leaves behind is on the list.
+//! A large tree is freed from the bottom up, in several commits. Each notes in the list how far it came.
 //!
-//! Storage knows nothing of the bitmaps, so the freed pages are then erased, each by a record of two
-//! bytes. That comes after they are freed, since a tree must stay whole while it is on the list. A
-//! crash in between leaves their old contents on the disks until the pages are used again.
+//! Storage knows nothing of the bitmaps, so free pages that have contents are then erased, each by a
+//! record of two bytes. So are all others, however they came to be free (`tree/unerased.rs`).
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ledgerline_log::{Malformed, PageId};
+use ledgerline_log::Malformed;
 use tokio::sync::mpsc;
 
 use super::{RowKey, Task, Writer, Writes};
 use crate::cache::Base;
-use crate::tree::{Direction, Extent, Hint, KeyRange, Rows, Scan, list_pages, lookup};
+use crate::tree::{
+    Direction, Extent, Hint, KeyRange, Rank, Records, Rows, Scan, detach_root, has_marks,
+    list_pages, lookup,
+};
 use crate::{Error, Result, TreeId};
 
-/// Keeps one commit's changes to the bitmaps small. A crash between the commits of a tree this
-/// large leaks the rest of its pages.
-const MAX_EXTENTS_PER_COMMIT: usize = 1 << 20;
+/// Keeps one commit's changes to the bitmaps small.
+const FREED_PAGES_PER_COMMIT: u32 = 4096;
 /// Erasing a cached page saves its contents for older snapshots, which other commits wait for.
 const ERASED_PAGES_PER_COMMIT: usize = 512;
+/// A page that is used again within this time, as most are under load, needs no erasing.
+const ERASE_AFTER: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(
@@ -31,12 +35,28 @@ pub(super) async fn run(
     mut suspects: mpsc::UnboundedReceiver<Option<Arc<OnceLock<TreeId>>>>,
 ) {
     let inherited = persist(&writer, || list_doomed(&cut)).await;
+    if persist(&writer, || has_marks(&cut)).await == Some(true) {
+        writer.unerased.add_uncounted();
+    }
     drop(cut);
     for tree in inherited.unwrap_or_default() {
         writer.suspect(Arc::new(tree.into()));
     }
     while let Some(Some(tree)) = suspects.recv().await {
         persist(&writer, || free_if_doomed(&writer, &tree)).await;
+    }
+}
+
+pub(super) async fn erase_in_background(writer: Arc<Writer>) {
+    loop {
+        writer.unerased.grown.notified().await;
+        if writer.progress.is_deposed() {
+            return;
+        }
+        writer.host.sleep(ERASE_AFTER).await;
+        if erase(&writer).await.is_err() {
+            return;
+        }
     }
 }
 
@@ -76,32 +96,54 @@ async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result
     writer.progress.applied(writer.last_commit()).await?;
     let base = writer.views.current().base.clone();
     let Some(&tree) = tree.get() else { return Ok(()) };
-    if lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value.is_none() {
+    let Some(note) = lookup(&base, TreeId::DOOMED, &tree.key(), false).await?.value else {
         return Ok(());
-    }
-    let mut extents = list_pages(&base, tree).await?;
-    extents.sort_unstable();
+    };
+    let freed = (!note.is_empty()).then(|| Rank::decode(&note)).transpose()?;
+    let extents = list_pages(&base, tree, freed).await?;
+    let mut detached = detach_root(&base, tree).await?;
+    drop(base);
 
-    let mut root = Some(tree);
-    for extents in extents.chunks(MAX_EXTENTS_PER_COMMIT) {
-        let mut writes = Writes::default();
-        for list in [TreeId::DOOMED, TreeId::WITH_EXTERNALS] {
-            writes.push(RowKey::new(list, &tree.key()), None, Hint::default());
+    let mut rest = &extents[..];
+    while !rest.is_empty() {
+        let mut pages = 0;
+        let is_past_share = |(_, extent): &(_, Extent)| {
+            let earlier = pages;
+            pages += extent.pages;
+            earlier >= FREED_PAGES_PER_COMMIT
+        };
+        let part;
+        (part, rest) = rest.split_at(rest.iter().position(is_past_share).unwrap_or(rest.len()));
+        let (mut writes, mut root) = (Writes::default(), Records::default());
+        let mut write = |list, value| {
+            writes.push(RowKey::new(list, &tree.key()), value, Hint::default());
+        };
+        let note = part[part.len() - 1].0.encode();
+        if rest.is_empty() {
+            write(TreeId::DOOMED, None);
+            write(TreeId::WITH_EXTERNALS, None);
+            root.disown(tree.root());
+        } else {
+            write(TreeId::DOOMED, Some(&note));
+            root = std::mem::take(&mut detached);
         }
-        let task = Task::Free { tree: root.take(), extents: extents.to_vec() };
+        let task = Task::Free { root, extents: part.iter().map(|&(_, extent)| extent).collect() };
         writer.room().await?;
         writer.progress.applied(writer.order_task(task, writes)?).await?;
     }
-    erase(writer, &extents).await
+    erase(writer).await
 }
 
-async fn erase(writer: &Arc<Writer>, extents: &[Extent]) -> Result<()> {
-    let pages = extents.iter().flat_map(|it| it.first.0..it.first.0 + u64::from(it.pages));
-    let pages: Vec<_> = pages.map(PageId).collect();
-    for pages in pages.chunks(ERASED_PAGES_PER_COMMIT) {
-        writer.room().await?;
-        let commit = writer.order_task(Task::Erase(pages.to_vec()), Writes::default())?;
+/// Fails only if the term is ending.
+async fn erase(writer: &Arc<Writer>) -> Result<()> {
+    while let pages @ 1.. = writer.unerased.take() {
+        let commit = writer.order_task(Task::Erase(ERASED_PAGES_PER_COMMIT), Writes::default())?;
         writer.progress.applied(commit).await?;
+        writer.progress.until(|| writer.progress.durable_commit() >= commit).await?;
+        // Under load there may always be a few more.
+        if pages <= ERASED_PAGES_PER_COMMIT {
+            break;
+        }
     }
     Ok(())
 }

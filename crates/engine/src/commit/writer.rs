@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Host, Instant, Priority, STAGE_SAMPLE};
 use ledgerline_log::port::Log;
-use ledgerline_log::{Epoch, Lsn, PageId};
+use ledgerline_log::{Epoch, Lsn};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -19,7 +19,7 @@ use crate::cache::Base;
 use crate::engine::Counters;
 use crate::escrow::Escrow;
 use crate::transaction::Sequences;
-use crate::tree::{Extent, Records, Reservation, Watch};
+use crate::tree::{Backlog, Extent, Records, Reservation, Watch};
 use crate::view::{State, View, Views};
 use crate::{Error, Padded, Result, TreeId};
 
@@ -59,6 +59,7 @@ pub(crate) struct Writer {
     weight_ordered: AtomicU64,
     /// Wakes the applier.
     pub(super) work: Notify,
+    pub(super) unerased: Arc<Backlog>,
     /// Trees that may be doomed. `None` stops the task that frees them.
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
 }
@@ -87,21 +88,16 @@ pub(crate) enum Task {
     /// Makes an empty tree, doomed until its creator commits.
     CreateTree(Arc<OnceLock<TreeId>>),
     Free {
-        tree: Option<TreeId>,
+        /// What becomes of the tree's root, if anything.
+        root: Records,
         extents: Vec<Extent>,
     },
-    /// Empties those of these pages that are still free, so that storage can drop their contents.
-    Erase(Vec<PageId>),
+    /// Empties up to so many free pages, so that storage can drop their contents.
+    Erase(usize),
     /// Sets extents of these lengths aside, for values that a later commit will refer to.
-    Reserve {
-        lengths: Vec<u32>,
-        pages: Arc<Reservation>,
-    },
+    Reserve { lengths: Vec<u32>, pages: Arc<Reservation> },
     /// Logs new pages that a later commit will link. A record that names no page is given one.
-    Prebuild {
-        leaves: Records,
-        pages: Arc<Reservation>,
-    },
+    Prebuild { leaves: Records, pages: Arc<Reservation> },
     /// From now on, notes the changes to leaves that a transaction is staging.
     Watch(Weak<Watch>),
 }
@@ -182,12 +178,14 @@ impl Writer {
             order: Padded(Mutex::new(order)),
             weight_ordered: AtomicU64::new(0),
             work: Notify::new(),
+            unerased: Arc::default(),
             suspects,
         });
         writer.publish(&writer.order.lock());
         let applier = Applier::new(writer.clone(), &cut.base, log, first);
         host.runtime.spawn_dedicated("applier", Priority::Foreground, Box::pin(applier.run()));
         host.spawn(reclaim::run(writer.clone(), cut.base.clone(), suspected));
+        host.spawn(reclaim::erase_in_background(writer.clone()));
         writer
     }
 
@@ -335,6 +333,7 @@ impl Writer {
         self.progress.set_deposed();
         drop(order);
         self.work.notify_one();
+        self.unerased.grown.notify_one();
         _ = self.suspects.send(None);
     }
 

@@ -15,16 +15,24 @@ use parking_lot::Mutex;
 
 use super::split::{Child, FILL_BYTES};
 use super::summary::{Detail, Encoded, FirstColumn, summarize};
-use super::{External, Records, Row, TreeId, child_value};
+use super::{Backlog, External, Records, Row, TreeId, child_value};
 use crate::Key;
 
 /// A shorter run is merged in well under a millisecond.
 const MIN_GRAFT_ROWS: usize = 2048;
 
-/// Pages that are set aside in memory, and free as far as the log knows: a crash or a rollback
-/// gives them back without any work.
+/// Pages that are set aside in memory, and free as far as the log knows: after a crash or a rollback
+/// they only have to be erased. The second field is whom to tell of that, until they are claimed.
 #[derive(Default)]
-pub(crate) struct Reservation(pub Mutex<Vec<PageId>>);
+pub(crate) struct Reservation(pub Mutex<Vec<PageId>>, pub(super) Mutex<Option<Arc<Backlog>>>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if let Some(backlog) = self.1.get_mut() {
+            backlog.add_uncounted();
+        }
+    }
+}
 
 pub(crate) struct Graft {
     /// Among the commit's sorted rows. The rows just outside are the run's two ends.

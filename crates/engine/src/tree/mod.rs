@@ -22,6 +22,7 @@ mod split;
 mod staging;
 mod summary;
 mod survey;
+mod unerased;
 mod upkeep;
 
 pub(crate) use blind::HEADROOM;
@@ -41,13 +42,14 @@ pub(crate) use prefetch::prefetch_inner_pages;
 pub use scan::Direction;
 pub(crate) use scan::{KeyRange, Rows, Scan};
 pub(crate) use shares::Shares;
-pub(crate) use space::{Extent, Space};
+pub(crate) use space::{Extent, Space, has_marks};
 pub(crate) use staging::{
     Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
 };
 pub use summary::FirstColumn;
 pub use survey::TreeSize;
-pub(crate) use survey::{estimate_size, list_pages};
+pub(crate) use survey::{Rank, detach_root, estimate_size, list_pages};
+pub(crate) use unerased::Backlog;
 pub(crate) use upkeep::LeafNotes;
 
 /// Leaves room in a cell for the reference to an external value.

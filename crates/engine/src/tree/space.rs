@@ -1,20 +1,26 @@
 //! Which pages are in use. The volume is cut into regions, whose first page is a bitmap of the rest.
+//! That page also has the region's marks (`unerased.rs`), in a second cell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Malformed, Page, PageId};
 
 use super::merge::read_pinned;
+use super::unerased::{Backlog, Marks, PageSet};
 use super::{NO_TREE, RESERVED_PAGES, Records, Reservation, SPACE_HEADER, TreeId};
-use crate::cache::Cache;
+use crate::cache::{Base, Cache};
 use crate::{Error, Result};
 
-const BITMAP_BYTES: usize = 4096;
+pub(super) const BITMAP_BYTES: usize = 4096;
 const REGION_PAGES: usize = BITMAP_BYTES * 8;
 /// Trees store page ids in 32 bits.
 const MAX_REGIONS: usize = (1 << 32) / REGION_PAGES;
+/// The key of a second cell, which builds that know no marks leave alone.
+const MARKS_KEY: &[u8] = &[1];
+/// Bounds the bitmaps that one erasure has the applier read.
+const REGIONS_PER_ERASURE: usize = 4;
 const BAD_BITMAP: Malformed = Malformed("map of free pages");
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +40,49 @@ struct Header {
     /// Earlier regions are full. Spares a new writer the reading of every bitmap.
     first_open: u32,
     trees_created: u32,
+    /// No region has marks outside this range, which includes its start and not its end.
+    marked: [u32; 2],
+}
+
+impl Header {
+    fn read(page: &Page) -> Result<Self, Malformed> {
+        let words = |slot: usize| -> Result<_, Malformed> {
+            let Some(bytes) = value(page, slot) else { return Ok([0; 2]) };
+            let word = u64::from_le_bytes(bytes.try_into().map_err(|_| BAD_BITMAP)?);
+            Ok([word as u32, (word >> 32) as u32])
+        };
+        let ([first_open, trees_created], marked) = (words(0)?, words(1)?);
+        let is_sound = marked[1] as usize <= MAX_REGIONS;
+        is_sound.then_some(Self { first_open, trees_created, marked }).ok_or(BAD_BITMAP)
+    }
+
+    fn has_marks(self) -> bool {
+        self.marked[0] < self.marked[1]
+    }
+
+    fn add_marked(&mut self, region: usize) {
+        let ([start, end], region) = (self.marked, region as u32);
+        self.marked = match self.has_marks() {
+            true => [start.min(region), end.max(region + 1)],
+            false => [region, region + 1],
+        };
+    }
+
+    /// Logs `new` in place of this, if they differ.
+    fn log(&mut self, new: Self, records: &mut Records) {
+        if std::mem::replace(self, new) != new {
+            let [words, marked] = [[new.first_open, new.trees_created], new.marked]
+                .map(|words| words.map(u32::to_le_bytes));
+            let cells =
+                [Cell::new(&[], words.as_flattened()), Cell::new(MARKS_KEY, marked.as_flattened())];
+            records.format(SPACE_HEADER, NO_TREE, 0, &cells[..1 + usize::from(new.has_marks())]);
+        }
+    }
+}
+
+/// Whether an earlier writer may have left pages to erase.
+pub(crate) async fn has_marks(base: &Base) -> Result<bool> {
+    Ok(base.read(SPACE_HEADER, Header::read).await??.has_marks())
 }
 
 pub(crate) struct Space {
@@ -50,19 +99,28 @@ pub(crate) struct Space {
     reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
     /// The same pages as a bitmap for each region that has any, so that a batch's cost does not grow
     /// with their number.
-    reserved: BTreeMap<usize, Box<[u8; BITMAP_BYTES]>>,
+    reserved: PageSet,
+    /// Free pages that may have contents, except those of `inherited`.
+    unerased: PageSet,
+    /// Regions that an earlier writer may have marked, and whose bitmaps this one has not read.
+    inherited: BTreeSet<usize>,
+    backlog: Arc<Backlog>,
 }
 
 struct Region {
     /// `None` if the bitmap has never been written.
     logged: Option<Vec<u8>>,
+    /// `None` if its page has no cell for them.
+    logged_marks: Option<Marks>,
     bits: Vec<u8>,
+    /// The pages that this batch has taken.
+    taken: Marks,
     /// Earlier bytes are full.
     first_open: usize,
 }
 
 impl Space {
-    pub fn new(cache: Arc<Cache>) -> Self {
+    pub fn new(cache: Arc<Cache>, backlog: Arc<Backlog>) -> Self {
         Self {
             cache,
             header: None,
@@ -70,7 +128,10 @@ impl Space {
             regions: BTreeMap::new(),
             freed: Vec::new(),
             reservations: Vec::new(),
-            reserved: BTreeMap::new(),
+            reserved: PageSet::default(),
+            unerased: PageSet::default(),
+            inherited: BTreeSet::new(),
+            backlog,
         }
     }
 
@@ -82,6 +143,9 @@ impl Space {
             if self.longest[index] >= pages {
                 if let Some(offset) = self.region(index).await?.take(pages as usize) {
                     self.cache.counters.pages_taken.inc_by(pages.into());
+                    for page in offset..offset + pages as usize {
+                        self.unerased.remove((index, page));
+                    }
                     return Ok(PageId((index * REGION_PAGES + offset) as u64));
                 }
                 self.longest[index] = pages - 1;
@@ -105,12 +169,14 @@ impl Space {
         let first = self.allocate(count).await?;
         let extent = || (first.0..first.0 + u64::from(count)).map(PageId);
         reservation.0.lock().extend(extent());
-        let reserved = self.reserved.entry(locate(first).0).or_insert_with(|| Box::new([0; _]));
-        extent().for_each(|page| flip(&mut reserved[..], locate(page).1));
+        extent().for_each(|page| self.reserved.insert(locate(page)));
         let owner = Arc::downgrade(reservation);
         match self.reservations.iter_mut().rev().find(|(other, _)| other.ptr_eq(&owner)) {
             Some((_, pages)) => pages.extend(extent()),
-            None => self.reservations.push((owner, extent().collect())),
+            None => {
+                *reservation.1.lock() = Some(self.backlog.clone());
+                self.reservations.push((owner, extent().collect()));
+            }
         }
         Ok(first)
     }
@@ -122,68 +188,124 @@ impl Space {
             self.region(locate(page).0).await?;
         }
         self.unreserve(&pages);
-        let owner = Arc::downgrade(reservation);
-        self.reservations.retain(|(other, _)| !other.ptr_eq(&owner));
+        self.forget(reservation);
         Ok(())
+    }
+
+    /// Gives up what is left of a reservation when this batch ends, though others still refer to it.
+    pub fn abandon(&mut self, reservation: &Arc<Reservation>) {
+        if let Some(pages) = self.forget(reservation) {
+            self.reservations.push((Weak::new(), pages));
+        }
+    }
+
+    fn forget(&mut self, reservation: &Arc<Reservation>) -> Option<Vec<PageId>> {
+        reservation.1.lock().take();
+        let owner = Arc::downgrade(reservation);
+        let at = self.reservations.iter().position(|(other, _)| other.ptr_eq(&owner))?;
+        Some(self.reservations.remove(at).1)
     }
 
     pub fn free(&mut self, extent: Extent) {
         self.freed.push(extent);
     }
 
-    /// A page that this batch frees still counts as used.
-    pub async fn is_free(&mut self, page: PageId) -> Result<bool> {
-        let (index, offset) = locate(page);
-        Ok(!self.region(index).await?.is_used(offset))
+    /// Empties up to `most` free pages that may have contents. Call it once the batch has made all its
+    /// allocations: a page that is free then has no other record in it, and is in nobody's reservation.
+    pub async fn erase(&mut self, mut most: usize, records: &mut Records) -> Result<()> {
+        self.header().await?;
+        for _ in 0..REGIONS_PER_ERASURE {
+            let next = self.unerased.regions().chain(self.inherited.iter().copied()).next();
+            let Some(index) = next.filter(|_| most > 0) else { break };
+            self.region(index).await?;
+            for page in Vec::from_iter(self.unerased.pages_of(index).take(most)) {
+                assert!(!self.regions[&index].is_used(page), "only a free page is erased");
+                self.unerased.remove((index, page));
+                records.disown(PageId((index * REGION_PAGES + page) as u64));
+                most -= 1;
+            }
+        }
+        Ok(())
     }
 
-    /// Ends the batch, with the records for what it allocated and freed.
-    pub async fn finish(&mut self, records: &mut Records) -> Result<()> {
+    /// Marks the pages that the round has taken, for a batch that goes before any of them is written.
+    /// If the round is cut, they are then free, have contents, and are found.
+    pub fn mark_taken(&mut self) -> Records {
+        let mut records = Records::default();
+        let Some((logged, _)) = &mut self.header else { return records };
+        let mut header = *logged;
+        for (&index, region) in self.regions.iter_mut().filter(|(_, it)| it.taken != Marks::NONE) {
+            let mut marks = region.logged_marks.clone().unwrap_or(Marks::NONE);
+            marks.0.iter_mut().zip(region.taken.0).for_each(|(marks, taken)| *marks |= taken);
+            let bits = region.logged.clone().unwrap_or_else(|| unwritten_bitmap(index));
+            region.log(index, bits, marks, &mut records);
+            header.add_marked(index);
+        }
+        logged.log(header, &mut records);
+        records
+    }
+
+    /// Whether this batch frees anything.
+    pub fn is_freeing(&self) -> bool {
+        !self.freed.is_empty()
+    }
+
+    /// Ends the batch, with the records for what it allocated and freed. Of the pages that it frees,
+    /// it has `emptied` some itself.
+    pub async fn finish(&mut self, emptied: &[PageId], records: &mut Records) -> Result<()> {
         for Extent { first, pages } in std::mem::take(&mut self.freed) {
             let (index, offset) = locate(first);
             self.region(index).await?.give_back(offset, pages as usize)?;
+            (offset..offset + pages as usize).for_each(|page| self.unerased.insert((index, page)));
             self.cache.counters.pages_freed.inc_by(pages.into());
             self.reopen(index).await?;
         }
+        for &page in emptied {
+            self.unerased.remove(locate(page));
+        }
         for (index, mut region) in std::mem::take(&mut self.regions) {
             self.flip_reserved(index, &mut region);
-            region.log(PageId((index * REGION_PAGES) as u64), records);
+            let (bits, mut marks) = (std::mem::take(&mut region.bits), Marks::NONE);
+            marks.mark_all(self.unerased.bitmap(index));
+            marks.mark_all(self.reserved.bitmap(index));
+            region.log(index, bits, marks, records);
         }
+        // Their marks stay as they are.
         let dropped = self.reservations.extract_if(.., |(owner, _)| owner.strong_count() == 0);
         let dropped: Vec<_> = dropped.flat_map(|(_, pages)| pages).collect();
         self.unreserve(&dropped);
         for page in dropped {
+            self.unerased.insert(locate(page));
             self.cache.counters.pages_freed.inc();
             self.reopen(locate(page).0).await?;
         }
+        self.backlog.set(self.unerased.len() + self.inherited.len() * REGION_PAGES);
 
-        let Some((logged, mut header)) = self.header else { return Ok(()) };
-        if let Some(&index) = self.reserved.keys().next() {
+        let Some((logged, current)) = &mut self.header else { return Ok(()) };
+        let mut header = Header { marked: [0; 2], ..*current };
+        if let Some(index) = self.reserved.regions().next() {
             header.first_open = header.first_open.min(index as u32);
         }
-        if header != logged {
-            let words = [header.first_open, header.trees_created].map(u32::to_le_bytes);
-            records.format(SPACE_HEADER, NO_TREE, 0, &[Cell::new(&[], words.as_flattened())]);
-            self.header.iter_mut().for_each(|(logged, _)| *logged = header);
+        for set in [&self.unerased, &self.reserved] {
+            let ends = [set.regions().next(), set.regions().next_back()];
+            ends.into_iter().flatten().for_each(|index| header.add_marked(index));
         }
+        let ends = [self.inherited.first(), self.inherited.last()];
+        ends.into_iter().flatten().for_each(|&index| header.add_marked(index));
+        logged.log(header, records);
         Ok(())
     }
 
     /// Turns a region's bitmap as it is logged into one that counts reserved pages as used, or back.
     fn flip_reserved(&self, index: usize, region: &mut Region) {
-        if let Some(reserved) = self.reserved.get(&index) {
-            region.bits.iter_mut().zip(&reserved[..]).for_each(|(bits, flipped)| *bits ^= flipped);
-        }
+        let reserved = self.reserved.bitmap(index);
+        region.bits.iter_mut().zip(reserved).for_each(|(bits, flipped)| *bits ^= flipped);
     }
 
     fn unreserve(&mut self, pages: &[PageId]) {
-        if pages.is_empty() {
-            return;
+        for &page in pages {
+            assert!(self.reserved.remove(locate(page)), "the page is reserved");
         }
-        for (index, offset) in pages.iter().copied().map(locate) {
-            flip(&mut self.reserved.get_mut(&index).expect("the page is reserved")[..], offset);
-        }
-        self.reserved.retain(|_, bits| bits.iter().any(|&byte| byte != 0));
     }
 
     /// Notes that a region has gained room.
@@ -198,13 +320,8 @@ impl Space {
 
     async fn header(&mut self) -> Result<&mut Header> {
         if self.header.is_none() {
-            let header = match read_pinned(&self.cache, SPACE_HEADER, only_value).await? {
-                None => Header::default(),
-                Some(bytes) => {
-                    let word = u64::from_le_bytes(bytes.try_into().map_err(|_| BAD_BITMAP)?);
-                    Header { first_open: word as u32, trees_created: (word >> 32) as u32 }
-                }
-            };
+            let header = read_pinned(&self.cache, SPACE_HEADER, Header::read).await??;
+            self.inherited = (header.marked[0] as usize..header.marked[1] as usize).collect();
             self.header = Some((header, header));
         }
         Ok(&mut self.header.as_mut().expect("just read").1)
@@ -212,17 +329,16 @@ impl Space {
 
     async fn region(&mut self, index: usize) -> Result<&mut Region> {
         if !self.regions.contains_key(&index) {
+            self.header().await?;
             let page = PageId((index * REGION_PAGES) as u64);
-            let logged = read_pinned(&self.cache, page, only_value).await?;
-            let bits = logged.clone().unwrap_or_else(|| vec![0; BITMAP_BYTES]);
-            if bits.len() != BITMAP_BYTES {
-                return Err(BAD_BITMAP.into());
-            }
-            let mut region = Region { logged, bits, first_open: 0 };
-            if region.logged.is_none() {
-                region.take(if index == 0 { RESERVED_PAGES } else { 1 });
-            }
+            let mut region = read_pinned(&self.cache, page, |it| Region::read(index, it)).await??;
             self.flip_reserved(index, &mut region);
+            if self.inherited.remove(&index)
+                && let Some(marks) = &region.logged_marks
+            {
+                let pages = (0..REGION_PAGES).filter(|&it| marks.covers(it) && !region.is_used(it));
+                pages.for_each(|page| self.unerased.insert((index, page)));
+            }
             self.regions.insert(index, region);
         }
         Ok(self.regions.get_mut(&index).expect("just read"))
@@ -238,11 +354,28 @@ fn flip(bitmap: &mut [u8], page: usize) {
     bitmap[page / 8] ^= 1 << (page % 8);
 }
 
-fn only_value(page: &Page) -> Option<Vec<u8>> {
-    (!page.is_empty()).then(|| page.cell(0).value.to_vec())
+fn value(page: &Page, slot: usize) -> Option<&[u8]> {
+    (slot < page.len()).then(|| page.cell(slot).value)
+}
+
+fn unwritten_bitmap(region: usize) -> Vec<u8> {
+    let mut bits = vec![0; BITMAP_BYTES];
+    (0..if region == 0 { RESERVED_PAGES } else { 1 }).for_each(|page| flip(&mut bits, page));
+    bits
 }
 
 impl Region {
+    fn read(index: usize, page: &Page) -> Result<Self, Malformed> {
+        let logged = value(page, 0).map(<[u8]>::to_vec);
+        let logged_marks = value(page, 1).map(|marks| marks.try_into().map(Marks));
+        let logged_marks = logged_marks.transpose().map_err(|_| BAD_BITMAP)?;
+        let bits = logged.clone().unwrap_or_else(|| unwritten_bitmap(index));
+        if bits.len() != BITMAP_BYTES {
+            return Err(BAD_BITMAP);
+        }
+        Ok(Self { logged, logged_marks, bits, taken: Marks::NONE, first_open: 0 })
+    }
+
     /// Takes the first free extent that is long enough.
     fn take(&mut self, pages: usize) -> Option<usize> {
         self.first_open += self.bits[self.first_open..].iter().position(|&byte| byte != 0xff)?;
@@ -251,7 +384,10 @@ impl Region {
             if self.is_used(page) {
                 start = page + 1;
             } else if page + 1 - start == pages {
-                (start..=page).for_each(|page| self.flip(page));
+                for page in start..=page {
+                    self.flip(page);
+                    self.taken.mark(page);
+                }
                 return Some(start);
             }
         }
@@ -276,19 +412,33 @@ impl Region {
         flip(&mut self.bits, page);
     }
 
-    fn log(&self, page: PageId, records: &mut Records) {
+    /// Logs what differs from the page as it was last logged.
+    fn log(&mut self, index: usize, bits: Vec<u8>, marks: Marks, records: &mut Records) {
         const STRIDE: usize = 32;
-        let Some(logged) = &self.logged else {
-            return records.format(page, NO_TREE, 0, &[Cell::new(&[], &self.bits)]);
-        };
-        records.change(page, |mut change| {
-            for (index, (old, new)) in
-                logged.chunks(STRIDE).zip(self.bits.chunks(STRIDE)).enumerate()
-            {
-                if old != new {
-                    change.splice(0, index * STRIDE..(index + 1) * STRIDE, new);
+        let marks = (self.logged_marks.is_some() || marks != Marks::NONE).then_some(marks);
+        records.change(PageId((index * REGION_PAGES) as u64), |mut change| {
+            if self.logged.is_none() {
+                change.format(NO_TREE, 0);
+            }
+            let [old_marks, new_marks] =
+                [&self.logged_marks, &marks].map(|marks| marks.as_ref().map(|it| &it.0[..]));
+            let cells = [
+                (&[][..], self.logged.as_deref(), Some(&bits[..])),
+                (MARKS_KEY, old_marks, new_marks),
+            ];
+            for (slot, (key, old, new)) in cells.into_iter().enumerate() {
+                let Some(new) = new else { continue };
+                let Some(old) = old else {
+                    change.insert(slot, std::iter::once(Cell::new(key, new)));
+                    continue;
+                };
+                for (at, (old, new)) in old.chunks(STRIDE).zip(new.chunks(STRIDE)).enumerate() {
+                    if old != new {
+                        change.splice(slot, at * STRIDE..(at + 1) * STRIDE, new);
+                    }
                 }
             }
         });
+        (self.logged, self.logged_marks) = (Some(bits), marks);
     }
 }

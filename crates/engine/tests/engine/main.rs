@@ -6,6 +6,7 @@ mod cache;
 mod concurrency;
 mod damage;
 mod durability;
+mod erasing;
 mod isolation;
 mod large;
 mod locks;
