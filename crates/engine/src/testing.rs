@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::starts_afresh;
-use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Tails};
+use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Room, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::Mutex;
 
@@ -43,8 +43,8 @@ struct Nodes {
     stalled: bool,
     /// It stalls once so many more batches are durable.
     batches_until_stall: Option<usize>,
-    short_of_room: bool,
     batch_bytes: Option<usize>,
+    room: Option<Room>,
     largest_batch_bytes: usize,
     /// Appended, and not yet durable.
     in_flight: VecDeque<(Lsn, Vec<(PageId, Change)>)>,
@@ -146,7 +146,16 @@ impl MemoryVolume {
     }
 
     pub fn set_short_of_room(&self, short: bool) {
-        self.nodes.lock().short_of_room = short;
+        self.nodes.lock().room = short.then_some(Room { for_growth: 0, ..Room::UNLIMITED });
+    }
+
+    /// Each batch that becomes durable takes its bytes off this.
+    pub fn set_room(&self, room: Room) {
+        self.nodes.lock().room = Some(room);
+    }
+
+    pub fn room(&self) -> Room {
+        self.nodes.lock().room.unwrap_or(Room::UNLIMITED)
     }
 
     /// As small journals would.
@@ -182,6 +191,11 @@ impl MemoryVolume {
                 stored.records.push((lsn, change.clone()));
             }
             nodes.durable = lsn;
+            if let Some(Room { for_growth, for_upkeep }) = &mut nodes.room {
+                let bytes = records.iter().map(|(_, change)| change.len() as u64).sum();
+                *for_growth = for_growth.saturating_sub(bytes);
+                *for_upkeep = for_upkeep.saturating_sub(bytes);
+            }
             nodes.stalled = nodes.batches_until_stall == Some(1);
             nodes.batches_until_stall = nodes.batches_until_stall.and_then(|it| it.checked_sub(1));
             let records: Vec<_> =
@@ -229,8 +243,8 @@ impl Log for EpochLog {
         self.0.nodes.lock().batch_bytes.unwrap_or(MAX_BATCH_BYTES)
     }
 
-    fn is_short_of_room(&self) -> bool {
-        self.0.nodes.lock().short_of_room
+    fn room(&self) -> Room {
+        self.0.room()
     }
 }
 

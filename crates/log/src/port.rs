@@ -83,6 +83,19 @@ pub trait Pages: Send + Sync {
     }
 }
 
+/// How many more bytes of log storage can take, and still be able to give room back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// For what grows the volume. This runs out first.
+    pub for_growth: u64,
+    /// For deletions and other small changes. A drop needs none.
+    pub for_upkeep: u64,
+}
+
+impl Room {
+    pub const UNLIMITED: Self = Self { for_growth: u64::MAX, for_upkeep: u64::MAX };
+}
+
 /// The right to extend the log, for one epoch.
 pub trait Log: Send + Sync {
     /// Ships a batch without waiting. `lsn` follows the last one given, and `records` has at least
@@ -96,9 +109,9 @@ pub trait Log: Send + Sync {
     fn batch_bytes(&self) -> usize {
         MAX_BATCH_BYTES
     }
-    /// Whether storage is so nearly full that it has room only for what shrinks the volume.
-    fn is_short_of_room(&self) -> bool {
-        false
+    /// What storage can take beyond the batches that are durable. It falls before [`Compute::durable`] is called.
+    fn room(&self) -> Room {
+        Room::UNLIMITED
     }
     /// Whether the volume has all but filled its groups, and cannot record more for now. A batch
     /// with a page beyond them would wait, and every later batch with it.

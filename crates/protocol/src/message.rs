@@ -229,6 +229,9 @@ pub struct Health {
     pub copy_bytes_per_second: u64,
     /// The disk has no more free space than it needs in order to give some back.
     pub short_of_room: bool,
+    /// How much more log it can take and still give room back. It is short below a journal's worth.
+    #[serde(default)]
+    pub usable_bytes: u64,
 }
 
 /// Step 2 of recovery: store the epoch, and only then answer with a [`Report`].

@@ -260,7 +260,8 @@ pub fn engine_error(cause: Error) -> SqlError {
         }
         Error::DiskFull => {
             return error!(DISK_FULL, "{cause}").with_hint(
-                "DELETE, TRUNCATE and DROP still work. Free some data, or add storage nodes.",
+                "TRUNCATE and DROP still work, and a smaller DELETE may. Free some data, or add \
+                 storage nodes.",
             );
         }
         Error::SnapshotTooOld => state::SNAPSHOT_TOO_OLD,

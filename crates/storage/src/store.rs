@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Limits;
+use crate::background::room::Look;
 use crate::claims::Claims;
 use crate::files::{Identity, Manifest, StoredLayer, replace_small, synced};
 use crate::journal::{Place, Ring};
@@ -105,13 +106,21 @@ pub struct Store {
     /// Of copies that commits waited for, and of all writes to layer files.
     pub urgent_copies: Throughput,
     pub layer_writes: Throughput,
-    pub short_of_room: AtomicBool,
+    /// `None` until the disk's free space is known.
+    pub room: Mutex<Option<Look>>,
+    pub journal_file_bytes: AtomicU64,
+    /// Of copies. Merges wait for these, and have their own, since no copy waits for a merge.
     pub claims: Claims,
+    pub merge_claims: Claims,
+    /// What the merges under way have written.
+    pub merge_output: Claims,
     /// The journal or some tail has grown past its share.
     pub flush_wanted: Notify,
     pub journal_freed: Notify,
     /// Layers or segments have come or gone.
     pub stacks_changed: Notify,
+    /// The same, for the task that looks at the disk's free space.
+    pub files_changed: Notify,
     stopped: AtomicBool,
     tasks: Tasks,
 }
@@ -159,11 +168,15 @@ impl Store {
             copied_bytes: AtomicU64::new(0),
             urgent_copies: Throughput::default(),
             layer_writes: Throughput::default(),
-            short_of_room: AtomicBool::new(false),
+            room: Mutex::default(),
+            journal_file_bytes: AtomicU64::new(0),
+            merge_claims: Claims::default(),
+            merge_output: Claims::default(),
             claims: Claims::default(),
             flush_wanted: Notify::new(),
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),
+            files_changed: Notify::new(),
             stopped: AtomicBool::new(false),
             tasks: Tasks::default(),
         }
@@ -319,6 +332,7 @@ impl Store {
         for number in files {
             self.remove_layer_file(number).await;
         }
+        self.files_changed.notify_one();
         outcome.map(drop)
     }
 

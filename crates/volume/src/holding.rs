@@ -6,6 +6,7 @@
 mod gauges;
 mod handover;
 mod news;
+mod room;
 mod stewardship;
 
 use std::collections::VecDeque;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
-use ledgerline_log::port::{Log, Tails};
+use ledgerline_log::port::{Log, Room, Tails};
 use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
 use ledgerline_meta::Version;
 use ledgerline_protocol::batching::Batch;
@@ -34,6 +35,7 @@ use self::gauges::Gauges;
 pub use self::handover::DRAIN_TIMEOUT;
 use self::handover::{HandOver, HandOverReply};
 use self::news::News;
+use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
 use crate::failed_writes::FailedWrites;
@@ -95,7 +97,7 @@ struct Appender {
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     batch_bytes: Arc<AtomicUsize>,
-    short_of_room: Arc<AtomicBool>,
+    room: Arc<SharedRoom>,
     cannot_grow: Arc<AtomicBool>,
 }
 
@@ -117,8 +119,8 @@ impl Log for Appender {
         self.batch_bytes.load(Relaxed)
     }
 
-    fn is_short_of_room(&self) -> bool {
-        self.short_of_room.load(Relaxed)
+    fn room(&self) -> Room {
+        self.room.get()
     }
 
     fn has_outgrown_groups(&self) -> bool {
@@ -138,7 +140,7 @@ struct Holding<'a> {
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
     pace: Arc<Mutex<Duration>>,
     batch_bytes: Arc<AtomicUsize>,
-    short_of_room: Arc<AtomicBool>,
+    room: Arc<SharedRoom>,
     cannot_grow: Arc<AtomicBool>,
     /// Present while the engine is the writer.
     publisher: Option<Publisher>,
@@ -192,7 +194,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         batches,
         pace: Arc::default(),
         batch_bytes: Arc::default(),
-        short_of_room: Arc::default(),
+        room: Arc::default(),
         cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
@@ -433,6 +435,7 @@ impl Holding<'_> {
         let decided = self.first_reply.unwrap_or(now);
         self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
         self.gauges.counting.observe(now.since(decided));
+        self.room.take(batch.encoded_len() as u64);
         self.replica.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
@@ -473,9 +476,10 @@ impl Holding<'_> {
             batches: self.batches.clone(),
             pace: self.pace.clone(),
             batch_bytes: self.batch_bytes.clone(),
-            short_of_room: self.short_of_room.clone(),
+            room: self.room.clone(),
             cannot_grow: self.cannot_grow.clone(),
         };
+        self.room.set(self.holder.room(now));
         self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
         self.replica.compute.leased(self.lease_end);
         self.publisher = Some(Publisher::start(self.node, point));
@@ -484,7 +488,7 @@ impl Holding<'_> {
 
     fn report(&mut self, now: Instant) {
         let fleet = self.holder.status(now);
-        self.short_of_room.store(fleet.short_of_room, Relaxed);
+        self.room.set(self.holder.room(now));
         let epoch = self.holder.state().epoch;
         let replicas =
             self.publisher.iter().flat_map(|publisher| publisher.audience.lock().replicas.clone());

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::progress::Progress;
+use super::room::Promised;
 use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
@@ -59,6 +60,7 @@ pub(crate) struct Writer {
     weight_ordered: AtomicU64,
     /// Wakes the applier.
     pub(super) work: Notify,
+    pub(super) promised: Promised,
     pub(super) unerased: Arc<Backlog>,
     /// Trees that may be doomed. `None` stops the task that frees them.
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
@@ -178,6 +180,7 @@ impl Writer {
             order: Padded(Mutex::new(order)),
             weight_ordered: AtomicU64::new(0),
             work: Notify::new(),
+            promised: Promised::default(),
             unerased: Arc::default(),
             suspects,
         });

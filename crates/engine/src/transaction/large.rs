@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::Demand;
-use crate::commit::{Commit, Large, LoggedValues, RowKey, Task, Write, Writes};
+use crate::commit::{Commit, Large, LoggedValues, Need, RowKey, Task, Write, Writes};
 use crate::tree::{
     External, Graft, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Records, Reservation,
     Shares, Sorted, Staged, Stager, Watch,
@@ -48,13 +48,15 @@ struct Steps {
     in_flight: VecDeque<u64>,
     /// How many are known to be durable.
     durable: usize,
+    /// Of all so far.
+    bytes: usize,
     /// The writer's count before the first step.
     small_commits: u64,
 }
 
 impl Steps {
     fn new(small_commits: u64) -> Self {
-        Self { in_flight: VecDeque::new(), durable: 0, small_commits }
+        Self { in_flight: VecDeque::new(), durable: 0, bytes: 0, small_commits }
     }
 
     /// The commit of the last step, or zero.
@@ -72,11 +74,14 @@ impl Steps {
 
 impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
-    /// What it returns is to be held until the commit is ordered.
-    pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<Option<Turn>> {
+    /// Returns the room in storage that the commit still needs, and what to hold until it is ordered.
+    pub(super) async fn prepare(&mut self, commit: &mut Commit) -> Result<(Need, Option<Turn>)> {
+        if !self.writer()?.has_room_for(Need::of(commit, 0, 0).unless_dropping(commit)) {
+            return Err(Error::DiskFull);
+        }
         let mut leaves = needed_leaves(&commit.writes);
         let Commit { writes, large: Some(large), .. } = commit else {
-            return self.fetch_leaves(leaves, false).await.map(|()| None);
+            return self.fetch_leaves(leaves, false).await.map(|()| (Need::Upkeep(0), None));
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         Shares(self.writer()?.log.batch_bytes()).check_commit(pages)?;
@@ -94,9 +99,10 @@ impl Transaction {
         let mut staged: Vec<_> = staged.map(|leaf| leaf.id).collect();
         staged.sort_unstable();
         leaves.retain(|leaf| staged.binary_search(leaf).is_err());
+        let unstaged = leaves.len().max(large.staged.as_ref().map_or(0, Staged::left_to_applier));
         self.fetch_leaves(leaves, true).await?;
         self.charge_for_unstaged(large)?;
-        Ok(turn)
+        Ok((Need::of(commit, unstaged, steps.bytes), turn))
     }
 
     /// The same for a spill of one tree's writes, whose leaves are few. They stay buffered meanwhile.
@@ -284,8 +290,10 @@ impl Transaction {
             steps.durable += 1;
         }
         handle.admit().await?;
-        let task = Task::Prebuild { leaves, pages };
-        steps.in_flight.push_back(handle.writer.order_task(task, Writes::default())?);
+        steps.bytes += leaves.bytes();
+        let (need, task) = (Need::Growth(leaves.bytes() as u64), Task::Prebuild { leaves, pages });
+        let order = || handle.writer.order_task(task, Writes::default());
+        steps.in_flight.push_back(handle.within_room(need, order)?);
         Ok(())
     }
 

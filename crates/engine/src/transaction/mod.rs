@@ -29,7 +29,7 @@ pub(crate) use seniority::Seniority;
 use smallvec::SmallVec;
 use trees::Trees;
 
-use crate::commit::{Commit, Departure, Handle, Seen, Writes};
+use crate::commit::{Commit, Departure, Handle, Need, Seen, Writes};
 use crate::lock::{HeldRow, NAMED_LOCK_BYTES, ROW_LOCK_BYTES};
 use crate::view::{Local, State};
 use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
@@ -177,12 +177,12 @@ impl Transaction {
         self.writer().map(|_| ())
     }
 
-    /// Call before each write that may grow the volume. The engine itself refuses none, because
-    /// dropping a tree has to write too.
+    /// Call before each write that may grow the volume. The engine itself goes by a commit's size, and
+    /// takes a small one for as long as it takes deletions.
     #[inline]
     pub fn check_room(&self) -> Result<()> {
         match &self.writer {
-            Some(writer) if writer.log.is_short_of_room() => Err(Error::DiskFull),
+            Some(writer) if writer.log.room().for_growth == 0 => Err(Error::DiskFull),
             Some(writer) if writer.log.has_outgrown_groups() => Err(Error::CannotGrow),
             _ => Ok(()),
         }
@@ -367,9 +367,9 @@ impl Transaction {
             return Ok(self.ticket());
         }
         let mut commit = Commit::new(std::mem::take(&mut self.writes));
-        let mut turn = None;
+        let (mut need, mut turn) = (Need::Upkeep(0), None);
         if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {
-            turn = Box::pin(self.prepare(&mut commit)).await?;
+            (need, turn) = Box::pin(self.prepare(&mut commit)).await?;
         }
         let departures = Departure::net(self.departed.drain(..).map(|(_, step)| step).collect());
         self.writer()?;
@@ -378,10 +378,16 @@ impl Transaction {
             Box::pin(handle.admit()).await?;
             self.client.check_cancelled()?;
         }
+        if commit.large.is_some() || !handle.has_room_for(need) {
+            need = need.unless_dropping(&commit);
+        }
         // Most of the checking is done before the order is locked.
         let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
-        let number = match validate().and_then(|()| handle.writer.order(commit, validate)) {
+        let ordered = validate()
+            .and_then(|()| handle.within_room(need, || handle.writer.order(commit, validate)));
+        let number = match ordered {
             Ok(number) => number,
+            Err(Error::DiskFull) => return Err(Error::DiskFull),
             Err(error) => {
                 self.note_lost_reads(row_locks);
                 return Err(error);

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::MAX_WRITE_BYTES;
-use crate::commit::{Commit, RowKey, Task, Writes};
+use crate::commit::{Commit, Need, RowKey, Task, Writes};
 use crate::tree::{Hint, check_stretch, estimate_size};
 use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
@@ -153,9 +153,13 @@ impl Transaction {
         handle.wait_for_durable(earlier).await?;
         let logged = self.prepare_spill(tree).await?;
         handle.room().await?;
-        let mut spill = Commit::spill(tree, self.writes.extract(tree));
-        spill.writes.logged = logged;
-        let number = handle.writer.order(spill, || Ok(()))?;
+        // The rows stay buffered if they are refused.
+        let buffered = self.trees.as_ref().and_then(|trees| trees.own[&tree]).unwrap_or(0);
+        let number = handle.within_room(Need::Growth(buffered as u64), || {
+            let mut spill = Commit::spill(tree, self.writes.extract(tree));
+            spill.writes.logged = logged;
+            handle.writer.order(spill, || Ok(()))
+        })?;
         let trees = self.trees.as_mut().expect("the tree is its own");
         trees.spills = [trees.spills[1], number];
         trees.own.insert(tree, Some(0));

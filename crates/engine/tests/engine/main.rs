@@ -11,6 +11,7 @@ mod isolation;
 mod large;
 mod locks;
 mod model;
+mod room;
 mod runs;
 mod seniority;
 mod spills;

@@ -87,7 +87,8 @@ pub(super) fn problems(
         problems.push(problem(sentence(error), remedy));
     }
     if status.short_of_room {
-        let remedy = "DELETE, TRUNCATE and DROP still work. See DiskFull in the runbook.";
+        let remedy =
+            "TRUNCATE and DROP still work, and a small DELETE may. See DiskFull in the runbook.";
         problems.push(problem("Inserts and updates are refused for lack of disk space.", remedy));
     }
     problems.extend(findings.holder.and_then(cannot_grow));

@@ -1,14 +1,17 @@
 //! The holder's account of the fleet.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::port::Room;
 use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Holder, Phase};
 use crate::NodeId;
 use crate::layout::{Seats, Segment, WRITE_QUORUM};
+use crate::message::Health;
 use crate::recovery::Shortfall;
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
@@ -17,6 +20,8 @@ use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
 const STALL: Duration = Duration::from_millis(500);
 /// A disk that is slow for less than this has had a hiccup, which is not worth reporting.
 const SLOW_FOR: Duration = Duration::from_secs(2);
+/// Only a drop may use the last of a disk's usable bytes: this fraction of its journal.
+const DROP_SHARE: u64 = 4;
 
 impl Holder {
     pub fn status(&self, now: Instant) -> FleetStatus {
@@ -79,6 +84,31 @@ impl Holder {
                 self.caught_up.insert(node, contact.mark.boot);
             }
         }
+    }
+
+    /// What every group can take on four of its copies. All of it may go to one group, and so to one disk.
+    pub fn room(&self, now: Instant) -> Room {
+        let mut room = Room::UNLIMITED;
+        for seats in &self.state.layout.groups {
+            let voters = seats.iter().map(|seat| seat.voter.node);
+            let answering = voters.filter(|&node| self.roster.answers(now, node));
+            let healths: Vec<_> =
+                answering.filter_map(|node| Some(self.roster.get(node)?.health)).collect();
+            let on_quorum = |kept_share: u64| {
+                let on_disk = |health: &Health| match health.journal_bytes {
+                    // It has sent no acknowledgment yet.
+                    0 => u64::MAX,
+                    journal => health.usable_bytes.saturating_sub(journal / kept_share),
+                };
+                let mut rooms: Vec<_> = healths.iter().map(on_disk).collect();
+                rooms.sort_unstable_by_key(|&bytes| Reverse(bytes));
+                // With too few copies commits wait, and those that return will be much like these.
+                rooms.get(WRITE_QUORUM - 1).or(rooms.first()).copied().unwrap_or(u64::MAX)
+            };
+            room.for_growth = room.for_growth.min(on_quorum(1));
+            room.for_upkeep = room.for_upkeep.min(on_quorum(DROP_SHARE));
+        }
+        room
     }
 
     /// Whether the group has voters enough to commit, but not without those that are nearly full.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
-use ledgerline_log::port::{Compute, Log, PageRequest, Pages, ReadError, Recipient};
+use ledgerline_log::port::{Compute, Log, PageRequest, Pages, ReadError, Recipient, Room};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use ledgerline_simhost::{Machine, Process};
 use parking_lot::Mutex;
@@ -106,6 +106,10 @@ impl Log for WatchedLog {
 
     fn batch_bytes(&self) -> usize {
         self.inner.batch_bytes()
+    }
+
+    fn room(&self) -> Room {
+        self.inner.room()
     }
 
     fn has_outgrown_groups(&self) -> bool {

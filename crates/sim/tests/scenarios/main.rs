@@ -18,6 +18,7 @@ mod rebuilding;
 mod recovery;
 mod rivals;
 mod rollback;
+mod room;
 mod seeds;
 mod stage;
 mod stewardship;

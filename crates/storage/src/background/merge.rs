@@ -3,6 +3,7 @@
 //! One task plans every merge, and makes the short ones itself. It hands longer ones to two other
 //! tasks, one at a time each, and meanwhile merges only above their inputs. So a long merge holds
 //! up no other, and the extra disk in use is at most one segment and the two smaller bounds.
+//! Merges that do not fit the disk together take turns.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,6 +20,7 @@ use super::fold::Folder;
 use super::plan::{Merge, Planner};
 use super::repack::repack_one;
 use crate::Limits;
+use crate::claims::Claim;
 use crate::layer::{BadBlock, Cursor, Draft, Output, PageInput};
 use crate::queue::Queue;
 use crate::segment::Segment;
@@ -33,6 +35,11 @@ struct Class {
     /// size need; a segment that needs more falls behind, and is then hurried.
     bytes_per_record_byte: u64,
 }
+
+/// Files are rewritten without their dead layers once those take this fraction of the spare room.
+const DEAD_SHARE_OF_SPARE: u64 = 4;
+/// With none spare, small merges must still keep the stacks low. Each may use this fraction of what is left.
+const USABLE_SHARE_FOR_MERGES: u64 = 8;
 
 const SHORT: Class = Class { most: 16, bytes_per_record_byte: 3 };
 const LONGER: [Class; 2] = [
@@ -114,7 +121,9 @@ fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
 async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
     let limits = &store.limits;
     // First, since it may be what lets a merge fit.
-    if store.short_of_room.load(Relaxed) && repack_one(store).await? {
+    let (metrics, spare_bytes) = (&store.metrics, store.spare_bytes());
+    let dead_bytes = metrics.layer_file_bytes.get() - metrics.live_bytes.get();
+    if spare_bytes / DEAD_SHARE_OF_SPARE <= dead_bytes.max(0) as u64 && repack_one(store).await? {
         return Ok(true);
     }
     // Read before the stacks, so that a lane which is idle here has its output in those.
@@ -123,15 +132,21 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
         lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
     let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
     stacks.sort_by_key(|(_, stack)| std::cmp::Reverse(stack.layers().len()));
-    let (floor, is_short) = (store.known().floor, store.short_of_room.load(Relaxed));
-    let planner = Planner::new(&stacks, floor, store.identity.id.0, limits, is_short);
+    let planner =
+        Planner::new(&stacks, store.known().floor, store.identity.id.0, limits, spare_bytes);
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {
         let claimed = claims.iter().flatten().filter(|(id, _)| *id == segment.id);
         let claimed_upto = claimed.map(|&(_, upto)| upto).max().unwrap_or_default();
         let most_bytes = idle.last().map_or(SHORT, |lane| lane.class).most_bytes(limits);
-        let Some(merge) = planner.plan(segment, stack, claimed_upto, most_bytes) else { continue };
+        let plan = |most| planner.plan(segment.clone(), stack.clone(), claimed_upto, most);
+        let Some(merge) = plan(most_bytes).and_then(|merge| match is_affordable(store, &merge) {
+            true => Some(merge),
+            false => plan(most_bytes.min(affordable_bytes(store))),
+        }) else {
+            continue;
+        };
         let fits = |class: Class| merge.input_bytes() <= class.most_bytes(limits);
         if fits(SHORT) {
             short.push(merge);
@@ -147,39 +162,78 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
     fill_file(store, short, SHORT).await.map(|()| true)
 }
 
+/// What a merge that gives no room back may leave dead on the disk.
+fn affordable_bytes(store: &Store) -> u64 {
+    store.spare_bytes().max(store.usable_bytes() / USABLE_SHARE_FOR_MERGES)
+}
+
+fn is_affordable(store: &Store, merge: &Merge) -> bool {
+    merge.gives_room || merge.lingering_bytes() <= affordable_bytes(store)
+}
+
 /// Makes the first of `merges`, and more of them until the file is worth its fsyncs.
 async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<()> {
-    // Commits may be waiting for a copy, and none waits for a merge.
-    while !store.claims.is_empty()
-        && !store.claims.leave_room_for(merges[0].input_bytes(), store.disk.free_bytes().await?)
-    {
-        store.host.sleep(WRITE_RETRY).await;
-    }
-    let (metrics, deepest) = (&store.metrics, merges[0].segment.clone());
+    let mut merges = merges.into_iter();
+    let Some(first) = merges.next() else { return Ok(()) };
+    let (claim, most_bytes) = wait_for_room(store, &first).await?;
+    let (metrics, deepest) = (&store.metrics, first.segment.clone());
     // One merge may last for many flushes.
     let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;
     let earned = || {
         metrics.record_bytes.get() * class.bytes_per_record_byte + store.read_credit.load(Relaxed)
     };
-    let mut output = Output::new(store, &metrics.merge_written, behind).metered(earned);
-    let drafts = write_layers(store, &mut output, merges).await;
+    let mut output =
+        Output::new(store, &metrics.merge_written, behind).metered(earned).replacing(most_bytes);
+    let drafts = write_layers(store, &mut output, (first, claim), merges).await;
     let additions = finish_file(output, drafts).await?;
     if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
+}
+
+/// Room for a merge, beside that of other merges, of copies and of the journal.
+async fn claim_room(store: &Store, merge: &Merge) -> io::Result<Option<Claim>> {
+    let free_bytes = store.disk.free_bytes().await?;
+    let left = free_bytes.saturating_sub(store.claims.bytes() + store.owed_to_journal());
+    Ok(store.merge_claims.claim(store.identity.stripe.with_parity(merge.input_bytes()), left))
+}
+
+/// A merge that does not fit even alone is tried alone, since it may write far less than it reads.
+/// It then gets a bound on its file as well, which leaves room for the flush that a drop would need.
+async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<(Claim, u64)> {
+    loop {
+        if let Some(claim) = claim_room(store, merge).await? {
+            return Ok((claim, u64::MAX));
+        }
+        // Commits may be waiting for a copy, and none waits for a merge.
+        let free_bytes = store.disk.free_bytes().await?;
+        if store.claims.leave_room_for(merge.input_bytes(), free_bytes)
+            && let Some(claim) = store.merge_claims.claim(u64::MAX, u64::MAX)
+        {
+            let left = free_bytes.saturating_sub(store.owed_to_journal());
+            return Ok((claim, left.max(free_bytes / USABLE_SHARE_FOR_MERGES)));
+        }
+        store.host.sleep(WRITE_RETRY).await;
+    }
 }
 
 async fn write_layers(
     store: &Store,
     output: &mut Output<'_>,
-    merges: Vec<Merge>,
+    first: (Merge, Claim),
+    mut others: impl Iterator<Item = Merge>,
 ) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
-    let mut drafts = Vec::new();
-    for merge in merges {
-        if output.position() >= store.limits.merge_bytes || store.is_stopped() {
-            break;
-        }
+    let (mut drafts, mut next) = (Vec::new(), Some(first));
+    while let Some((merge, claim)) = next.take().filter(|_| !store.is_stopped()) {
         let draft = write_layer(store, output, &merge).await?;
         store.check_for_damage(&merge.segment);
         drafts.extend(draft.map(|draft| (merge.segment, draft)));
+        // What it wrote is no longer free, and so needs no claim.
+        drop(claim);
+        if let Some(merge) = others
+            .find(|merge| is_affordable(store, merge))
+            .filter(|_| output.position() < store.limits.merge_bytes)
+        {
+            next = claim_room(store, &merge).await?.map(|claim| (merge, claim));
+        }
     }
     Ok(drafts)
 }

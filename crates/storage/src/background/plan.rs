@@ -17,20 +17,22 @@ const MOST_HASTE_PERCENT: u64 = 40;
 /// records.
 const FOLD_SHARE_FOR_READS: usize = 8;
 
-/// A segment is rewritten once the pages that it has freed take about this fraction of it.
+/// A segment is rewritten once the pages that it has freed may take this fraction of it. As the disk
+/// fills that falls, as far as the second, so that freed pages take less than half of what is spare.
 const FREED_SHARE: u64 = 4;
+const FREED_SHARE_WHEN_SHORT: u64 = 64;
 /// Layers are rewritten once the records that the floor now lets go take this fraction of them, or
 /// the second if the disk is short of room.
 const BACKLOG_SHARE: u64 = 4;
 const BACKLOG_SHARE_WHEN_SHORT: u64 = 32;
-/// About what a full page takes in a layer.
-const STORED_PAGE_BYTES: u64 = PAGE_SIZE as u64 / 2;
 
 pub struct Merge {
     pub segment: Arc<Segment>,
     pub stack: Arc<Stack>,
     pub from: usize,
     pub fold_bytes: usize,
+    /// Whether it is expected to drop freed pages or old records.
+    pub gives_room: bool,
 }
 
 impl Merge {
@@ -40,6 +42,12 @@ impl Merge {
 
     pub fn input_bytes(&self) -> u64 {
         self.inputs().iter().map(|layer| layer.info.bytes).sum()
+    }
+
+    /// The inputs that may stay on the disk afterwards, as they share their files.
+    pub fn lingering_bytes(&self) -> u64 {
+        let shared = self.inputs().iter().filter(|layer| layer.info.bytes < layer.file.bytes);
+        shared.map(|layer| layer.info.bytes).sum()
     }
 }
 
@@ -51,6 +59,7 @@ pub struct Planner<'a> {
     /// The number of a file that should be emptied.
     wasteful: Option<u64>,
     is_short_of_room: bool,
+    freed_share: u64,
 }
 
 impl<'a> Planner<'a> {
@@ -59,10 +68,19 @@ impl<'a> Planner<'a> {
         floor: Lsn,
         salt: u64,
         limits: &'a Limits,
-        is_short_of_room: bool,
+        spare_bytes: u64,
     ) -> Self {
         let layers = stacks.iter().flat_map(|(_, stack)| stack.layers());
-        Self { limits, floor, salt, wasteful: most_wasteful_file(layers, limits), is_short_of_room }
+        let live_bytes: u64 = layers.clone().map(|layer| layer.info.bytes).sum();
+        let freed_share = (2 * live_bytes).checked_div(spare_bytes).unwrap_or(u64::MAX);
+        Self {
+            limits,
+            floor,
+            salt,
+            wasteful: most_wasteful_file(layers, limits),
+            is_short_of_room: spare_bytes == 0,
+            freed_share: freed_share.clamp(FREED_SHARE, FREED_SHARE_WHEN_SHORT),
+        }
     }
 
     /// What is worth merging in one segment now. The inputs are sound, end after `claimed_upto`,
@@ -96,11 +114,12 @@ impl<'a> Planner<'a> {
         let for_file = layers.iter().position(|layer| Some(layer.file.number) == self.wasteful);
         let for_floor = (lowest..layers.len()).find(|&at| self.is_worth_folding(&layers[at..]));
         let for_reads = by_reads(&sizes[lowest..], &debts[lowest..]).map(|from| lowest + from);
-        let for_space = frees_enough(&stack, self.floor).then_some(0);
+        let for_space = frees_enough(&stack, self.floor, self.freed_share).then_some(0);
         let reasons = [for_shape, for_file, for_floor, for_reads, for_space];
         let from = reasons.into_iter().flatten().filter(|&from| from >= lowest).min()?;
         let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
-        Some(Merge { segment, stack, from, fold_bytes: limits.fold_bytes / share })
+        let gives_room = [for_floor, for_space].contains(&Some(from));
+        Some(Merge { segment, stack, from, fold_bytes: limits.fold_bytes / share, gives_room })
     }
 
     /// Whether the first of `layers` has records that a snapshot kept and no longer needs, and all
@@ -157,11 +176,11 @@ fn by_depth(sizes: &[u64], depth: usize) -> Option<usize> {
 /// Whether enough of the segment's pages have been freed, below every reader's floor, for rewriting
 /// it to be worth the room that this gives back. The records that free them are too small to cause
 /// a merge by their size.
-fn frees_enough(stack: &Stack, floor: Lsn) -> bool {
+fn frees_enough(stack: &Stack, floor: Lsn, share: u64) -> bool {
     let infos = || stack.layers().iter().map(|layer| layer.info);
     let freed: u64 = infos().filter(|info| info.upto <= floor).map(|info| info.freed_pages).sum();
     let bytes: u64 = infos().map(|info| info.bytes).sum();
-    freed > 0 && freed.saturating_mul(STORED_PAGE_BYTES * FREED_SHARE) >= bytes
+    freed > 0 && freed.saturating_mul(PAGE_SIZE as u64 * share) >= bytes
 }
 
 /// Layers are merged once reads have paid as much for their being apart as the merge will cost, so

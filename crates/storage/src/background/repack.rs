@@ -20,7 +20,7 @@ type Tenants = Vec<(Arc<Segment>, Arc<Layer>)>;
 /// Rewrites one file without its dead layers. False if there is none that is worth it, and fits.
 pub async fn repack_one(store: &Store) -> io::Result<bool> {
     let Some(tenants) = choose(store, store.disk.free_bytes().await?) else { return Ok(false) };
-    let mut output = Output::new(store, &store.metrics.merge_written, || true);
+    let mut output = Output::new(store, &store.metrics.merge_written, || true).replacing(u64::MAX);
     match write(store, &mut output, &tenants).await {
         Ok(Some(additions)) => store.install(additions, None).await.map(|()| true),
         outcome => {

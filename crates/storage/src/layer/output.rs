@@ -11,6 +11,7 @@ use super::LayerFile;
 use super::parity::{Encoder, Stripe};
 use super::write_behind::WriteBehind;
 use crate::Limits;
+use crate::claims::Claim;
 use crate::files::synced;
 use crate::store::Store;
 
@@ -38,6 +39,10 @@ pub struct Output<'s> {
     written_metric: &'s Counter,
     hurried: Box<dyn Fn() -> bool + Send + Sync + 's>,
     allowance: Option<Allowance<'s>>,
+    /// Grows by all that is written.
+    tally: Option<Claim>,
+    /// Beyond this it fails as if the disk were full.
+    most_bytes: u64,
     number: u64,
     /// Made by the first write.
     files: Option<Files>,
@@ -70,6 +75,8 @@ impl<'s> Output<'s> {
             written_metric,
             hurried: Box::new(hurried),
             allowance: None,
+            tally: None,
+            most_bytes: u64::MAX,
             number,
             files: None,
             behind: None,
@@ -89,6 +96,11 @@ impl<'s> Output<'s> {
             allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
             ..self
         }
+    }
+
+    /// For a file that will replace others: what it takes meanwhile is not lost to the disk.
+    pub fn replacing(self, most_bytes: u64) -> Self {
+        Self { tally: Some(self.store.merge_output.open()), most_bytes, ..self }
     }
 
     /// For a large copy: has another thread do the writing, and keeps what is synced in a state
@@ -207,6 +219,9 @@ impl<'s> Output<'s> {
     }
 
     async fn write(&mut self, length: usize) -> io::Result<Files> {
+        if self.written + length as u64 > self.most_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let files = match self.files.clone() {
             Some(files) => files,
             None => self.create().await?,
@@ -224,6 +239,9 @@ impl<'s> Output<'s> {
         }
         self.time_disk(length, started);
         self.written += length as u64;
+        if let Some(tally) = &mut self.tally {
+            tally.grow(length as u64);
+        }
         self.written_metric.inc_by(length as u64);
         Ok(files)
     }

@@ -274,6 +274,7 @@ impl Node {
         let store = &self.store;
         let disk_full = store.disk_full();
         store.metrics.disk_full.set(disk_full.into());
+        store.journal_file_bytes.store(self.intake.journal.file_bytes(), Relaxed);
         Health {
             fsync_micros: self.fsync.as_micros().try_into().unwrap_or(u32::MAX),
             disk_full,
@@ -286,7 +287,8 @@ impl Node {
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
                 .or(store.layer_writes.bytes_per_second())
                 .unwrap_or(0),
-            short_of_room: store.short_of_room.load(Relaxed),
+            short_of_room: store.is_short_of_room(),
+            usable_bytes: store.usable_bytes(),
         }
     }
 }

@@ -1,0 +1,105 @@
+//! Keeps commits from using up the room that storage needs in order to give room back.
+//!
+//! Whatever adds much must fit above storage's reserve. Deletions and small commits may go some way into
+//! it, and the rest is for dropping trees, and for the erasures and merges that follow. A commit is
+//! refused before it is ordered, since an ordered one that storage cannot take stops all others.
+
+use std::collections::VecDeque;
+
+use ledgerline_log::PAGE_SIZE;
+use ledgerline_log::port::Room;
+use parking_lot::Mutex;
+
+use super::{Commit, Writer};
+use crate::{Error, Result, TreeId};
+
+/// A commit whose rows take more than this grows the volume.
+const SMALL_BYTES: u64 = 64 << 10;
+/// A commit that drops a tree is never refused, unless it logs more than this.
+const MAX_DROP_BYTES: u64 = 1 << 20;
+/// What a leaf's record takes in storage, if it removes rows.
+const REMOVAL_BYTES: u64 = 256;
+/// With more rows than this, even removals may be too many to be logged in place.
+const MAX_ROWS_IN_PLACE: usize = 1 << 20;
+/// Storage adds indexes and parity, which is less than this fraction.
+const OVERHEAD_SHARE: u64 = 8;
+
+/// What some work may add to the log. Nothing is taken off for compression.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    Growth(u64),
+    Upkeep(u64),
+    Nothing,
+}
+
+impl Need {
+    /// `leaves` is how many the applier must change itself. What was `logged_ahead` counts again, as
+    /// another commit may yet spoil it.
+    #[inline]
+    pub fn of(commit: &Commit, leaves: usize, logged_ahead: usize) -> Self {
+        let Some(large) = &commit.large else { return Self::Upkeep(0) };
+        let rows = commit.writes.all().iter().map(|write| commit.writes.row(write));
+        let added = rows.filter(|row| row.tree != TreeId::DOOMED);
+        let added: usize = added.filter_map(|row| Some(row.key.len() + row.value?.len())).sum();
+        let added = added.max(logged_ahead) as u64;
+        let grows = added > SMALL_BYTES;
+        let may_copy = grows || large.sorted.len() > MAX_ROWS_IN_PLACE;
+        let for_leaves = leaves as u64 * if may_copy { PAGE_SIZE as u64 } else { REMOVAL_BYTES };
+        let staged = large.staged.as_ref().map_or(0, |staged| staged.batch_bytes()) as u64;
+        let bytes = added + for_leaves + staged;
+        if grows { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
+    }
+
+    /// The same, unless the commit is little more than a drop.
+    pub fn unless_dropping(self, commit: &Commit) -> Self {
+        let mut rows = commit.writes.all().iter().map(|write| commit.writes.row(write));
+        let drops = rows.any(|row| row.tree == TreeId::DOOMED && row.value.is_some());
+        if drops && self.bytes() <= MAX_DROP_BYTES { Self::Nothing } else { self }
+    }
+
+    #[inline]
+    fn bytes(self) -> u64 {
+        let (Self::Growth(bytes) | Self::Upkeep(bytes)) = self else { return 0 };
+        bytes + bytes / OVERHEAD_SHARE
+    }
+
+    #[inline]
+    fn fits(self, room: Room, promised: u64) -> bool {
+        match self {
+            Self::Growth(_) => promised + self.bytes() < room.for_growth,
+            Self::Upkeep(_) => promised + self.bytes() < room.for_upkeep,
+            Self::Nothing => true,
+        }
+    }
+}
+
+/// The bytes of large commits that are ordered, and that storage may not have counted. Each is under its
+/// commit's number, in order. Small ones are left out: R3 bounds them, and the reserve allows for them.
+#[derive(Default)]
+pub(super) struct Promised(Mutex<VecDeque<(u64, u64)>>);
+
+impl Writer {
+    /// Whether there is room now. That promises nothing.
+    #[inline]
+    pub fn has_room_for(&self, need: Need) -> bool {
+        need.fits(self.log.room(), 0)
+    }
+
+    /// Calls `order`, which returns a commit's number, if there is room beside all that was promised.
+    #[inline]
+    pub fn within_room(&self, need: Need, order: impl FnOnce() -> Result<u64>) -> Result<u64> {
+        if need.bytes() == 0 {
+            return if self.has_room_for(need) { order() } else { Err(Error::DiskFull) };
+        }
+        let mut promised = self.promised.0.lock();
+        // In this order, since the room has fallen by the time that a commit is known to be durable.
+        let durable = self.progress.durable_commit();
+        while promised.pop_front_if(|(commit, _)| *commit <= durable).is_some() {}
+        if !need.fits(self.log.room(), promised.iter().map(|(_, bytes)| bytes).sum()) {
+            return Err(Error::DiskFull);
+        }
+        let commit = order()?;
+        promised.push_back((commit, need.bytes()));
+        Ok(commit)
+    }
+}

@@ -1,0 +1,102 @@
+//! No commit uses up the room that storage needs in order to give some back.
+
+use ledgerline_engine::Error;
+use ledgerline_log::port::Room;
+
+use crate::*;
+
+const MB: u64 = 1 << 20;
+
+fn above_reserve(bytes: u64) -> Room {
+    Room { for_growth: bytes, for_upkeep: bytes + 4 * MB }
+}
+
+async fn filling(engine: &Arc<Engine>, tree: TreeId, rows: u32, bytes: usize) -> Transaction {
+    let mut transaction = begin(engine);
+    for row in 0..rows {
+        transaction.put(tree, &row.to_be_bytes(), &vec![row as u8; bytes]).await.unwrap();
+    }
+    transaction
+}
+
+async fn delete(engine: &Arc<Engine>, tree: TreeId, rows: impl Iterator<Item = u32>) -> Result<()> {
+    let mut transaction = begin(engine);
+    for row in rows {
+        transaction.delete(tree, &row.to_be_bytes()).await.unwrap();
+    }
+    transaction.commit().await?.wait().await
+}
+
+#[tokio::test]
+async fn a_commit_that_is_larger_than_the_room_is_refused_and_a_smaller_one_is_not() {
+    for (rows, bytes) in [(20_000, 500), (100, 100_000)] {
+        let volume = MemoryVolume::new();
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        volume.set_room(above_reserve(8 * MB));
+        let refused = filling(&writer, tree, rows, bytes).await.commit().await;
+        assert_eq!(refused.err(), Some(Error::DiskFull));
+        commit(filling(&writer, tree, rows / 4, bytes).await).await;
+        assert!(volume.room().for_growth > 0);
+    }
+}
+
+#[tokio::test]
+async fn commits_that_fit_one_by_one_are_not_all_let_in() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let trees = [tree_with(&writer, &[]).await, tree_with(&writer, &[]).await];
+    volume.set_room(above_reserve(2 * MB));
+    volume.set_stalled(true);
+    let first = filling(&writer, trees[0], 15, 100_000).await.commit().await.unwrap();
+    let second = filling(&writer, trees[1], 15, 100_000).await.commit().await;
+    assert_eq!(second.err(), Some(Error::DiskFull));
+    volume.set_stalled(false);
+    first.wait().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_load_stops_at_the_reserve() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let mut loader = begin(&writer);
+    let tree = loader.create_tree().await.unwrap();
+    volume.set_room(above_reserve(2 * MB));
+    for row in 0..10_000u32 {
+        loader.put(tree, &row.to_be_bytes(), &[row as u8; 500]).await.unwrap();
+        if let Err(error) = loader.spill(tree).await {
+            assert!(error == Error::DiskFull && volume.room().for_growth > 0);
+            assert_eq!(all_rows(&mut loader, tree).await.unwrap().len() as u32, row + 1);
+            return;
+        }
+    }
+    panic!("5 MB went into 2 MB");
+}
+
+#[tokio::test]
+async fn a_deletion_that_would_copy_its_leaves_is_refused_and_others_are_not() {
+    const ROWS: u32 = 2_000_000;
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    commit(filling(&writer, tree, ROWS, 8).await).await;
+    volume.set_room(above_reserve(0));
+    assert_eq!(delete(&writer, tree, (0..ROWS).step_by(2)).await, Err(Error::DiskFull));
+    assert_eq!(volume.room().for_upkeep >> 10, (4 * MB - 1) >> 10);
+    assert_eq!(delete(&writer, tree, (0..ROWS).step_by(1000)).await, Ok(()));
+    assert_eq!(delete(&writer, tree, 0..ROWS / 4).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_drop_works_when_nothing_else_does() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    commit(filling(&writer, tree, 100, 100_000).await).await;
+    volume.set_room(Room { for_growth: 0, for_upkeep: 0 });
+    assert_eq!(delete(&writer, tree, 0..1).await, Err(Error::DiskFull));
+    let mut dropper = begin(&writer);
+    dropper.drop_tree(tree).await.unwrap();
+    commit(dropper).await;
+    eventually(|| volume.pages_with_contents() < 10).await;
+}

@@ -1,0 +1,132 @@
+//! Small disks: nothing that a client does fills them, and their room comes back by itself.
+
+use std::ops::Range;
+
+use ledgerline_engine::{Error, Isolation, Transaction, TreeId};
+use ledgerline_sim::cluster::Kind;
+use ledgerline_sim::plan::Plan;
+use ledgerline_simhost::Rng;
+use ledgerline_storage::Limits;
+
+use crate::client::{engine, idle_engines};
+use crate::stage::{SECOND, Stage, play_times};
+
+const DISK_BYTES: u64 = 48 << 20;
+
+fn small_journals(plan: &mut Plan) {
+    idle_engines(plan);
+    plan.groups = 8;
+    plan.limits = Limits { journal_bytes: 4 << 20, flush_age: 2 * SECOND, ..Limits::default() };
+}
+
+fn begin(stage: &Stage) -> Transaction {
+    engine(&stage.writer().unwrap()).connect(0).begin(Isolation::ReadCommitted)
+}
+
+async fn new_tree(stage: &Stage) -> TreeId {
+    let mut transaction = begin(stage);
+    let tree = transaction.create_tree().await.unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+    tree
+}
+
+async fn tree_on_small_disks(stage: &Stage) -> TreeId {
+    for node in stage.of_kind(Kind::Storage) {
+        node.drive().change_conditions(|disk| disk.capacity = Some(DISK_BYTES));
+    }
+    stage.wait(2 * SECOND).await;
+    new_tree(stage).await
+}
+
+/// Values that do not compress.
+async fn insert(stage: &Stage, tree: TreeId, rows: Range<u32>, bytes: usize) -> Result<(), Error> {
+    let (mut transaction, mut rng) = (begin(stage), Rng::new(rows.start.into()));
+    transaction.check_room()?;
+    for row in rows {
+        let value: Vec<_> = (0..bytes / 8).flat_map(|_| rng.next_u64().to_le_bytes()).collect();
+        transaction.put(tree, &row.to_be_bytes(), &value).await?;
+    }
+    transaction.commit().await?.wait().await
+}
+
+/// Inserts until that is refused for good, and not only until a merge ends. Returns the number of rows.
+async fn fill(stage: &Stage, tree: TreeId, step: u32, bytes: usize) -> u32 {
+    let (mut rows, mut refusals) = (0, 0);
+    while refusals < 4 {
+        match insert(stage, tree, rows..rows + step, bytes).await {
+            Ok(()) => (rows, refusals) = (rows + step, 0),
+            Err(error) => {
+                assert_eq!(error, Error::DiskFull);
+                refusals += 1;
+                stage.wait(SECOND).await;
+            }
+        }
+    }
+    assert!(u64::from(rows) * bytes as u64 > DISK_BYTES / 4, "only {rows} rows fit");
+    rows
+}
+
+async fn delete(stage: &Stage, tree: TreeId, rows: impl Iterator<Item = u32>) -> Result<(), Error> {
+    let mut transaction = begin(stage);
+    for row in rows {
+        transaction.delete(tree, &row.to_be_bytes()).await?;
+    }
+    transaction.commit().await?.wait().await
+}
+
+async fn drop_tree(stage: &Stage, tree: TreeId) {
+    let mut transaction = begin(stage);
+    transaction.drop_tree(tree).await.unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+}
+
+async fn demand_room_back(stage: &Stage) {
+    let used = |node: &ledgerline_sim::cluster::Node| -> u64 {
+        node.drive().files().iter().map(|(_, size)| size).sum()
+    };
+    let are_empty = || stage.of_kind(Kind::Storage).iter().all(|it| used(it) < DISK_BYTES / 3);
+    stage.until("the room comes back", are_empty).await;
+    stage.wait(2 * SECOND).await;
+    insert(stage, new_tree(stage).await, 0..4_000, 1000).await.unwrap();
+    stage.demand_six_copies().await;
+}
+
+#[test]
+fn a_commit_that_is_larger_than_the_disks_is_refused_and_leaves_nothing_on_them() {
+    play_times(1, small_journals, async |stage| {
+        let (tree, epoch) = (tree_on_small_disks(stage).await, stage.epoch());
+        // The last is refused only once its leaves have been logged ahead.
+        for (rows, bytes) in [(60_000, 1000), (600, 100_000), (28_000, 1000)] {
+            assert_eq!(insert(stage, tree, 0..rows, bytes).await, Err(Error::DiskFull));
+        }
+        demand_room_back(stage).await;
+        assert_eq!(stage.epoch(), epoch);
+    });
+}
+
+#[test]
+fn a_large_deletion_on_nearly_full_disks_is_refused_and_a_drop_then_gives_the_room_back() {
+    play_times(1, small_journals, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        let rows = fill(stage, tree, 20_000, 8).await;
+        assert_eq!(delete(stage, tree, (0..rows).step_by(2)).await, Err(Error::DiskFull));
+        assert_eq!(delete(stage, tree, 0..100).await, Ok(()));
+        drop_tree(stage, tree).await;
+        demand_room_back(stage).await;
+    });
+}
+
+#[test]
+fn the_room_of_long_values_comes_back_after_a_deletion_or_a_drop_though_the_writer_is_lost() {
+    play_times(4, small_journals, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        let rows = fill(stage, tree, 1, 200_000).await;
+        match stage.plan.seed % 2 {
+            0 => delete(stage, tree, 0..rows).await.unwrap(),
+            _ => drop_tree(stage, tree).await,
+        }
+        stage.restart(&[stage.writer().unwrap()]);
+        stage.until("every node serves", || stage.is_serving()).await;
+        demand_room_back(stage).await;
+    });
+}
