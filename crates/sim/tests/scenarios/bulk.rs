@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 
+use futures::future::{Either, select};
 use ledgerline_engine::{Error, Isolation, TreeId};
 use ledgerline_sim::cluster::Above;
 use ledgerline_sim::plan::Plan;
@@ -68,9 +70,11 @@ fn a_transaction_of_many_batches_is_wholly_present_or_wholly_absent_after_a_cras
         let mut transaction = engine(&old).connect(0).begin(Isolation::ReadCommitted);
         transaction.put(TreeId::CATALOG, b"large", value.as_bytes()).await.unwrap();
         transaction.put(TreeId::CATALOG, b"small", b"after").await.unwrap();
-        let ticket = transaction.commit().await.unwrap();
-        stage.wait(SECOND / 1000 * (1 << (2 * stage.plan.seed)) / 8).await;
-        let acknowledged = ticket.check().is_some();
+        // The batches begin before the commit is ordered.
+        let committed = pin!(async { transaction.commit().await.unwrap().wait().await.unwrap() });
+        let crash = pin!(stage.wait(SECOND / 1000 * (1 << (2 * stage.plan.seed)) / 8));
+        let outcome = select(committed, crash).await;
+        let acknowledged = matches!(outcome, Either::Left(_));
         stage.restart(&[old]);
 
         stage.until("every node serves", || stage.is_serving()).await;
