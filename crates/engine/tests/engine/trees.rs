@@ -245,7 +245,9 @@ async fn a_batch_larger_than_the_cache_does_not_evict_the_leaves_it_has_asked_fo
     let mut spill = async |step, value: u64| {
         for key in (0..LEAVES * 16).step_by(step) {
             // Rows that are alike would be packed, and not evicted.
-            let row: [u8; 1000] = StdRng::seed_from_u64(key * 2 + value).random();
+            // The later ones are too long to be written blind.
+            let mut row = vec![0; if value == 0 { 1000 } else { 1200 }];
+            StdRng::seed_from_u64(key * 2 + value).fill_bytes(&mut row);
             loader.put(tree, &key.to_be_bytes(), &row).await.unwrap();
         }
         let before = engine.stats().cache_misses;
