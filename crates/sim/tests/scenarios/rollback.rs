@@ -286,8 +286,12 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
         stage.wait(2 * SECOND).await;
         let old_image = stage.named("meta").drive().image();
         stage.set_partition(&stage.nodes(REPLACED), true);
+        // Their successors are not behind the partition, and would tell them of later commits.
+        let replaced = Vec::from_iter(stage.nodes(REPLACED).iter().map(|node| node.id()));
+        stage.lose(move |sent| replaced.contains(&sent.to));
         let databases = replace_three_nodes_and_commit(stage).await;
         stage.power_off(&stage.nodes(STAYED));
+        stage.stop_steering();
         stage.set_partition(&stage.nodes(REPLACED), false);
         stage.referee().lose_commits_after(kept);
         stage.named("meta").drive().restore(&old_image);
