@@ -309,6 +309,10 @@ impl<'a> Frame<'a> {
         cx: &mut Context,
         fragment: &Fragment,
     ) -> Result<(Value, Type)> {
+        // After a `COMMIT`, any expression counts as the first query, as in PostgreSQL.
+        if !cx.session.has_queried {
+            Box::pin(cx.refresh_catalog()).await?;
+        }
         let variant = match fragment.variant(cx, &self.routine.program.namespace, &mut self.values)
         {
             Ok(variant) => variant,
