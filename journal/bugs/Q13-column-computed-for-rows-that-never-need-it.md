@@ -10,7 +10,8 @@ The planner computed a column where it was written, beneath whatever read it. Po
 ## Fix
 `sql/src/plan/late.rs` finds the expression behind a column that could fail. A join computes it after joining, under a test that the side
 had a row if the join is an outer one, and a condition on
-joined rows computes it itself. A `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` takes it into its branches. Volatile expressions stay
+joined rows computes it itself. A `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` takes it into its branches, also in an
+`UPDATE`'s assignments and in `RETURNING`, and so does each clause of a `MERGE`. Volatile expressions stay
 where they are, and so do those of a hundred nodes or more, and nothing leaves a `security_barrier` view.
 
 One form is still open. A subquery's outer values are computed before it runs, so a `CASE` inside it does not guard them.

@@ -32,3 +32,17 @@ SELECT a.known, b.known FROM (SELECT * FROM priced WHERE id < 3) a FULL JOIN (SE
 -- A row that needs it still fails, and a volatile one has one value.
 SELECT sum(price) FROM lines;
 SELECT count(DISTINCT CASE WHEN n > 0 THEN r END) FROM (SELECT random() + id AS r FROM line) l, generate_series(1, 5) n;
+-- A MERGE's clauses, and a CASE in a write, guard a column too.
+CREATE TABLE lot (id int PRIMARY KEY, amount int, qty int);
+INSERT INTO lot VALUES (1, 10, 2), (2, 5, 0), (3, 9, 3), (4, 7, 0);
+CREATE VIEW unit AS SELECT id, qty, amount / qty AS price FROM lot;
+CREATE TABLE quote (id int PRIMARY KEY, price int);
+INSERT INTO quote VALUES (1, 0), (2, 0);
+UPDATE quote q SET price = CASE WHEN u.qty > 0 THEN u.price + 1 END FROM unit u WHERE u.id = q.id;
+DELETE FROM quote q USING unit u WHERE u.id = q.id AND q.price IS NULL RETURNING CASE WHEN u.qty > 0 THEN u.price END;
+INSERT INTO quote VALUES (2, 0);
+MERGE INTO quote q USING unit u ON u.id = q.id
+    WHEN MATCHED AND u.qty = 0 THEN DELETE
+    WHEN MATCHED AND u.price > 1 THEN UPDATE SET price = q.price + u.price
+    WHEN NOT MATCHED AND u.qty > 0 THEN INSERT VALUES (u.id, u.price);
+SELECT * FROM quote ORDER BY id;

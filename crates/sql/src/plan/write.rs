@@ -3,7 +3,7 @@
 use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, Volatility};
 
-use super::{Increments, KeyRange, KeyTerm, Need, Node, Planner, passed_on};
+use super::{Increments, KeyRange, KeyTerm, Need, Node, Planner, late, passed_on};
 use crate::catalog::{ColumnId, FIRST_USER_OID, Relation};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
@@ -121,7 +121,7 @@ impl Planner<'_> {
     }
 
     pub fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
-        let Write { table, target, action, returning, xmax } = write;
+        let Write { table, target, action, mut returning, xmax } = write;
         let mut layout = table.columns.clone();
         let action = match action {
             Action::Insert { source, rows, on_conflict } => {
@@ -159,6 +159,10 @@ impl Planner<'_> {
                         Victims::One(key)
                     }
                     None => {
+                        let values = assignments.iter_mut().flatten().map(|(_, value)| value);
+                        for value in values.chain(returning.iter_mut().flatten()) {
+                            *value = late::within_branches(value, &source);
+                        }
                         let values = assignments.iter().flatten().map(|(_, value)| value);
                         let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
                         Victims::Found(self.find_victims(
@@ -199,6 +203,17 @@ impl Planner<'_> {
         layout: &mut Vec<ColId>,
     ) -> Result<Merge<Found>> {
         let Merge { source, on, mut clauses, targets } = merge;
+        // Each clause guards its own expressions, and those of the clauses after it.
+        for MergeClause { condition, step, .. } in &mut clauses {
+            let values: Vec<_> = match step {
+                MergeStep::Insert(row) => row.iter_mut().collect(),
+                MergeStep::Update(all) => all.iter_mut().map(|(_, value)| value).collect(),
+                MergeStep::Delete | MergeStep::Nothing => Vec::new(),
+            };
+            for value in values.into_iter().chain(condition) {
+                *value = late::within(value, &source);
+            }
+        }
         let conditions: Vec<_> =
             on.iter().chain(clauses.iter().flat_map(|it| &it.condition)).cloned().collect();
         let later = ColumnSet::read_by(clauses.iter().flat_map(MergeClause::exprs));
