@@ -20,8 +20,8 @@ table's types, and that refusal is gone. Examining an expression needs no `EXECU
 
 U17's reproducer makes the parent `numeric` under an `integer` child. It now gets `0A000`, as any such foreign key does.
 
-`ADD PRIMARY KEY` rewrites the table, so it still fails with `23505` while a failed concurrent build has left an invalid unique index.
-Drop that index first.
+`ADD PRIMARY KEY` rewrites the table, so it is refused while a failed concurrent build has left an invalid unique index
+([W102](W102-primary-key-under-a-failed-index.md)).
 
 ## Cost
 None. A statement that changes several types rewrites its table once.

@@ -10,12 +10,12 @@ a valid index.
 
 ## Fix
 A key that is too long has no entry to delete. Nor has a row of an invalid index whose expression or predicate gives a
-data exception, since those are immutable. The same holds of a user's function, and of its plain `RAISE`. It runs under a savepoint, as
-if in an exception block. Any other error may be the moment's or the role's, and the row may then have an entry, so that still fails
-the write; `docs/sql.md` says so.
+data exception, since those are immutable. The same holds of a user's function, and of whatever it raises. It runs under a savepoint, as
+if in an exception block. An error that may be the moment's, such as a cancel, fails the write as it is. One that may be the session's, such
+as a missing privilege, leaves it open whether the row has an entry, so the write is refused with `0A000`.
 
 ## Cost
 A savepoint for each old row's entry in an invalid index that calls a user's function.
 
 ## Test
-The three schedules of `concurrent_builds.txt`, whose names end in `can-be-mended`.
+The schedules of `concurrent_builds.txt`, whose names have `can-be-mended` in them.

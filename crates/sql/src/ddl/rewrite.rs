@@ -1,11 +1,11 @@
 //! Passes over all of a table's rows: to check them, or to copy them into new trees.
 
 use ledgerline_engine::TreeId;
-use ledgerline_value::{Result, SqlError};
+use ledgerline_value::{Result, SqlError, state};
 
 use super::access::{table_mut, table_of};
 use super::stored;
-use crate::catalog::{ColumnId, Oid, Relation};
+use crate::catalog::{ColumnId, Index, Oid, Relation};
 use crate::exec::BATCH_ROWS;
 use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
 
@@ -78,6 +78,28 @@ pub(super) async fn empty(cx: &mut Context, oid: Oid) -> Result<()> {
 /// expression is the statement's own, so it runs as the current role. The table's indexes, checks
 /// and generated columns run as its owner.
 pub(super) async fn rewrite(
+    cx: &mut Context,
+    old: &Relation,
+    new: &mut Relation,
+    computed: &[(ColumnId, Scalar)],
+) -> Result<()> {
+    let Err(error) = copy_rows(cx, old, new, computed).await else { return Ok(()) };
+    // Where the rows only move, PostgreSQL rewrites nothing, and so fills no index whose build failed.
+    let only_moves = computed.is_empty() && new.columns.len() == old.columns.len();
+    let is_of_value =
+        error.state.is_within(state::DATA_EXCEPTION) || error.state == state::RAISE_EXCEPTION;
+    let failed = new.indexes().filter(|index| only_moves && !index.valid).find(|index| {
+        error.constraint.as_deref() == Some(&index.name)
+            || is_of_value && index.expressions().next().is_some()
+    });
+    let Some(Index { name, .. }) = failed else { return Err(error) };
+    let what = format_args!("moving a table's rows under the invalid index \"{name}\"");
+    Err(SqlError::unsupported(what)
+        .with_detail(error.message.clone())
+        .with_hint("Drop the index first."))
+}
+
+async fn copy_rows(
     cx: &mut Context,
     old: &Relation,
     new: &mut Relation,

@@ -3,7 +3,7 @@
 use futures::future::BoxFuture;
 use ledgerline_engine::{Blob, MAX_KEY_BYTES, RowLock, TreeId, Wait};
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Result, SqlError, Value, state};
+use ledgerline_value::{Result, SqlError, Value};
 
 use super::foreign_key::{self, Obligation};
 use super::long_key::{encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows};
@@ -454,18 +454,29 @@ impl IndexRule {
         let mut parts = self.keys.iter().map(|(expr, _)| expr).chain(&self.predicate);
         // As in an exception handler, whatever a routine did before it failed must be undone.
         let start = parts.any(|it| it.waits).then(|| (run.cx.savepoint(), run.cx.cursor_mark()));
-        let rejects_row = |error: &SqlError| {
-            error.state.is_within(state::DATA_EXCEPTION) || error.state == state::RAISE_EXCEPTION
+        let error = match self.entry(run, row, row_key, out).await {
+            Err(error) => error,
+            entry => return entry,
         };
-        match self.entry(run, row, row_key, out).await {
-            Err(error) if rejects_row(&error) => {
+        match &error.state.as_str()[..2] {
+            // These say nothing of the row, and need not come again.
+            "08" | "40" | "53" | "55" | "57" | "58" | "72" | "XX" => Err(error),
+            // These may be due to the session, so another one may have made an entry.
+            "0A" | "25" | "28" | "3D" | "3F" | "42" | "54" => {
+                let name = &self.name;
+                let what =
+                    format_args!("changing a row that the invalid index \"{name}\" fails on");
+                Err(SqlError::unsupported(what)
+                    .with_detail(error.message.clone())
+                    .with_hint("Drop the index first."))
+            }
+            _ => {
                 if let Some((savepoint, cursors)) = start {
                     run.cx.close_adopted_cursors(cursors);
                     run.cx.return_to(&savepoint);
                 }
                 Ok(Entry::Absent)
             }
-            entry => entry,
         }
     }
 
