@@ -9,6 +9,7 @@ pub mod ddl;
 mod exec;
 mod expr;
 mod logical;
+mod moment;
 pub mod panics;
 pub mod parse;
 mod plan;

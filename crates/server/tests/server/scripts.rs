@@ -47,3 +47,4 @@ scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(rare_forms);
 scripts!(altering_tables);
+scripts!(literal_moments);

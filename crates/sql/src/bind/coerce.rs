@@ -8,8 +8,9 @@ use ledgerline_value::{
 use super::Binder;
 use crate::catalog::Column;
 use crate::expr::{Expr, Kind};
+use crate::moment::OVER_A_DAY;
 
-pub(super) fn involves_time(ty: &Type) -> bool {
+pub fn involves_time(ty: &Type) -> bool {
     match ty {
         Type::Array(element) => involves_time(element),
         Type::Composite(ty) => ty.fields.iter().any(|field| involves_time(&field.ty)),
@@ -81,6 +82,9 @@ impl Binder<'_> {
                     choices.spellings.entry(location).or_default().insert(fixed);
                     return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
                 }
+                if let Some(value) = self.cx.fixed_literal(&cast, text)? {
+                    return Ok(Some(Expr::constant(value, ty.clone()).at(location)));
+                }
             }
             // These read their own type when they are evaluated.
             Kind::Fit { .. } | Kind::Array | Kind::Cast(_) => {}
@@ -117,10 +121,9 @@ impl Binder<'_> {
         Ok(converted.map(|expr| Binder::fit(expr, typmod, how == Coercion::Explicit)))
     }
 
-    /// Whether a literal means the same in another time zone on another day. Sessions share plans,
-    /// so one that does not must be read when the plan is run.
+    /// Whether a literal means the same in another time zone on another day. One that does not
+    /// is fixed as `moment.rs` says, or else read when the plan is run.
     fn reads_alike_everywhere(&self, cast: &Cast, text: &Value, value: &Value) -> bool {
-        const OVER_A_DAY: i64 = 200_000_000_123;
         let mut elsewhere = self.cx.env.clone();
         elsewhere.transaction_time += OVER_A_DAY;
         ["UTC", "+05:45"].into_iter().flat_map(TimeZone::parse).all(|zone| {

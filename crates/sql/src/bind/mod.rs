@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use choices::{Choices, Location, Read, RoutineCall};
+pub use coerce::involves_time;
 pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, error};

@@ -89,9 +89,17 @@ impl Target {
         to: &Type,
         typmod: i32,
     ) -> Result<Value> {
-        match (&value, from, to) {
-            (Value::Text(text), Type::Unknown, Type::Interval) if self.reads_literals => {
+        match (&value, from, self.reads_literals) {
+            (Value::Text(text), Type::Unknown, Some(_)) if *to == Type::Interval => {
                 wire::parse_literal(&cx.env, to, typmod, text)
+            }
+            (Value::Text(_), Type::Unknown, Some(site))
+                if crate::bind::involves_time(to) && shape_of(to).is_none() =>
+            {
+                match Cast::find(from, to, Coercion::Assignment) {
+                    Some(cast) => cx.assigned_literal(site, &cast, &value),
+                    None => convert(cx, value, from, to),
+                }
             }
             _ => convert(cx, value, from, to),
         }

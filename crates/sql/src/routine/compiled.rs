@@ -1,6 +1,7 @@
 //! A routine made ready to run, and the cache that keeps it so.
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -8,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
 use pg_query::NodeEnum;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
 use super::habits::Habits;
@@ -148,6 +149,11 @@ impl Routine {
         if function.is_procedure {
             result = super::procedure::output_type(function);
         }
+        if !is_sql {
+            let table = row.as_ref().map(Type::oid);
+            namespace.identity =
+                Some(FxBuildHasher.hash_one((function.oid, table, &function.body)));
+        }
         if let Some(row) = row {
             let rows = [("new", row.clone()), ("old", row.clone())];
             let arguments = [("tg_argv", Type::Text.array())];
@@ -207,8 +213,9 @@ impl Routine {
     /// The body of a `DO`.
     pub fn inline(cx: &Context, body: &str) -> Result<Routine> {
         let title = "PL/pgSQL function inline_code_block".to_owned();
-        let program =
-            metered(|| plpgsql::compile(cx, body, Namespace::default(), Returning::Nothing));
+        let mut namespace = Namespace::default();
+        namespace.identity = Some(FxBuildHasher.hash_one((cx.env.entropy)()));
+        let program = metered(|| plpgsql::compile(cx, body, namespace, Returning::Nothing));
         let (program, footprint) =
             program.map_err(|error| in_body(error, format!("compilation of {title}")))?;
         Ok(Routine {
@@ -265,7 +272,8 @@ fn compile_sql(
     let is_inlined = count == 1 && is_inlined(function, &statements[0].node);
     let ops = statements.into_iter().enumerate().map(|(index, statement)| {
         let gives = if index + 1 == count { returning } else { Returning::Nothing };
-        let fragment = Fragment::new(statement.node, gives == Returning::Value, namespace.visible);
+        let fragment =
+            Fragment::new(statement.node, gives == Returning::Value, &namespace, namespace.visible);
         match gives {
             Returning::Value => Op::ReturnFirst(fragment),
             Returning::Set { .. } => Op::ReturnQuery(Query::Static(fragment)),

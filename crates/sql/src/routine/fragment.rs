@@ -1,6 +1,7 @@
 //! A piece of SQL inside a routine: parsed once, and compiled once for each way of seeing it.
 
 use std::ops::Deref;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use ledgerline_value::{Field, NO_TYPMOD, Result, Type, Value, bail};
@@ -13,6 +14,7 @@ use super::program::Iteration;
 use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Oid};
+use crate::moment::{Moment, Site};
 use crate::panics::Mutex;
 use crate::parse::{Mode, parse_with};
 use crate::session::Scope;
@@ -67,6 +69,9 @@ pub struct Namespace {
     pub visible: Option<usize>,
     pub conflict: Conflict,
     pub cache_share: CacheShare,
+    /// Tells a PL/pgSQL routine from all others. A SQL function has none, as it keeps no literal's value.
+    pub identity: Option<u64>,
+    sites: AtomicUsize,
 }
 
 struct Name {
@@ -81,7 +86,8 @@ pub struct Fragment {
     /// Whether only its value matters, so that it may be evaluated without a plan.
     is_expression: bool,
     visible: Option<usize>,
-    /// Nearly always the only one, and read without a lock.
+    site: Option<Site>,
+    /// Nearly always the only one, and read without a lock. It never has a moment.
     first: OnceLock<Box<Variant>>,
     others: Mutex<Vec<Arc<Variant>>>,
 }
@@ -89,6 +95,7 @@ pub struct Fragment {
 pub struct Variant {
     scope: Scope,
     shapes: Shapes,
+    moment: Option<Arc<Moment>>,
     pub form: Form,
 }
 
@@ -119,6 +126,10 @@ impl Variable {
 }
 
 impl Namespace {
+    pub fn new_site(&self) -> Option<Site> {
+        Some(Site { routine: self.identity?, number: self.sites.fetch_add(1, Ordering::Relaxed) })
+    }
+
     pub fn add(&mut self, variable: Variable) -> Slot {
         self.variables.push(variable);
         self.variables.len() - 1
@@ -164,22 +175,28 @@ impl Namespace {
 }
 
 impl Fragment {
-    pub fn new(node: NodeEnum, is_expression: bool, visible: Option<usize>) -> Fragment {
+    pub fn new(
+        node: NodeEnum,
+        is_expression: bool,
+        names: &Namespace,
+        visible: Option<usize>,
+    ) -> Fragment {
         Fragment {
             node: Box::new(node),
             is_expression,
             visible,
+            site: names.new_site(),
             first: OnceLock::new(),
             others: Mutex::default(),
         }
     }
 
-    pub fn expression(text: &str, visible: Option<usize>) -> Result<Fragment> {
-        Ok(Fragment::new(parse_one(text, Mode::Expression)?, true, visible))
+    pub fn expression(text: &str, names: &Namespace) -> Result<Fragment> {
+        Ok(Fragment::new(parse_one(text, Mode::Expression)?, true, names, names.visible))
     }
 
-    pub fn statement(text: &str, visible: Option<usize>) -> Result<Fragment> {
-        Ok(Fragment::new(parse_one(text, Mode::Statements)?, false, visible))
+    pub fn statement(text: &str, names: &Namespace, visible: Option<usize>) -> Result<Fragment> {
+        Ok(Fragment::new(parse_one(text, Mode::Statements)?, false, names, visible))
     }
 
     pub fn is_literal(&self) -> bool {
@@ -216,11 +233,24 @@ impl Fragment {
         names: &Namespace,
         frame: &mut [Value],
     ) -> Result<VariantRef<'_>> {
-        if let Some(known) = self.others.lock().iter().find(|variant| variant.fits(cx, frame)) {
+        let moments = &cx.session.moments;
+        let earlier = moments.first(cx, self.site);
+        let fits = |variant: &&Arc<Variant>| {
+            variant.fits(cx, frame)
+                && variant.moment.as_ref().is_none_or(|moment| match &earlier {
+                    Some(earlier) => moment == earlier,
+                    None => moment.is_present(&cx.env),
+                })
+        };
+        if let Some(known) = self.others.lock().iter().find(fits) {
+            moments.note_first(self.site, &known.moment);
             return Ok(VariantRef::Other(known.clone()));
         }
         let view = self.view(cx, names, frame);
-        let form = self.compile(cx, &view);
+        let form = match self.site {
+            Some(_) => cx.fixing_literals(earlier, Form::uses, || self.compile(cx, &view)),
+            None => self.compile(cx, &view).map(|form| (form, None)),
+        };
         let (shapes, outdated) = (view.shapes.into_inner(), view.outdated.into_inner());
         if !outdated.is_empty() {
             for slot in outdated {
@@ -229,15 +259,17 @@ impl Fragment {
             }
             return self.variant(cx, names, frame);
         }
-        let form = form?;
+        let (form, moment) = form?;
+        moments.note_first(self.site, &moment);
         match &form {
             Form::Scalar(scalar) => names.cache_share.add(&scalar.footprint),
             Form::Plan(plan) => names.cache_share.add(&plan.footprint),
             Form::Call(call) => names.cache_share.add(&call.footprint),
             Form::Utility => {}
         }
-        let variant = Box::new(Variant { scope: cx.scope(), shapes, form });
-        let Err(variant) = self.first.set(variant) else {
+        let variant = Box::new(Variant { scope: cx.scope(), shapes, moment, form });
+        let placed = if variant.moment.is_none() { self.first.set(variant) } else { Err(variant) };
+        let Err(variant) = placed else {
             return Ok(VariantRef::First(self.first.wait()));
         };
         let (variant, mut others) = (Arc::<Variant>::from(variant), self.others.lock());
@@ -313,6 +345,12 @@ fn lone_expression(node: &NodeEnum) -> Option<&Node> {
         _ => None,
     };
     target.val.as_deref().filter(|_| **select == bare && expands.is_none())
+}
+
+impl Form {
+    fn uses(&self) -> &[Oid] {
+        if let Form::Plan(plan) = self { &plan.uses } else { &[] }
+    }
 }
 
 impl Variant {

@@ -3,6 +3,7 @@
 
 use ledgerline_value::{SqlState, Type};
 
+use crate::moment::Site;
 use crate::routine::fragment::{Fragment, Namespace, Slot};
 use crate::session::Severity;
 
@@ -89,8 +90,8 @@ pub struct Target {
     pub field: Option<String>,
     /// Variables that hold the subscripts.
     pub subscripts: Vec<Slot>,
-    /// Whether its modifier says how a bare literal is read, as it does only for the `:=` statement.
-    pub reads_literals: bool,
+    /// Set only for the `:=` statement. That reads a bare literal once, and by the target's modifier.
+    pub reads_literals: Option<Site>,
 }
 
 pub struct Into {
@@ -153,7 +154,7 @@ pub enum Diagnostic {
 
 impl Target {
     pub fn whole(slot: Slot) -> Target {
-        Target { slot, field: None, subscripts: Vec::new(), reads_literals: false }
+        Target { slot, field: None, subscripts: Vec::new(), reads_literals: None }
     }
 }
 

@@ -214,7 +214,7 @@ impl Session {
             self.cx.refresh_catalog().await?;
         }
         let tree = tree.map(|(node, footprint)| (Arc::new(node), footprint));
-        Statement::compile(&self.cx, text, is_whole, tree, declared).map(Arc::new)
+        Statement::compile(&self.cx, text, is_whole, tree, declared, None).map(Arc::new)
     }
 
     /// What compiling a cached statement's text would give now.

@@ -290,6 +290,7 @@ impl Session {
                 session.settings.set_roles(session.login_role, role, false)?;
                 self.cx.apply_settings();
                 self.cx.exec.drawn = Default::default();
+                self.cx.session.moments.forget();
                 "DISCARD ALL"
             }
             DiscardMode::DiscardSequences => {
@@ -297,7 +298,10 @@ impl Session {
                 "DISCARD SEQUENCES"
             }
             DiscardMode::DiscardTemp => "DISCARD TEMP",
-            DiscardMode::DiscardPlans | DiscardMode::Undefined => "DISCARD PLANS",
+            DiscardMode::DiscardPlans | DiscardMode::Undefined => {
+                self.cx.session.moments.forget();
+                "DISCARD PLANS"
+            }
         })
     }
 

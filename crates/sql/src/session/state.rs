@@ -62,6 +62,7 @@ pub struct State {
     naming: u64,
     pub(super) prepared: FxHashMap<String, Prepared>,
     pub(super) portals: Portals,
+    pub(crate) moments: crate::moment::Moments,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     pub(crate) call_depth: usize,
@@ -118,6 +119,7 @@ impl State {
             notice_bytes: 0,
             in_transaction: false,
             has_queried: false,
+            moments: Default::default(),
             has_savepoint: false,
             has_fresh_unnamed: false,
             owed: Clearance::default(),

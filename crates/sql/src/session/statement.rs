@@ -13,6 +13,7 @@ use rustc_hash::FxBuildHasher;
 use super::Scope;
 use super::generations::Generations;
 use crate::catalog::{Oid, altered_concurrently};
+use crate::moment::Moment;
 use crate::parse::parse;
 use crate::routine::ProcedureCall;
 use crate::statement::compile_prepared;
@@ -37,6 +38,8 @@ pub struct Statement {
     pub(super) declared: Vec<Option<Type>>,
     pub param_types: Vec<Type>,
     scope: Scope,
+    /// Set if a literal depends on the time zone or the clock.
+    moment: Option<Arc<Moment>>,
     pub(super) kind: Kind,
 }
 
@@ -76,26 +79,35 @@ impl Statement {
         is_whole: bool,
         tree: Option<(Arc<NodeEnum>, Arc<Footprint>)>,
         declared: &[Option<Type>],
+        earlier: Option<Arc<Moment>>,
     ) -> Result<Statement> {
         let (node, node_footprint) = tree.unzip();
         let plan = |node| compile_prepared(cx, node, declared).map(Arc::new);
-        let kind = match node.as_deref() {
-            None => Kind::Empty,
-            Some(node) if Plan::accepts(node) => Kind::Plan(plan(node)?),
-            Some(NodeEnum::DeclareCursorStmt(cursor)) => Kind::Cursor(plan(inner(&cursor.query)?)?),
-            Some(NodeEnum::CallStmt(call)) => {
-                let call = ProcedureCall::compile(cx, call, declared, None)?;
-                let columns = match call.output_type() {
-                    Type::Composite(shape) => Some(
-                        shape.fields.iter().map(|field| column(&field.name, &field.ty)).collect(),
-                    ),
-                    _ => None,
-                };
-                Kind::Call(Arc::new(call), columns)
-            }
-            Some(NodeEnum::TransactionStmt(_)) => Kind::Control,
-            Some(_) => Kind::Utility,
-        };
+        let (kind, moment) = cx.fixing_literals(earlier, Kind::uses, || {
+            Ok(match node.as_deref() {
+                None => Kind::Empty,
+                Some(node) if Plan::accepts(node) => Kind::Plan(plan(node)?),
+                Some(NodeEnum::DeclareCursorStmt(cursor)) => {
+                    Kind::Cursor(plan(inner(&cursor.query)?)?)
+                }
+                Some(NodeEnum::CallStmt(call)) => {
+                    let call = ProcedureCall::compile(cx, call, declared, None)?;
+                    let columns = match call.output_type() {
+                        Type::Composite(shape) => Some(
+                            shape
+                                .fields
+                                .iter()
+                                .map(|field| column(&field.name, &field.ty))
+                                .collect(),
+                        ),
+                        _ => None,
+                    };
+                    Kind::Call(Arc::new(call), columns)
+                }
+                Some(NodeEnum::TransactionStmt(_)) => Kind::Control,
+                Some(_) => Kind::Utility,
+            })
+        })?;
         let param_types = kind.param_types(declared)?;
         let (declared, scope) = (declared.to_vec(), cx.scope());
         let (borrows, literals) = (None, Vec::new());
@@ -109,6 +121,7 @@ impl Statement {
             declared,
             param_types,
             scope,
+            moment,
             kind,
         })
     }
@@ -130,6 +143,7 @@ impl Statement {
             declared: self.declared.clone(),
             param_types: self.param_types.clone(),
             scope: self.scope,
+            moment: None,
             kind,
         }
     }
@@ -159,7 +173,7 @@ impl Statement {
         if let Some(cached) = cached.filter(|cached| cached.is_current(cx)) {
             return Ok(cached);
         }
-        let fresh = self.compile_with(cx, self.declared.iter().map(Option::as_ref))?;
+        let fresh = self.compile_with(cx, self.declared.iter().map(Option::as_ref), None)?;
         fresh.share();
         Ok(fresh)
     }
@@ -168,13 +182,16 @@ impl Statement {
     pub(super) fn recompile(&self, cx: &Context) -> Result<Arc<Statement>> {
         match self.compile_again(cx) {
             Ok(fresh) if fresh.param_types == self.param_types => Ok(fresh),
-            _ => self.compile_with(cx, self.param_types.iter().map(Some)),
+            _ => self.compile_with(cx, self.param_types.iter().map(Some), None),
         }
     }
 
-    /// The same, for a client that has been told the columns too.
+    /// The same, for a client that has been told the columns too. Its literals keep their values.
     pub(super) fn recompile_with_same_columns(&self, cx: &Context) -> Result<Arc<Statement>> {
-        let fresh = self.recompile(cx)?;
+        let fresh = match self.moment.clone() {
+            None => self.recompile(cx)?,
+            earlier => self.compile_with(cx, self.param_types.iter().map(Some), earlier)?,
+        };
         if !self.has_columns_of(&fresh) {
             bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
@@ -207,6 +224,7 @@ impl Statement {
         &self,
         cx: &Context,
         types: impl Iterator<Item = Option<&'a Type>>,
+        earlier: Option<Arc<Moment>>,
     ) -> Result<Arc<Statement>> {
         // An enum's labels and a row's fields are part of their types, and may have changed.
         let renewed = |ty: &Type| cx.catalog.renewed(ty).into_owned();
@@ -218,7 +236,8 @@ impl Statement {
             }
             None => self.node.clone().zip(self.node_footprint.clone()),
         };
-        Statement::compile(cx, self.text.clone(), self.is_whole, tree, &types).map(Arc::new)
+        Statement::compile(cx, self.text.clone(), self.is_whole, tree, &types, earlier)
+            .map(Arc::new)
     }
 
     /// `None` also for `SHOW`, `FETCH` and `EXECUTE`, whose columns the session knows.
@@ -239,6 +258,7 @@ impl Statement {
             && bytes <= MAX_CACHED_COMPILED_BYTES
             && self.text.len() <= MAX_CACHED_STATEMENT_BYTES
             && !names_the_present(&self.text)
+            && !self.moment.as_ref().is_some_and(|it| it.reads_clock())
         {
             self.footprints().for_each(Footprint::release);
             let (text, length) = (self.text.clone(), self.text.len());
@@ -261,6 +281,10 @@ impl Statement {
 }
 
 impl Kind {
+    fn uses(&self) -> &[Oid] {
+        if let Kind::Plan(plan) | Kind::Cursor(plan) = self { &plan.uses } else { &[] }
+    }
+
     pub(super) fn footprint(&self) -> Option<&Footprint> {
         match self {
             Kind::Plan(plan) | Kind::Cursor(plan) => Some(&plan.footprint),

@@ -123,7 +123,7 @@ impl<'a> Compiler<'a> {
     pub fn expression_and_text(&mut self, stops: &[&str]) -> Result<(Fragment, &'a str)> {
         match self.tokens.text_until(stops)? {
             "" => bail!(SYNTAX_ERROR, "missing expression at or near \"{}\"", self.tokens.peek(0)),
-            text => Ok((Fragment::expression(text, self.program.namespace.visible)?, text)),
+            text => Ok((Fragment::expression(text, &self.program.namespace)?, text)),
         }
     }
 
@@ -425,7 +425,11 @@ impl<'a> Compiler<'a> {
         let subject = self.tokens.text_until(&["when"])?;
         if !subject.is_empty() {
             // A record, because the subject's type is known only when it runs.
-            let query = Fragment::statement(&format!("SELECT ({subject}) AS value"), outer)?;
+            let query = Fragment::statement(
+                &format!("SELECT ({subject}) AS value"),
+                &self.program.namespace,
+                outer,
+            )?;
             let record = Variable::new(SUBJECT, Type::Record);
             let slot = self.program.namespace.declare("", SUBJECT, record);
             let (iteration, targets) = (self.new_iteration(), vec![Target::whole(slot)]);
@@ -441,7 +445,7 @@ impl<'a> Compiler<'a> {
                 test = format!("\"{SUBJECT}\".value IN ({test})");
             }
             self.statement = statement;
-            exits.push(self.arm(Fragment::expression(&test, self.program.namespace.visible)?)?);
+            exits.push(self.arm(Fragment::expression(&test, &self.program.namespace)?)?);
         }
         if self.tokens.take("else") {
             self.statements()?;

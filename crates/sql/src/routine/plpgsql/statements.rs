@@ -75,7 +75,8 @@ impl Compiler<'_> {
     }
 
     fn assignment(&mut self) -> Result<()> {
-        let mut target = Target { reads_literals: true, ..self.writable_target()? };
+        let mut target =
+            Target { reads_literals: self.program.namespace.new_site(), ..self.writable_target()? };
         let mut parts = Vec::new();
         while self.tokens.take("[") {
             let whole = &self.program.namespace.variables[target.slot].ty;
@@ -119,12 +120,13 @@ impl Compiler<'_> {
             }
             let (part, text) = part;
             let plain = format!("({text})");
-            let fits = part.is_lone_expression() && Fragment::expression(&plain, None).is_ok();
+            let fits = part.is_lone_expression()
+                && Fragment::expression(&plain, &self.program.namespace).is_ok();
             fields.push(if fits { plain } else { format!("(SELECT {text})") });
             targets.push(target);
             if targets.len() == count {
                 let text = format!("ROW({})", fields.join(", "));
-                let row = Fragment::expression(&text, self.program.namespace.visible)?;
+                let row = Fragment::expression(&text, &self.program.namespace)?;
                 self.emit(Op::AssignFields(std::mem::take(&mut targets), row));
             }
         }
@@ -132,7 +134,7 @@ impl Compiler<'_> {
     }
 
     fn fragment(&self, text: &str) -> Result<Fragment> {
-        Fragment::statement(text, self.program.namespace.visible)
+        Fragment::statement(text, &self.program.namespace, self.program.namespace.visible)
     }
 
     /// A statement, or `EXECUTE … [USING …]`.
@@ -399,7 +401,7 @@ impl Compiler<'_> {
         if !cursor.parameters.is_empty() {
             self.tokens.expect(")")?;
         }
-        let query = Query::Static(Fragment::statement(text, *visible)?);
+        let query = Query::Static(Fragment::statement(text, &self.program.namespace, *visible)?);
         self.emit_open(cursor, query);
         Ok(())
     }
