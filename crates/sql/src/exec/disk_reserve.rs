@@ -7,15 +7,22 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-/// A file looks at the disk each time that it has grown by this much. So small ones never do, and
-/// may use the reserve.
+/// A file is held against the reserve each time that it has grown by this much, so small ones may use it.
 const CHECK_EVERY_BYTES: u64 = 16 << 20;
 /// Large files leave a twentieth of the disk free, or this much if that is less.
 const MOST_RESERVE_BYTES: u64 = 4 << 30;
 const RESERVE_SHARE: u64 = 20;
+/// No file takes the last of the reserve, this fraction of it, since small ones may be many.
+const LAST_SHARE: u64 = 8;
 
-/// Fails with `StorageFull` if a large file would take the disk's reserve.
+/// Fails with `StorageFull` if the file would take more of the disk's reserve than it may.
 pub fn write_temporary(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    write_above(|size| reserve(size) / LAST_SHARE, file, bytes, offset)
+}
+
+/// `floor` is given the disk's size, and says what even the smallest file must leave free.
+fn write_above(floor: fn(u64) -> u64, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    check_disk(floor, file, bytes.len() as u64)?;
     write_leaving(reserve, file, bytes, offset)
 }
 
@@ -28,13 +35,18 @@ fn write_leaving(
 ) -> io::Result<()> {
     let length = bytes.len() as u64;
     if offset / CHECK_EVERY_BYTES != (offset + length) / CHECK_EVERY_BYTES {
-        let disk = rustix::fs::fstatvfs(file)?;
-        let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
-        if !leaves_reserve(reserve, size, free, length) {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        check_disk(reserve, file, length)?;
     }
     file.write_all_at(bytes, offset)
+}
+
+fn check_disk(reserve: fn(u64) -> u64, file: &File, wanted: u64) -> io::Result<()> {
+    let disk = rustix::fs::fstatvfs(file)?;
+    let (size, free) = (disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize);
+    match leaves_reserve(reserve, size, free, wanted) {
+        true => Ok(()),
+        false => Err(io::ErrorKind::StorageFull.into()),
+    }
 }
 
 fn reserve(size: u64) -> u64 {
@@ -59,6 +71,14 @@ mod tests {
         assert!(fits(2000, 110, 10) && !fits(2000, 109, 10));
         assert!(fits(1 << 40, 5 << 30, 10) && !fits(1 << 40, 4 << 30, 10));
         assert!(fits(0, 0, 10));
+    }
+
+    #[test]
+    fn even_a_small_file_leaves_the_last_of_the_disk() {
+        let file = temporary_file().unwrap();
+        let refusal = write_above(|size| size, &file, b"a", 0).unwrap_err();
+        assert_eq!(io_error(refusal).state, state::DISK_FULL);
+        write_above(|_| 0, &file, b"a", 0).unwrap();
     }
 
     #[test]
