@@ -89,8 +89,11 @@ class Documents(Churn):
         super().create()
         self.sql(f"CREATE TABLE {self.name}_files (id int PRIMARY KEY, digest text, body text)")
 
+    def length(self):
+        return 2 * self.random.randrange(1 << 20, 2 << 20)
+
     def change(self, rows, gen):
-        text, key = os.urandom(self.random.randrange(1 << 20, 2 << 20)).hex(), self.random.randrange(self.bulk.rows)
+        text, key = os.urandom(self.length() // 2).hex(), self.random.randrange(self.bulk.rows)
         self.verify_files()
         self.sql(f"INSERT INTO {self.name}_files VALUES ({gen % 2}, '{md5(text.encode()).hexdigest()}', '{text}')"
                  " ON CONFLICT (id) DO UPDATE SET digest = excluded.digest, body = excluded.body")
