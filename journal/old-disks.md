@@ -27,7 +27,7 @@ Three things make that sound.
 
 - **A restart must not launder doubt.** A rebooted machine writes a fresh mark for whatever disk it has. So the node only reports for how many boots the disk
   has been whole, and the holder believes it only if that span includes a boot which a writer had checked. The recorded mark keeps that boot's number.
-- **The disk may have run elsewhere,** or on this machine with no mark. Each start takes the next number from the metadata store, so that leaves a gap.
+- **The disk may have run elsewhere,** or on this machine with no mark. Each start is numbered through the metadata store, so that leaves a gap.
 - **The mark is never put back.** It is on a tmpfs, under a checksum that is seeded with the kernel's boot id and the folder's path. If it cannot be raised, the
   process ends before it replies. If it vanishes, the disk is merely doubtful.
 
@@ -41,15 +41,14 @@ The mark is written with `pwrite` and not through a mapping: that is one system 
 **The model** (`model/restarts.rs`) runs one disk on two machines through kills at each step, power cuts, swapped copies and restored metadata, with the shipped
 `LocalMark` and `Roster`. A disk that is taken for whole must have every frame that a commit rests on, and kills alone must cause no doubt. It broke
 the first design, in which the holder recorded a boot as checked once its machine had spoken for it: under old metadata the next boot could take the same
-number, and inherit that. Now each report is judged by what it says itself.
+number, and inherit that. Now each report is judged by what it says itself. The model then found that a reused number did harm without
+local marks too ([W1](bugs/W1-two-boots-with-one-number.md)).
 
 ## What still stands
 - **Three old disks on rebooted machines.** See below. Four cannot be noticed by any rule, except by local marks.
 - **A stay on another machine that old metadata forgets.** If the disk and the metadata both go back to before the move, and the first machine has stayed up, its mark fits and
   the gap is gone. That disk is believed, where it would have been doubtful without local marks. A node that saw the new address refuses the metadata (R13).
 - **A virtual machine that is put back with its memory** takes its mark back with it (V3). It is now believed even if its process then restarts.
-- **A boot's number that is used twice** (W1), which the model found, and which has nothing to do with local marks. Old metadata is put back under a running node. A writer
-  checks that boot, and before it has recorded so the node restarts on an old disk and takes the same number. A random number in each boot and in its marks would mend it.
 - **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), when every other copy of the later commits is gone too.
 - A kill in the instant between a node's registration and its first mark leaves a gap, and so a doubt.
 - After a rebuild, the wait for silent nodes whose accounts may be out of date still allows for one old disk among the others, not two.

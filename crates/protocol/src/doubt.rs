@@ -12,6 +12,10 @@ use crate::layout::READ_QUORUM;
 /// wait for an operator (`journal/old-disks.md`).
 pub const OLD_DISKS: usize = 2;
 
+/// Two boots that draw their numbers take the same one once in this many times. It is far below the
+/// distance between two values of [`crate::metadata::boots_before`].
+const BOOT_SPREAD: u64 = 1 << 20;
+
 /// The replies that a group needs, when `doubtful` of those that it has may be from old disks.
 pub fn replies_needed(doubtful: usize) -> usize {
     READ_QUORUM + doubtful.min(OLD_DISKS)
@@ -71,6 +75,17 @@ impl Message for LocalMark {
 }
 
 impl LocalMark {
+    /// The number for a new boot, when `highest` is the highest that the metadata and the disk know of.
+    ///
+    /// Both may be old copies, and a boot that took the number of a forgotten one would pass for checked
+    /// if that one was. So only a machine that remembers the last boot counts on from it.
+    pub fn next_boot(last: Option<Self>, highest: u64, random: u64) -> u64 {
+        match last {
+            Some(last) if last.boot >= highest => last.boot + 1,
+            _ => highest + 2 + random % BOOT_SPREAD,
+        }
+    }
+
     /// The first mark of `boot`, which has found the disk at `found`, and `last` in memory.
     pub fn at_start(last: Option<Self>, boot: u64, found: Reach) -> Self {
         let mut first = Self { boot, continuity: Continuity::default(), reach: found };

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::{Backoff, Disk, Host, Priority};
 use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
+use ledgerline_protocol::doubt::LocalMark;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
@@ -18,7 +19,7 @@ use crate::background::{flush, merge, predecessors, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
-use crate::local_mark::Keeper;
+use crate::local_mark::{Keeper, Remembered};
 use crate::namesake::Whereabouts;
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
@@ -193,15 +194,22 @@ impl Process {
             }
         }
         let here = condemned.as_ref().map(|it| it.0).filter(|id| self.moved.get() == Some(id));
+        let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
             None => self.format(cluster, NodeId(host.random()), here, volume.as_ref()).await?,
         };
-        let last_admitted = loaded.orders.admitted.number;
-        let boot = self.register(&key, identity.id, last_admitted, volume.as_ref()).await?;
+        let remembered = Remembered::read(&**disk, &identity);
+        let (last_admitted, last_here) = (loaded.orders.admitted.number, remembered.last);
+        // A number tells the disk's frames and marks from those of its other boots (R9).
+        let number = |highest: u64| match is_new {
+            true => highest + 1,
+            false => LocalMark::next_boot(last_here, highest.max(last_admitted), host.random()),
+        };
+        let boot = self.register(&key, identity.id, number, volume.as_ref()).await?;
         // At once: a boot that dies before it has left a mark makes the next one doubtful.
         let found = loaded.orders.reach(loaded.replayed.ring.position());
-        let local_mark = Keeper::new(&**disk, &identity, boot, found);
+        let local_mark = Keeper::new(remembered, boot, found);
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
@@ -332,13 +340,12 @@ impl Process {
         }
     }
 
-    /// Returns the number of this boot. It is above the disk's `last_admitted`, even if the metadata
-    /// is an old copy, since a number tells the disk's frames from those of its other boots (R9).
+    /// Returns the number of this boot, which `number` makes from the highest that the metadata knows.
     async fn register(
         &self,
         key: &str,
         id: NodeId,
-        last_admitted: u64,
+        number: impl Fn(u64) -> u64 + Sync,
         volume: Option<&VolumeState>,
     ) -> Result<u64, StartError> {
         // A registration that the writer put back may have missed the last start.
@@ -347,7 +354,7 @@ impl Process {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
             Some(Registration {
-                boot: old.boot.max(marked_boot).max(last_admitted) + 1,
+                boot: number(old.boot.max(marked_boot)),
                 lost_commits: old.unacknowledged_loss(),
                 condemned: old.condemned,
                 draining: old.draining,

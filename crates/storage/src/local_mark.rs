@@ -12,17 +12,28 @@ pub struct Keeper {
     mark: LocalMark,
 }
 
-impl Keeper {
-    /// `found` is what the disk holds at the start of this boot.
-    pub fn new(disk: &dyn Disk, identity: &Identity, boot: u64, found: Reach) -> Self {
+/// What the last boot on this machine left, before this one has its number.
+pub struct Remembered {
+    memo: Option<Box<dyn Memo>>,
+    pub last: Option<LocalMark>,
+}
+
+impl Remembered {
+    pub fn read(disk: &dyn Disk, identity: &Identity) -> Self {
         let name = format!("{:016x}-{:016x}", identity.cluster, identity.id.0);
-        let warn = |error: &_| {
-            tracing::warn!(
-                "recovery will doubt this disk after any restart: no local mark: {error}"
-            );
-        };
         let memo = disk.memo(&name).inspect_err(warn).ok();
         let last = memo.as_ref().and_then(|memo| codec::decode(&memo.read()?).ok());
+        Self { memo, last }
+    }
+}
+
+fn warn(error: &std::io::Error) {
+    tracing::warn!("recovery will doubt this disk after any restart: no local mark: {error}");
+}
+
+impl Keeper {
+    /// `found` is what the disk holds at the start of this boot.
+    pub fn new(Remembered { memo, last }: Remembered, boot: u64, found: Reach) -> Self {
         let mark = LocalMark::at_start(last, boot, found);
         if mark.continuity == (Continuity { boots: 0, began_old: true }) {
             tracing::warn!(

@@ -22,16 +22,8 @@ const SAFE: &str = "a whole disk has all that it owes";
 #[derive(Clone, Copy)]
 struct Scope {
     machines: usize,
-    restores: Restores,
+    old_metadata: bool,
     starts: u8,
-}
-
-/// When an old copy of the metadata may be put back.
-#[derive(Clone, Copy, PartialEq)]
-enum Restores {
-    Never,
-    WhileTheNodeIsDown,
-    AtAnyTime,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -102,10 +94,13 @@ impl Disk {
 }
 
 impl World {
-    fn register(&mut self) -> Option<u64> {
+    fn register(&mut self, machine: usize) -> Option<u64> {
         self.starts_left = self.starts_left.checked_sub(1).filter(|_| self.process.is_none())?;
         let Metadata { boot, mark } = &mut self.metadata;
-        *boot = (*boot).max(mark.boot).max(self.disk.admitted.number) + 1;
+        let highest = (*boot).max(mark.boot).max(self.disk.admitted.number);
+        // No two draws are alike, and a later one may be the higher or the lower.
+        let random = [100, 10, 1000][usize::from(self.starts_left)];
+        *boot = LocalMark::next_boot(self.memories[machine], highest, random);
         Some(*boot)
     }
 
@@ -132,14 +127,14 @@ impl World {
         self.trust = None;
         match step {
             Step::Start { machine } => {
-                let (number, found) = (self.register()?, self.disk.reach());
+                let (number, found) = (self.register(machine)?, self.disk.reach());
                 let mark = LocalMark::at_start(self.memories[machine], number, found);
                 let boot = Boot { number, position: found.position, author: found.author };
                 self.memories[machine] = Some(mark);
                 self.process = Some(Process { machine, boot, mark, admitted: false });
                 self.only_killed &= machine == 0;
             }
-            Step::DieAfterRegistering => self.only_killed = self.register().map(|_| false)?,
+            Step::DieAfterRegistering => self.only_killed = self.register(0).map(|_| false)?,
             Step::Kill => self.process = None,
             Step::CutPower { machine } => {
                 self.process = self.process.filter(|it| it.machine != machine);
@@ -207,16 +202,14 @@ impl Model for Scope {
         }]
     }
 
-    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+    fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend([DieAfterRegistering, Kill, Sync, RaiseMark, Reply, CopyDisk, SwapDisks]);
         steps.extend([Record, Claim, Cut]);
         steps.extend(
             (0..self.machines).flat_map(|machine| [Start { machine }, CutPower { machine }]),
         );
-        steps.extend((self.restores != Restores::Never).then_some(CopyMetadata));
-        let is_down = self.restores == Restores::WhileTheNodeIsDown && world.process.is_none();
-        steps.extend((is_down || self.restores == Restores::AtAnyTime).then_some(RestoreMetadata));
+        steps.extend([CopyMetadata, RestoreMetadata].into_iter().filter(|_| self.old_metadata));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -251,30 +244,23 @@ fn check(scope: Scope) {
 
 #[test]
 fn a_disk_that_is_taken_for_whole_is_so_wherever_it_has_run() {
-    check(Scope { machines: 2, restores: Restores::Never, starts: 3 });
+    check(Scope { machines: 2, old_metadata: false, starts: 3 });
 }
 
 #[test]
 fn a_disk_that_is_taken_for_whole_is_so_under_old_metadata() {
-    check(Scope { machines: 1, restores: Restores::WhileTheNodeIsDown, starts: 2 });
+    check(Scope { machines: 1, old_metadata: true, starts: 2 });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_disk_that_is_taken_for_whole_is_so_under_old_metadata_through_three_starts() {
-    check(Scope { machines: 1, restores: Restores::WhileTheNodeIsDown, starts: 3 });
+    check(Scope { machines: 1, old_metadata: true, starts: 3 });
 }
 
 /// A known limit: with the disk and the metadata both put back, nothing shows the stay elsewhere.
 #[test]
 #[should_panic(expected = "a whole disk has all that it owes")]
 fn a_disk_that_is_taken_for_whole_is_so_after_a_move_that_old_metadata_forgets() {
-    check(Scope { machines: 2, restores: Restores::WhileTheNodeIsDown, starts: 2 });
-}
-
-/// A known limit (W1), with local marks or without: the next boot takes the running one's number.
-#[test]
-#[should_panic(expected = "a whole disk has all that it owes")]
-fn a_disk_that_is_taken_for_whole_is_so_if_the_metadata_is_put_back_under_a_running_node() {
-    check(Scope { machines: 1, restores: Restores::AtAnyTime, starts: 2 });
+    check(Scope { machines: 2, old_metadata: true, starts: 2 });
 }
