@@ -44,8 +44,23 @@ the first design, in which the holder recorded a boot as checked once its machin
 number, and inherit that. Now each report is judged by what it says itself. The model then found that a reused number did harm without
 local marks too ([W1](bugs/W1-two-boots-with-one-number.md)).
 
+## Three old disks: tried, and undone
+We built *k* = 3 too, and ran the outside check on both builds with `LEDGERLINE_MEMORY_DIR=none`, so that every restart looked like a reboot. Each scenario ran once, with seed 1, on six storage nodes.
+
+| Scenario | 3 + min(*d*, 2) | 3 + min(*d*, 3) |
+|---|---|---|
+| `restart-all`, `power-cut`, `old-metadata` | Pass | Pass |
+| `old-metadata-three` | **Loses 2,269 transfers.** It passes with local marks. | Passes |
+| `power-cut-dead-disk`, where nothing is put back | Passes: writes resume in 4.4 and 4.9 s | **Waits for `vouch`** |
+| `old-disk`, where one disk is condemned by its mark | Passes | **Waits for `vouch`** |
+
+The last two cannot be mended under *k* = 3. Take a power cut in which one disk dies. Now take a commit that reached that disk and three others just before the cut, and put those
+three back. Recovery reads the same bytes from five disks and from the metadata in both, and no machine remembers anything. So a rule that keeps the commit in the second
+waits for ever in the first. A seal cannot help, as a power cut gives no notice. Only a write for each commit to something that can be neither put back nor lost would tell them apart. A power cut that
+kills a disk is an ordinary fault, so *k* stays 2.
+
 ## What still stands
-- **Three old disks on rebooted machines.** See below. Four cannot be noticed by any rule, except by local marks.
+- **Three old disks on rebooted machines,** as above. Four cannot be noticed by any rule, except by local marks.
 - **A stay on another machine that old metadata forgets.** If the disk and the metadata both go back to before the move, and the first machine has stayed up, its mark fits and
   the gap is gone. That disk is believed, where it would have been doubtful without local marks. A node that saw the new address refuses the metadata (R13).
 - **A virtual machine that is put back with its memory** takes its mark back with it (V3). It is now believed even if its process then restarts.
