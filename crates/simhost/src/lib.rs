@@ -27,7 +27,7 @@ mod sim;
 
 pub use disk::{DiskConditions, DiskImage, Drive, FailedSync};
 pub use machine::{Machine, MachineId, Process};
-pub use net::{Envelope, Fate, Net, NetConditions, NetCosts};
+pub use net::{Envelope, Fate, Net, NetConditions, NetCosts, Tampering};
 pub use processor::Processor;
 pub use rng::Rng;
 pub use sim::{Scheduling, Sim};

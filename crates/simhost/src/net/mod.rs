@@ -2,6 +2,7 @@
 
 mod costs;
 mod port;
+mod tamper;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +19,8 @@ use self::costs::Billing;
 pub use self::costs::NetCosts;
 use self::port::Packet;
 pub(crate) use self::port::Port;
+use self::tamper::Tamperers;
+pub use self::tamper::Tampering;
 use crate::executor::Executor;
 use crate::{MachineId, Rng};
 
@@ -76,6 +79,7 @@ struct Shared {
     executor: Arc<Executor>,
     state: Mutex<State>,
     filter: Mutex<Option<Filter>>,
+    tamperers: Mutex<Tamperers>,
     messages: AtomicU64,
     billing: Mutex<Billing>,
 }
@@ -107,7 +111,8 @@ impl Net {
             held: Vec::new(),
         };
         let (state, filter, messages) = (Mutex::new(state), Mutex::new(None), AtomicU64::new(0));
-        Self(Arc::new(Shared { executor, state, filter, messages, billing: Mutex::default() }))
+        let (tamperers, billing) = Default::default();
+        Self(Arc::new(Shared { executor, state, filter, tamperers, messages, billing }))
     }
 
     pub fn conditions(&self) -> NetConditions {
@@ -196,6 +201,7 @@ impl Net {
 
     fn transmit(&self, packet: Packet) {
         self.0.messages.fetch_add(1, Relaxed);
+        let Some(packet) = self.0.tamperers.lock().apply(packet) else { return };
         self.0.executor.add_to_fingerprint(crc32c::crc32c(&packet.message).into());
         let fate = self.0.filter.lock().as_mut().map(|filter| filter(&packet.envelope()));
         let state = &mut *self.0.state.lock();
