@@ -15,7 +15,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use tokio::sync::oneshot;
 
-use crate::background::{flush, merge, predecessors, room, scrub};
+use crate::background::{flush, merge, predecessors, registration, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
@@ -112,6 +112,10 @@ impl Process {
         ready.send(Ok(())).ok();
         loop {
             spawn_tasks(&store, &self.meta);
+            let first = self.first_registration(store.identity.id, None);
+            let own = Registration { boot: node.boot_number(), ..first };
+            let watch = registration::run(store.clone(), self.meta.clone(), own);
+            store.spawn("registration", Priority::Background, watch);
             let ending = node.run().await;
             door.lead_to(None);
             store.stop().await;

@@ -1,6 +1,7 @@
 //! Where messages come in. This runs on the network's task, so it only sorts them into queues.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use ledgerline_host::{Inbox, Link};
@@ -44,6 +45,7 @@ impl Door {
         let Some(request) = store.bad_frames.check(codec::decode::<Request>(message)) else {
             return;
         };
+        store.was_called.store(true, Relaxed);
         match request.body {
             Ask::Relay(branches) if depth < MAX_RELAY_DEPTH => {
                 let sender = (store.identity.id, store.view());

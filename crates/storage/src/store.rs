@@ -106,6 +106,10 @@ pub struct Store {
     /// Of copies that commits waited for, and of all writes to layer files.
     pub urgent_copies: Throughput,
     pub layer_writes: Throughput,
+    /// A holder has given this boot an assignment.
+    pub is_admitted: AtomicBool,
+    /// Set by every request that arrives, for whichever disk.
+    pub was_called: AtomicBool,
     /// `None` until the disk's free space is known.
     pub room: Mutex<Option<Look>>,
     pub journal_file_bytes: AtomicU64,
@@ -168,6 +172,8 @@ impl Store {
             copied_bytes: AtomicU64::new(0),
             urgent_copies: Throughput::default(),
             layer_writes: Throughput::default(),
+            is_admitted: AtomicBool::new(false),
+            was_called: AtomicBool::new(false),
             room: Mutex::default(),
             journal_file_bytes: AtomicU64::new(0),
             merge_claims: Claims::default(),

@@ -459,3 +459,41 @@ fn a_replica_that_takes_over_records_no_cut_below_what_it_has_shown() {
         },
     );
 }
+
+#[test]
+fn a_node_whose_start_the_store_has_forgotten_registers_again() {
+    for (is_wiped, has_moved) in [(true, false), (false, true), (false, false)] {
+        play(six_nodes, async |stage| {
+            let (meta, node) = (stage.named("meta"), stage.named("a1"));
+            let old_image = meta.drive().image();
+            for _ in 0..3 {
+                stage.boot(&node);
+                stage.wait(2 * SECOND).await;
+            }
+            let earlier = registration(stage, &node).await.boot;
+            meta.power_off();
+            let current_image = meta.drive().image();
+            meta.drive().restore(&old_image);
+            let databases = stage.of_kind(Kind::Database);
+            let silence = stage.sim.net().tamper(meta.id(), move |it| {
+                let is_theirs = databases.iter().any(|node| node.id() == it.from);
+                (!is_theirs).then(|| it.message.clone())
+            });
+            if is_wiped {
+                stage.wipe(std::slice::from_ref(&node));
+            }
+            if has_moved {
+                node.change_address();
+            }
+            stage.restart(&[meta.clone(), node.clone()]);
+            stage.wait(2 * SECOND).await;
+
+            meta.power_off();
+            meta.drive().restore(&current_image);
+            drop(silence);
+            stage.heal_and_audit().await;
+            stage.wait(40 * SECOND).await;
+            assert!(registration(stage, &node).await.boot > earlier, "`vouch` would name it");
+        });
+    }
+}

@@ -6,6 +6,7 @@ mod fold;
 pub mod merge;
 mod plan;
 pub mod predecessors;
+pub mod registration;
 mod repack;
 pub mod room;
 pub mod scrub;

@@ -48,6 +48,8 @@ pub enum Ending {
     /// By a message's history, the volume has gone on without some of the disk's durable log (R13).
     /// The next boot checks that against the metadata store.
     Contradicted(LostCommits),
+    /// The metadata store has forgotten this boot.
+    Unregistered,
 }
 
 pub enum Event {
@@ -65,6 +67,7 @@ pub enum Event {
         outcome: Result<(), CopyError>,
     },
     Damaged(GroupId),
+    Unregistered,
 }
 
 pub struct Node {
@@ -144,6 +147,10 @@ impl Node {
         }
     }
 
+    pub fn boot_number(&self) -> u64 {
+        self.boot.number
+    }
+
     pub async fn run(mut self) -> Ending {
         let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
         loop {
@@ -184,6 +191,7 @@ impl Node {
                 self.holes.copied(group, source, outcome);
             }
             Event::Damaged(group) => self.holes.damaged(group),
+            Event::Unregistered => self.ending = Some(Ending::Unregistered),
         }
     }
 

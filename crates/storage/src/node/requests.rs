@@ -268,6 +268,7 @@ impl Node {
         self.intake.follow_segments();
         self.holes.assign(&assign);
         self.admitted = true;
+        self.store.is_admitted.store(true, Relaxed);
     }
 
     fn catch_up(&mut self, catch_up: CatchUp) {

@@ -1,0 +1,42 @@
+//! Noticing that the metadata store has forgotten this boot, as when an old copy of it is put back.
+//!
+//! The holder may then call for the node's former disk or address, and `vouch` names the wrong boot.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_host::jitter;
+use ledgerline_meta as meta;
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
+
+use crate::node::Event;
+use crate::store::Store;
+
+/// A thousand nodes then make some fifty reads a second.
+const LOOK_EVERY: Duration = Duration::from_secs(20);
+
+/// `own` has this boot's disk, addresses and number.
+pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registration) {
+    let key = format!("{STORAGE_PREFIX}{}", store.identity.name);
+    loop {
+        store.host.sleep(jitter(LOOK_EVERY, store.host.random())).await;
+        // If nothing arrives, the address may have passed to the machine that has replaced this one.
+        let is_spurned = store.was_called.swap(false, Relaxed) && !store.is_admitted.load(Relaxed);
+        let Ok(Some(stored)) = meta::read::<Registration>(&*meta, &key).await else { continue };
+        let entry = stored.value;
+        if entry.boot < own.boot {
+            // Boots only rise under a name, so this takes nothing from a namesake (R16).
+            tracing::warn!("the metadata store has forgotten this node's start; registering again");
+            let Registration { condemned, draining, lost_commits, .. } = entry;
+            let entry = Registration { condemned, draining, lost_commits, ..own.clone() };
+            _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;
+        } else if is_spurned
+            && entry.address == own.address
+            && (entry.id, entry.boot) != (own.id, own.boot)
+        {
+            tracing::warn!("this node drew its boot's number from old metadata; starting again");
+            return store.events.push(Event::Unregistered);
+        }
+    }
+}
