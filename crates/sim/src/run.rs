@@ -122,7 +122,8 @@ async fn phases(chaos: &Chaos) {
     }
     world.demand_all_data().await;
     let findings = world.counter("old_metadata_findings");
-    ensure!(findings == 0, NoFalseAlarm, "database nodes took the metadata for an old copy");
+    let is_true = world.referee().metadata_is_old;
+    ensure!(findings == 0 || is_true, NoFalseAlarm, "database nodes took the metadata for an old copy");
 }
 
 /// Cuts single links of all database nodes but one, to storage and to each other, for as long as it
@@ -212,9 +213,10 @@ pub(crate) fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
 }
 
 /// When recovery says that it needs an operator's word (R9), gives it for the disks that have
-/// truly lost nothing. Never returns.
+/// truly lost nothing. Some operators do not wait for the faults to end. Never returns.
 pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
+    let is_eager = world.sim.rng().chance(0.3);
     let is_asked = || {
         let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
         blockage.is_some_and(|blockage| {
@@ -223,12 +225,15 @@ pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     };
     loop {
         let was_asked = is_asked();
-        world.sim.sleep(OPERATOR_DELAY).await;
-        if was_asked && is_asked() && chaos.is_over() {
+        let is_hasty = is_eager && !chaos.is_over();
+        world.sim.sleep(if is_hasty { OPERATOR_DELAY / 10 } else { OPERATOR_DELAY }).await;
+        if was_asked && is_asked() && (is_eager || chaos.is_over()) {
             world.events.count("an operator vouched for disks");
             for node in world.of_kind(Kind::Storage) {
                 if !chaos.harm.borrow().is_harmed(world, &node) {
+                    chaos.harm.borrow_mut().vouching_for = Some(node.clone());
                     _ = admin::vouch(&*world.bystander, node.name()).await;
+                    chaos.harm.borrow_mut().vouching_for = None;
                 }
             }
         }

@@ -87,7 +87,7 @@ pub async fn roll_back(mut strike: Strike<'_>) {
         };
         let disks = referee.disks_of(node.name());
         if disks.iter().all(|disk| lacks_mark(disk) == Some(true)) {
-            Loss::Evident
+            Loss::Marked
         } else {
             Loss::Stealthy
         }
@@ -148,10 +148,6 @@ fn put_in(node: &Node, image: &DiskImage) {
 }
 
 impl Strike<'_> {
-    fn may_harm(&self, nodes: &[Node], loss: Loss) -> bool {
-        self.chaos.harm.borrow_mut().allow(self.world, nodes, loss)
-    }
-
     async fn replace_disks(&mut self, nodes: &[Node], image: &DiskImage, loss: Loss) {
         if self.may_harm(nodes, loss) {
             self.take_down(nodes, |node| put_in(node, image)).await;

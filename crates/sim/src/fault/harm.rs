@@ -1,5 +1,5 @@
 //! Keeps the destruction of data within what is promised: a zone and one more node (P1), of which
-//! only one disk is rolled back by less than its mark's age (the stated limit of R9). A harmed disk
+//! only two disks are rolled back by less than their marks' age (the stated limit of R9). A harmed disk
 //! stops counting once it holds no segment and its node has started on another: until then it could
 //! be given new segments.
 
@@ -11,31 +11,53 @@ use crate::cluster::{Node, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
-    /// The node, or anyone who knows its mark, can tell.
+    /// The node can tell.
     Evident,
+    /// Anyone who knows its mark can tell.
+    Marked,
     /// It may look like a disk that never had the data.
     Stealthy,
+    /// It may not even look restarted, so nothing but its mark can tell.
+    Unbooted,
 }
 
+const MOST_STEALTHY: usize = 1;
+
 #[derive(Default)]
-pub struct Harm(Vec<(Node, NodeId, Loss)>);
+pub struct Harm {
+    done: Vec<(Node, NodeId, Loss)>,
+    /// Old metadata has been put back, so no mark can be relied on.
+    marks_are_old: bool,
+    /// The node whose disk an operator is declaring sound, which must stay true until that has landed.
+    pub vouching_for: Option<Node>,
+}
 
 impl Harm {
     /// Records the harm and returns true, if the promises allow it.
     pub fn allow(&mut self, world: &World, nodes: &[Node], loss: Loss) -> bool {
-        let unrepaired = self.unrepaired(world);
-        let stealthy_elsewhere =
-            unrepaired.iter().any(|(node, loss)| *loss == Loss::Stealthy && !nodes.contains(node));
-        if !self.tolerates(world, nodes) || loss == Loss::Stealthy && stealthy_elsewhere {
+        let mut all = self.unrepaired(world);
+        all.extend(nodes.iter().map(|node| (node.clone(), loss)));
+        if !self.tolerates(world, nodes)
+            || !can_be_noticed(&all, self.marks_are_old)
+            || self.vouching_for.as_ref().is_some_and(|node| nodes.contains(node))
+        {
             return false;
         }
         let referee = world.referee();
         for node in nodes {
-            self.0.extend(
+            self.done.extend(
                 referee.disks_of(node.name()).iter().map(|&disk| (node.clone(), disk, loss)),
             );
         }
         true
+    }
+
+    /// The same for an old copy of the metadata.
+    pub fn allow_old_marks(&mut self, world: &World) -> bool {
+        let is_allowed = can_be_noticed(&self.unrepaired(world), true);
+        self.marks_are_old |= is_allowed;
+        world.referee().metadata_is_old |= is_allowed;
+        is_allowed
     }
 
     /// Whether `nodes` and those already harmed are within a zone and a node.
@@ -55,9 +77,20 @@ impl Harm {
         let seats = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
         let seated: BTreeSet<NodeId> =
             seats.flat_map(|seat| seat.segments()).map(|segment| segment.node).collect();
-        let harmed = self.0.iter().filter(|(node, disk, _)| {
+        let harmed = self.done.iter().filter(|(node, disk, _)| {
             seated.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
         });
         harmed.map(|(node, _, loss)| (node.clone(), *loss)).collect()
     }
+}
+
+fn can_be_noticed(harm: &[(Node, Loss)], marks_are_old: bool) -> bool {
+    let is_stealthy = |loss| match loss {
+        Loss::Evident => false,
+        Loss::Marked => marks_are_old,
+        Loss::Stealthy | Loss::Unbooted => true,
+    };
+    let stealthy = harm.iter().filter(|(_, loss)| is_stealthy(*loss)).map(|(node, _)| node.id());
+    let needs_marks = harm.iter().any(|(_, loss)| *loss == Loss::Unbooted);
+    BTreeSet::from_iter(stealthy).len() <= MOST_STEALTHY && !(needs_marks && marks_are_old)
 }

@@ -3,8 +3,10 @@
 
 mod disk;
 mod harm;
+mod lost_life;
 mod network;
 mod operator;
+mod past;
 mod process;
 
 use std::cell::{Cell, RefCell};
@@ -17,6 +19,7 @@ use ledgerline_simhost::{MachineId, Rng};
 use tracing::Level;
 
 pub use self::harm::Harm;
+use self::harm::Loss;
 use crate::cluster::{Kind, Node, World};
 use crate::events::Moment;
 
@@ -83,12 +86,23 @@ const FAULTS: &[(&str, Fault)] = &faults![
     operator::move_node,
 ];
 
+/// Each has many steps that must all come off, so some seeds are given over to them.
+const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
+    past::put_back_disks,
+    past::put_back_machine,
+    past::run_on_a_copy,
+    past::put_back_metadata,
+];
+const PAST_CHANCE: f64 = 0.25;
+
 /// What lasts from one fault to the next.
 pub struct Chaos {
     pub world: Arc<World>,
     pub harm: RefCell<Harm>,
     /// For each machine that is kept down, by how many faults.
     kept_down: RefCell<BTreeMap<MachineId, u32>>,
+    /// An old copy of the metadata stands in for the current one.
+    store_is_swapped: Cell<bool>,
     over: Cell<bool>,
 }
 
@@ -111,6 +125,7 @@ impl Chaos {
             world: world.clone(),
             harm: RefCell::default(),
             kept_down: RefCell::default(),
+            store_is_swapped: Cell::new(false),
             over: Cell::new(false),
         }
     }
@@ -122,10 +137,16 @@ impl Chaos {
     pub async fn rage(&self) {
         let sim = &self.world.sim;
         let (mut rng, end) = (sim.rng(), sim.now() + self.world.plan.chaos);
-        let mut faults = FAULTS.to_vec();
+        let mut faults = [FAULTS, FAULTS_OF_THE_PAST].concat();
         rng.shuffle(&mut faults);
-        faults.truncate(*rng.pick(&[2, 3, 5, 8, FAULTS.len()]));
-        let lanes = 1 + rng.below(4);
+        let lanes = if rng.chance(PAST_CHANCE) {
+            faults.truncate(rng.below(3));
+            faults.extend([(); 2].map(|()| *rng.pick(FAULTS_OF_THE_PAST)));
+            *rng.pick(&[1, 1, 2])
+        } else {
+            faults.truncate(*rng.pick(&[2, 3, 5, 8, faults.len()]));
+            1 + rng.below(4)
+        };
         join_all((0..lanes).map(|_| self.lane(&faults, rng.fork(), end))).await;
         self.over.set(true);
     }
@@ -211,6 +232,10 @@ impl Strike<'_> {
     fn announce(&self, target: impl std::fmt::Debug) {
         self.world.events.count(&format!("fault: {}", self.name));
         self.world.events.show(Level::WARN, format_args!("FAULT {} {target:?}", self.name));
+    }
+
+    fn may_harm(&self, nodes: &[Node], loss: Loss) -> bool {
+        self.chaos.harm.borrow_mut().allow(self.world, nodes, loss)
     }
 
     /// Lets the fault last.

@@ -34,7 +34,7 @@ pub struct WatchedStore {
 impl WatchedStore {
     fn note_stored(&self, key: &str, version: Version, value: &[u8]) {
         let mut referee = self.world.referee();
-        if key == VOLUME_KEY && referee.is_news(version) {
+        if key == VOLUME_KEY && referee.may_be_news(version) {
             referee.handle_recorded(
                 version,
                 codec::decode_metadata(value).expect("the product wrote it"),

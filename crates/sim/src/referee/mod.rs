@@ -14,6 +14,7 @@ use std::time::Duration;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Version;
 use ledgerline_protocol::metadata::{Registration, VolumeState};
+use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::{Layout, NodeId};
 use ledgerline_simhost::{MachineId, Process};
 
@@ -31,6 +32,8 @@ pub struct Referee {
     /// It has put back old disks too, and commits were lost.
     commits_are_lost: bool,
     recorded: Option<(Version, Arc<VolumeState>)>,
+    /// The store has gone back to an old copy, and counts its versions again.
+    versions_repeat: bool,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
@@ -61,6 +64,20 @@ impl Referee {
     pub fn forget_metadata(&mut self) {
         (self.recorded, self.proposed) = (None, Vec::new());
         self.metadata_is_old = true;
+    }
+
+    /// Whether the store is at `revision`, with no write on its way that would move it on.
+    pub fn is_surely_at(&self, revision: Revision) -> bool {
+        let mut possible = self.recorded().into_iter().chain(&self.proposed);
+        possible.all(|state| Revision::of(state) == revision)
+    }
+
+    /// For an old copy of the store that is at the same revision.
+    pub fn forget_versions(&mut self) {
+        self.versions_repeat = true;
+        if let Some((version, _)) = &mut self.recorded {
+            *version = Version(0);
+        }
     }
 
     /// For old copies of the metadata and of enough disks that the next cut will be `kept`.
@@ -128,11 +145,18 @@ impl Referee {
         }
     }
 
-    fn is_news(&self, version: Version) -> bool {
-        self.recorded.as_ref().is_none_or(|(known, _)| version > *known)
+    fn may_be_news(&self, version: Version) -> bool {
+        self.versions_repeat || self.recorded.as_ref().is_none_or(|(known, _)| version > *known)
     }
 
     fn handle_recorded(&mut self, version: Version, state: VolumeState) {
+        if let Some((known_version, known)) = self.recorded.as_ref().filter(|_| self.versions_repeat)
+        {
+            let (known, found) = (Revision::of(known), Revision::of(&state));
+            if known.join(found) == known && (found != known || version <= *known_version) {
+                return;
+            }
+        }
         self.log.handle_history(&state.history);
         self.recorded = Some((version, Arc::new(state)));
         self.proposed.clear();
