@@ -105,6 +105,7 @@ impl Cluster {
         let bystander = Node::new(sim.machine("operator"), Kind::Bystander, 0);
         let process = bystander.start();
         let host = process.host();
+        sim.spare_from_stalls(bystander.id());
         let world = Arc::new(World {
             events: Events::listen(&sim, shown),
             workloads: Workloads::draw(&mut sim.rng()),

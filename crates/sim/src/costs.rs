@@ -1,4 +1,4 @@
-//! Gives the control plane's work a price, for scripts about overload. Elsewhere work takes no time.
+//! Gives the control plane's work a price, for some seeds and for scripts about overload. Elsewhere work takes no time.
 
 use std::sync::Arc;
 use std::time::Duration;

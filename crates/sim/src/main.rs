@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read};
-use std::ops::Range;
 use std::process::{Command, ExitCode, Stdio};
+use std::slice::Chunks;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Parser, ValueEnum};
+use ledgerline_sim::plan::{HUGE_EVERY, LARGE_EVERY};
 use ledgerline_sim::{Outcome, run_seed};
 use parking_lot::Mutex;
 use tracing::Level;
@@ -18,7 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Seeds run in child processes, so that a hang or an abort is one seed's failure. Each child takes
 /// this many, which also bounds what a leak can cost.
-const SEEDS_PER_CHILD: u64 = 20;
+const SEEDS_PER_CHILD: usize = 20;
 /// A seed that computes for this long is taken to be in an endless loop.
 const HANG: Duration = Duration::from_secs(600);
 const PROGRESS_EVERY: u64 = 2000;
@@ -31,7 +32,10 @@ enum Cli {
         #[arg(long, default_value_t = 0)]
         first: u64,
         #[arg(long, default_value_t = 1000)]
-        seeds: u64,
+        seeds: usize,
+        /// Takes only seeds of this size, from `first` on.
+        #[arg(long)]
+        only: Option<Size>,
         /// Defaults to the number of cores.
         #[arg(long)]
         jobs: Option<usize>,
@@ -51,7 +55,15 @@ enum Cli {
     },
     /// Prints each seed's outcome as a line of JSON, and dies at the first that fails.
     #[command(hide = true)]
-    Child { first: u64, end: u64 },
+    Child { seeds: Vec<u64> },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Size {
+    /// 400 groups.
+    Large,
+    /// 400 groups on 1,000 nodes.
+    Huge,
 }
 
 #[derive(Default)]
@@ -66,11 +78,18 @@ struct Totals {
 
 fn main() -> ExitCode {
     match Cli::parse() {
-        Cli::Run { first, seeds, jobs, max_failures, counts } => {
+        Cli::Run { first, seeds, only, jobs, max_failures, counts } => {
             let jobs =
                 jobs.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
             let started = Instant::now();
-            let totals = run_all(first..first + seeds, jobs, max_failures);
+            let (every, per_child) = match only {
+                None => (1, SEEDS_PER_CHILD),
+                Some(Size::Large) => (LARGE_EVERY, 1),
+                Some(Size::Huge) => (HUGE_EVERY, 1),
+            };
+            let chosen = (first..).filter(|seed| seed % every == every - 1);
+            let seeds = Vec::from_iter(chosen.take(seeds));
+            let totals = run_all(seeds.chunks(per_child), jobs, max_failures);
             totals.print(counts, started.elapsed(), jobs);
             if !totals.failures.is_empty() {
                 return ExitCode::FAILURE;
@@ -83,8 +102,8 @@ fn main() -> ExitCode {
                 "passed: {failovers} failovers in {simulated:.1?}, fingerprint {fingerprint:016x}"
             );
         }
-        Cli::Child { first, end } => {
-            for seed in first..end {
+        Cli::Child { seeds } => {
+            for seed in seeds {
                 println!(
                     "{}",
                     serde_json::to_string(&run_seed(seed, None)).expect("an outcome is plain data")
@@ -95,15 +114,15 @@ fn main() -> ExitCode {
     ExitCode::SUCCESS
 }
 
-fn run_all(seeds: Range<u64>, jobs: usize, max_failures: usize) -> Totals {
-    let starts = Mutex::new(seeds.clone().step_by(SEEDS_PER_CHILD as usize));
+fn run_all(shares: Chunks<'_, u64>, jobs: usize, max_failures: usize) -> Totals {
+    let shares = Mutex::new(shares);
     let (totals, enough) = (Mutex::new(Totals::default()), AtomicBool::new(false));
     let work = || {
-        while let Some(start) = { starts.lock().next() } {
-            let mut share = start..seeds.end.min(start + SEEDS_PER_CHILD);
-            while !share.is_empty() && !enough.load(Relaxed) {
+        while let Some(mut share) = { shares.lock().next() } {
+            while let Some(&last) = share.last().filter(|_| !enough.load(Relaxed)) {
                 if let Err(why) = run_child(&mut share, &totals) {
-                    let (seed, mut totals) = (share.next().unwrap_or(share.end), totals.lock());
+                    let seed = share.split_off_first().copied().unwrap_or(last);
+                    let mut totals = totals.lock();
                     println!("seed {seed} FAILED: {why}");
                     totals.failures.insert(seed, why);
                     enough.store(totals.failures.len() >= max_failures, Relaxed);
@@ -116,11 +135,9 @@ fn run_all(seeds: Range<u64>, jobs: usize, max_failures: usize) -> Totals {
 }
 
 /// Takes the seeds that pass off the front of `seeds`. An error is about the one that is then first.
-fn run_child(seeds: &mut Range<u64>, totals: &Mutex<Totals>) -> Result<(), String> {
+fn run_child(seeds: &mut &[u64], totals: &Mutex<Totals>) -> Result<(), String> {
     let mut command = Command::new(std::env::current_exe().map_err(|error| error.to_string())?);
-    command
-        .args(["child", &seeds.start.to_string(), &seeds.end.to_string()])
-        .env("RUST_BACKTRACE", "0");
+    command.arg("child").args(seeds.iter().map(u64::to_string)).env("RUST_BACKTRACE", "0");
     let mut child = command
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -136,7 +153,7 @@ fn run_child(seeds: &mut Range<u64>, totals: &Mutex<Totals>) -> Result<(), Strin
         match lines.recv_timeout(HANG) {
             Ok(line) => {
                 totals.lock().add(serde_json::from_str(&line).expect("a child prints outcomes"));
-                seeds.start += 1;
+                *seeds = &seeds[1..];
             }
             Err(error) => break error == RecvTimeoutError::Timeout,
         }

@@ -123,6 +123,7 @@ impl Plan {
             plan.group_bytes = 192 / u64::from(plan.groups) * PAGE_SIZE as u64;
         }
         plan.last_resorts = *rng.pick(&[0, 0, 1, 2]);
+        plan.costs = rng.chance(COSTS_CHANCE).then_some(Costs::SMALL_MACHINES);
         plan
     }
 
@@ -132,6 +133,7 @@ impl Plan {
 }
 
 const PAGES_CHANCE: f64 = 0.4;
+const COSTS_CHANCE: f64 = 0.2;
 
 fn draw_limits(rng: &mut Rng) -> Limits {
     let tiny = Limits::tiny();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::select;
-use ledgerline_simhost::{Rng, Scheduling};
+use ledgerline_simhost::Rng;
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,6 @@ use crate::healing::PATIENCE;
 use crate::plan::Plan;
 
 pub(crate) const OPENINGS: &str = "epochs opened";
-/// Longer stalls end with the last healing: under them a copy in tiny steps outlasts our patience.
-const LONGEST_LASTING_STALL: Duration = Duration::from_millis(20);
 const LASTING_CUTS_CHANCE: f64 = 0.4;
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
@@ -99,9 +97,6 @@ async fn phases(chaos: &Chaos) {
     }
 
     say("HEALED entirely");
-    if world.plan.scheduling.longest_stall > LONGEST_LASTING_STALL {
-        world.sim.set_scheduling(Scheduling::default());
-    }
     absent.iter().for_each(|node| absence.end(chaos, node));
     world.excuse(&[]);
     world.demand_progress().await;
@@ -123,7 +118,11 @@ async fn phases(chaos: &Chaos) {
     world.demand_all_data().await;
     let findings = world.counter("old_metadata_findings");
     let is_true = world.referee().metadata_is_old;
-    ensure!(findings == 0 || is_true, NoFalseAlarm, "database nodes took the metadata for an old copy");
+    ensure!(
+        findings == 0 || is_true,
+        NoFalseAlarm,
+        "database nodes took the metadata for an old copy"
+    );
 }
 
 /// Cuts single links of all database nodes but one, to storage and to each other, for as long as it

@@ -35,6 +35,8 @@ pub(crate) struct Executor {
 struct State {
     rng: Rng,
     scheduling: Scheduling,
+    /// Its tasks are never held up.
+    spared: Option<MachineId>,
     ready: Vec<Arc<Task>>,
     events: BTreeMap<EventKey, Event>,
     next_id: u64,
@@ -99,6 +101,7 @@ impl Executor {
         let state = State {
             rng,
             scheduling: Scheduling::default(),
+            spared: None,
             ready: Vec::new(),
             events: BTreeMap::new(),
             next_id: 0,
@@ -116,6 +119,10 @@ impl Executor {
 
     pub fn set_scheduling(&self, scheduling: Scheduling) {
         self.state.lock().scheduling = scheduling;
+    }
+
+    pub fn spare(&self, machine: MachineId) {
+        self.state.lock().spared = Some(machine);
     }
 
     pub fn running_on(&self) -> Option<MachineId> {
@@ -219,7 +226,8 @@ impl Executor {
     fn enqueue(&self, task: Arc<Task>) {
         let mut state = self.state.lock();
         let Scheduling { stall_chance, longest_stall } = state.scheduling;
-        if task.set.machine.is_some() && state.rng.chance(stall_chance) {
+        let may_stall = task.set.machine.is_some() && task.set.machine != state.spared;
+        if may_stall && state.rng.chance(stall_chance) {
             let stall = state.rng.any_scale(longest_stall);
             state.schedule(self.now() + stall.as_nanos() as u64, Event::Run(task));
         } else {

@@ -78,6 +78,11 @@ impl Sim {
         self.0.executor.set_scheduling(scheduling);
     }
 
+    /// Exempts one machine from the stalls of [`Scheduling`], for a test's own observer.
+    pub fn spare_from_stalls(&self, machine: MachineId) {
+        self.0.executor.spare(machine);
+    }
+
     /// A new stream of random numbers.
     pub fn rng(&self) -> Rng {
         self.0.rng.lock().fork()

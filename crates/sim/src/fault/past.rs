@@ -185,7 +185,11 @@ impl Strike<'_> {
 
     /// With or without a boot of the machine, which may remember what the disk held.
     fn restart_on(&mut self, node: &Node, image: &DiskImage) {
-        if self.rng.chance(0.7) { node.power_off() } else { node.kill() }
+        if self.rng.chance(0.7) {
+            node.power_off()
+        } else {
+            node.kill()
+        }
         node.drive().restore(image);
         self.chaos.restart(node);
     }

@@ -150,7 +150,8 @@ impl Referee {
     }
 
     fn handle_recorded(&mut self, version: Version, state: VolumeState) {
-        if let Some((known_version, known)) = self.recorded.as_ref().filter(|_| self.versions_repeat)
+        if let Some((known_version, known)) =
+            self.recorded.as_ref().filter(|_| self.versions_repeat)
         {
             let (known, found) = (Revision::of(known), Revision::of(&state));
             if known.join(found) == known && (found != known || version <= *known_version) {
