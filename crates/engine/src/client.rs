@@ -1,9 +1,11 @@
 //! One connection's presence in the engine.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::{Account, Charge};
@@ -28,6 +30,8 @@ struct Connection {
     handle: Mutex<Option<Arc<Handle>>>,
     /// Left by a transaction that failed over a conflict, for the next.
     seniority: Mutex<Option<Seniority>>,
+    /// When its last request to a replica arrived, in nanoseconds.
+    arrived: AtomicU64,
 }
 
 impl Client {
@@ -37,6 +41,7 @@ impl Client {
         let (session_lock_memory, handle) = (Mutex::new(account.charge()), Mutex::default());
         Self(Arc::new(Connection {
             seniority: Mutex::default(),
+            arrived: AtomicU64::new(0),
             engine,
             owner,
             account,
@@ -54,6 +59,23 @@ impl Client {
     #[inline]
     pub fn account(&self) -> &Arc<Account> {
         &self.0.account
+    }
+
+    /// To be called when requests have arrived, before they run. A replica's clock may have stood
+    /// still, so only a later word from the writer shows that it is fresh (R10). If none comes in
+    /// time, their statements fail with `Stale`.
+    #[inline]
+    pub async fn admit_requests(&self) {
+        if !self.engine().is_writer() {
+            let now = self.engine().host.now();
+            self.0.arrived.store(now.as_nanos(), Relaxed);
+            Box::pin(self.engine().await_freshness(now)).await;
+        }
+    }
+
+    #[inline]
+    pub(crate) fn check_fresh(&self) -> Result<()> {
+        self.engine().check_fresh(Instant::from_nanos(self.0.arrived.load(Relaxed)))
     }
 
     /// Cheap, and takes no snapshot yet.

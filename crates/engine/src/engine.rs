@@ -120,6 +120,8 @@ pub struct Engine {
     pub(crate) terms: AtomicU64,
     /// Notified when the position moves.
     pub(crate) moved: Notify,
+    /// Notified when `fresh_as_of` or the role changes.
+    pub(crate) refreshed: Notify,
 }
 
 impl Engine {
@@ -150,6 +152,7 @@ impl Engine {
             high_water: AtomicU64::new(0),
             terms: AtomicU64::new(0),
             moved: Notify::new(),
+            refreshed: Notify::new(),
             host,
             config,
             pages,
@@ -265,8 +268,25 @@ impl Engine {
 
     /// R10. The view must be taken after this, so that it is at least as new as the claim.
     #[inline]
-    pub(crate) fn check_fresh(&self) -> Result<()> {
-        within(self.replica_lag(), MAX_LAG)
+    pub(crate) fn check_fresh(&self, arrived: Instant) -> Result<()> {
+        let (is_confirmed, lag) = (self.is_fresh_since(arrived), self.replica_lag());
+        within(lag.filter(|&lag| is_confirmed || lag > MAX_LAG), MAX_LAG)
+    }
+
+    /// Returns once [`Self::check_fresh`] would pass, or the replica is too stale to be waited for.
+    pub(crate) async fn await_freshness(&self, arrived: Instant) {
+        self.pages.hasten_freshness(arrived);
+        let is_settled = || (self.is_fresh_since(arrived) || self.is_writer()).then_some(());
+        while let Some(patience) = self.replica_lag().and_then(|lag| MAX_LAG.checked_sub(lag))
+            && !patience.is_zero()
+            && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
+        {
+        }
+    }
+
+    fn is_fresh_since(&self, time: Instant) -> bool {
+        let as_of = self.fresh_as_of.load(Acquire);
+        as_of != NEVER && as_of > time.as_nanos()
     }
 
     pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {

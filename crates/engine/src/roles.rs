@@ -47,12 +47,14 @@ impl Compute for Engine {
         let known = self.fresh_as_of.load(Relaxed);
         if known == NEVER || known < as_of.as_nanos() {
             self.fresh_as_of.store(as_of.as_nanos(), Release);
+            self.refreshed.notify_waiters();
         }
     }
 
     fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
         let parts = (self.host.clone(), self.views.clone(), self.counters.clone());
         Writer::start(parts, self.terms.fetch_add(1, Relaxed) + 1, log, first);
+        self.refreshed.notify_waiters();
         self.views.release_old();
     }
 

@@ -10,6 +10,10 @@ use crate::{GroupId, Lsn, Page, PageId, Record};
 /// Bounds one batch's records, so that it fits one message. It also limits a transaction's size.
 pub const MAX_BATCH_BYTES: usize = 48 << 20;
 
+/// How long after asking for a confirmation the writer may answer reads. Failover takes at least
+/// this long; a writer that is held up for longer makes its readers wait.
+pub const LEASE: Duration = Duration::from_millis(500);
+
 /// The volume as of the end of one batch. Storage keeps that state readable for as long as a clone
 /// lives: the oldest one is this reader's floor (R6).
 #[derive(Clone, Debug)]
@@ -81,6 +85,9 @@ pub trait Pages: Send + Sync {
         let read = self.read(request.page, request.at);
         host.spawn(async move { request.recipient.receive(read.await) });
     }
+
+    /// A request waits for [`Compute::fresh`] to name a time after `arrived`.
+    fn hasten_freshness(&self, _arrived: Instant) {}
 }
 
 /// How many more bytes of log storage can take, and still be able to give room back.
@@ -109,6 +116,8 @@ pub trait Log: Send + Sync {
     fn batch_bytes(&self) -> usize {
         MAX_BATCH_BYTES
     }
+    /// A reply waits for [`Compute::leased`] to tell of a confirmation that was asked for after `read_at`.
+    fn hasten_confirmation(&self, _read_at: Instant) {}
     /// What storage can take beyond the batches that are durable. It falls before [`Compute::durable`] is called.
     fn room(&self) -> Room {
         Room::UNLIMITED
@@ -136,7 +145,7 @@ pub trait Compute: Send + Sync {
     fn lead(&self, log: Arc<dyn Log>, first: Lsn);
     /// Every batch up to `point` is on four of six copies.
     fn durable(&self, point: ReadPoint);
-    /// No successor can open before `until`, so reads may be answered till then (R11).
+    /// No successor had opened one [`LEASE`] before `until`. If clocks run, none can before `until` (R11).
     fn leased(&self, until: Instant);
     /// Refuses new commits from now on. Resolves once all ordered ones are durable.
     fn drain(&self) -> BoxFuture<'static, ()>;

@@ -76,6 +76,9 @@ pub struct Probe {
     /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_claimed: bool,
+    /// Requests wait for the answer, so it is not to wait for a heartbeat.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_awaited: bool,
     /// By the replica's clock. Only echoed.
     pub sent: Instant,
     pub applied: Option<Lsn>,

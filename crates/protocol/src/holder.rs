@@ -89,6 +89,8 @@ pub struct Holder {
     roster: Roster,
     quorum: Quorum,
     rounds: Rounds,
+    /// The last round that was begun for the sake of reads, and when.
+    read_round: (u64, Instant),
     changes: Changes,
     repair: Repair,
     budget: Budget,
@@ -151,6 +153,7 @@ impl Holder {
             store_heard: None,
             quorum: Quorum::default(),
             rounds: Rounds::default(),
+            read_round: Default::default(),
             changes: Changes::default(),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
@@ -379,6 +382,19 @@ impl Holder {
             }
         }
         self.ship_new(now);
+    }
+
+    /// Has the epoch confirmed, without waiting for a heartbeat, by a round that begins after `read_at`.
+    /// One such round is under way at a time, so this is to be called again after any reply.
+    pub fn confirm_after(&mut self, now: Instant, read_at: Instant) {
+        let (round, begun) = self.read_round;
+        if self.rounds.confirmed() < round {
+            self.confirm();
+        }
+        if self.is_open() && self.rounds.confirmed() >= round && begun <= read_at {
+            self.poll_one_group(now);
+            self.read_round = (self.rounds.latest(), now);
+        }
     }
 
     pub fn tick(&mut self, now: Instant) {

@@ -4,10 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+pub use ledgerline_log::port::LEASE;
 
-/// How long after asking for a confirmation the writer may answer reads. Failover takes at least
-/// this long; a writer that is held up for longer makes its readers wait.
-pub const LEASE: Duration = Duration::from_millis(500);
 /// The lease, with room for two clocks whose rates differ by a fifth.
 pub const SUCCESSOR_WAIT: Duration = Duration::from_millis(600);
 

@@ -41,6 +41,8 @@ pub struct Client<'a> {
     pub statement_timeout: Option<Duration>,
     /// Since the task last had to wait for the client.
     pub requests_this_turn: u32,
+    /// Bytes have been read that the engine has yet to admit.
+    pub has_new_input: bool,
     /// It has gone, or has sent something after which no byte of its can be trusted.
     pub is_broken: bool,
 }
@@ -64,6 +66,7 @@ impl<'a> Client<'a> {
             replies,
             statement_timeout: None,
             requests_this_turn: 0,
+            has_new_input: true,
             is_broken: false,
         }
     }
@@ -82,6 +85,7 @@ impl<'a> Client<'a> {
                 return Poll::Ready(Err(exhausted.into()));
             }
             let read = self.socket.lock().poll_read(task, &mut self.input, self.read_size);
+            self.has_new_input |= read.is_ready();
             match read {
                 Poll::Ready(Ok(count)) if count == self.read_size => {
                     (self.read_size, self.has_grown) = (LARGEST_READ.min(count * 4), true);

@@ -11,16 +11,17 @@ pub(crate) struct Clock {
     since: u64,
     reading: u64,
     drift_ppm: i64,
+    is_stopped: bool,
     pub wall_offset_micros: i64,
 }
 
 impl Clock {
     pub fn new(reading: u64) -> Self {
-        Self { since: 0, reading, drift_ppm: 0, wall_offset_micros: 0 }
+        Self { since: 0, reading, drift_ppm: 0, is_stopped: false, wall_offset_micros: 0 }
     }
 
     pub fn read(&self, now: u64) -> Instant {
-        let elapsed = now - self.since;
+        let elapsed = if self.is_stopped { 0 } else { now - self.since };
         let gain = i128::from(elapsed) * i128::from(self.drift_ppm) / MILLION;
         Instant::from_nanos((self.reading + elapsed).saturating_add_signed(gain as i64))
     }
@@ -40,6 +41,13 @@ impl Clock {
         match reading.as_nanos().checked_sub(self.reading) {
             Some(ahead) => self.since.saturating_add(self.true_span(ahead)),
             None => self.since.saturating_sub(self.true_span(self.reading - reading.as_nanos())),
+        }
+    }
+
+    pub fn set_stopped(&mut self, now: u64, is_stopped: bool) {
+        if self.is_stopped != is_stopped {
+            self.set_drift(now, self.drift_ppm);
+            self.is_stopped = is_stopped;
         }
     }
 

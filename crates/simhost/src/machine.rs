@@ -129,6 +129,7 @@ impl Machine {
     /// As `kill -9`: peers see their links break, and unsynced writes stay in the page cache,
     /// readable by the next process and still unsynced.
     pub fn kill(&self) {
+        self.0.clock.lock().set_stopped(self.0.executor.now(), false);
         let process = self.0.state.lock().process.take();
         if let Some(process) = process {
             self.0.executor.end(&process.runtime.tasks);
@@ -150,7 +151,16 @@ impl Machine {
         }
     }
 
+    /// As a hypervisor may pause its guest: the monotonic clock stands still too.
+    pub fn pause_with_clock(&self) {
+        if self.is_running() {
+            self.pause();
+            self.0.clock.lock().set_stopped(self.0.executor.now(), true);
+        }
+    }
+
     pub fn resume(&self) {
+        self.0.clock.lock().set_stopped(self.0.executor.now(), false);
         if let Some(process) = self.process() {
             self.0.executor.resume(&process.runtime.tasks);
         }

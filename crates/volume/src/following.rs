@@ -95,6 +95,9 @@ struct Follower<'a> {
     seen_by_fleet: Revision,
     has_new_evidence: bool,
     uneasy_since: Option<Instant>,
+    /// When the last probe that requests waited for was sent, and when the last that has its answer.
+    awaited_probe: Instant,
+    answered_probe: Instant,
     next_look: Instant,
     next_complaint: Instant,
 }
@@ -118,6 +121,8 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         seen_by_fleet: node.status().old_metadata.map(|old| old.seen).unwrap_or_default(),
         has_new_evidence: false,
         uneasy_since: None,
+        awaited_probe: Instant::default(),
+        answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
     };
@@ -132,8 +137,12 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
                 follower.consider_claim(now);
             }
         }
-        if let Some(Some(input)) = node.host.timeout(next_probe.since(now), received.recv()).await {
-            follower.handle(input).await;
+        follower.probe_for_requests(now);
+        tokio::select! {
+            biased;
+            Some(input) = received.recv() => follower.handle(input).await,
+            () = node.reader.demand().raised() => {}
+            () = node.host.runtime.sleep_until(next_probe) => {}
         }
         if let Some(claim) = follower.poll_won(node.host.now()) {
             node.bulletin.lock().status.blockage = None;
@@ -240,6 +249,7 @@ impl Follower<'_> {
             {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
+                self.answered_probe = self.answered_probe.max(sent);
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.bulletin.lock().failed_writes = FailedWrites::default();
@@ -343,7 +353,22 @@ impl Follower<'_> {
         shares.then(|| Place { zone: config.zone.clone(), address: config.advertise.clone() })
     }
 
+    /// One such probe is under way at a time. Should it be lost, the regular ones do its work.
+    fn probe_for_requests(&mut self, now: Instant) {
+        if self.is_awaited() && self.answered_probe >= self.awaited_probe {
+            self.probe(now);
+        }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.node.reader.demand().latest() >= self.answered_probe
+    }
+
     fn probe(&mut self, now: Instant) {
+        let is_awaited = self.is_awaited();
+        if is_awaited {
+            self.awaited_probe = now;
+        }
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
         let probe = Probe {
@@ -353,6 +378,7 @@ impl Follower<'_> {
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
             has_claimed: self.won.is_some(),
+            is_awaited,
             sent: now,
             applied: self.replica.freshness.applied(),
             floor,

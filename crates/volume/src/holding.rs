@@ -119,6 +119,10 @@ impl Log for Appender {
         self.batch_bytes.load(Relaxed)
     }
 
+    fn hasten_confirmation(&self, read_at: Instant) {
+        self.node.reader.demand().raise(read_at);
+    }
+
     fn room(&self) -> Room {
         self.room.get()
     }
@@ -226,7 +230,7 @@ impl Holding<'_> {
         inputs: &mut mpsc::Receiver<Input>,
         appended: &mut mpsc::UnboundedReceiver<(Batch, InFlight)>,
     ) -> Flow<std::convert::Infallible> {
-        let host = self.node.host.clone();
+        let (host, demand) = (self.node.host.clone(), self.node.reader.demand());
         let (mut next_tick, mut next_report) = (host.now() + TICK, host.now());
         let mut timer = host.runtime.sleep_until(next_tick);
         loop {
@@ -235,6 +239,7 @@ impl Holding<'_> {
                 biased;
                 Some((batch, flight)) = appended.recv() => self.append(batch, flight),
                 Some(input) = inputs.recv() => self.handle(input)?,
+                () = demand.raised() => {}
                 () = &mut timer => {}
             }
             while let Ok((batch, flight)) = appended.try_recv() {
@@ -245,6 +250,7 @@ impl Holding<'_> {
             }
             let now = host.now();
             self.holder.flush(now);
+            self.holder.confirm_after(now, demand.latest());
             if now >= next_tick {
                 next_tick = now + TICK;
                 timer = host.runtime.sleep_until(next_tick);
@@ -284,6 +290,9 @@ impl Holding<'_> {
             }
             Input::Probe(link, probe) => {
                 self.advance_hand_over(&link, &probe);
+                if probe.is_awaited {
+                    self.node.reader.demand().raise(now);
+                }
                 let latest_round = self.holder.latest_round();
                 match &self.publisher {
                     Some(it) => it.send(publisher::Input::Probe { link, probe, latest_round }),

@@ -6,6 +6,7 @@
 
 pub mod admin;
 mod claim;
+mod demand;
 mod failed_writes;
 mod feed_inbox;
 mod following;

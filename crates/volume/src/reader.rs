@@ -10,7 +10,7 @@ mod sender;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Link, Priority};
+use ledgerline_host::{BadFrames, BoxFuture, Counter, Histogram, Host, Instant, Link, Priority};
 use ledgerline_log::port::{PageRequest, Pages, ReadError, Recipient};
 use ledgerline_log::{GroupId, Page, PageId, ReadPoint};
 use ledgerline_protocol::feed::{Map, MapVersion};
@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use sender::Sender;
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use crate::demand::Demand;
 use crate::links::Links;
 
 /// Answers to one question: one for each node asked, and some that the network repeats.
@@ -39,6 +40,7 @@ struct Shared {
     bad_frames: BadFrames,
     waits: Histogram,
     hedges: Counter,
+    demand: Demand,
 }
 
 struct State {
@@ -82,6 +84,7 @@ impl Reader {
             Shared {
                 state: Mutex::new(state),
                 links: Mutex::new(Links::new(host.clone(), Arc::new(inbox))),
+                demand: Demand::default(),
                 wake_sender: Notify::new(),
                 bad_frames: BadFrames::new(&host),
                 waits: metrics.histogram("page_read_seconds", "Waits for pages read from storage"),
@@ -96,6 +99,10 @@ impl Reader {
     pub fn start(&self) {
         let sender = Box::pin(Sender::new(self.clone()).run());
         self.0.host.runtime.spawn_dedicated("page-reads", Priority::Foreground, sender);
+    }
+
+    pub fn demand(&self) -> &Demand {
+        &self.0.demand
     }
 
     pub fn map(&self) -> Option<Arc<Map>> {
@@ -226,5 +233,9 @@ impl Pages for Reader {
 
     fn request(&self, _: &Host, request: PageRequest) {
         self.enqueue(request);
+    }
+
+    fn hasten_freshness(&self, arrived: Instant) {
+        self.0.demand.raise(arrived);
     }
 }

@@ -3,20 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::Instant;
+use ledgerline_log::port::LEASE;
+
 use super::{Handle, Seen};
 use crate::{Error, Result};
 
 /// A writer that cannot renew its lease is probably cut off, and its readers should go elsewhere.
 pub(crate) const MAX_LEASE_WAIT: Duration = Duration::from_secs(2);
 
-/// Leave to send a reply: what it depends on is durable (R2), and a read was made within the
-/// writer's lease (R11). The default is ready, as is every ticket from a replica.
+/// Leave to send a reply: what it depends on is durable (R2), and the epoch has been
+/// confirmed since a read was made (R11). The default is ready, as is every ticket from a replica.
 #[derive(Clone, Default)]
 pub struct Ticket {
     pub(crate) writer: Option<Arc<Handle>>,
     pub(crate) seen: Seen,
-    /// A commit needs no lease: that it became durable shows that no successor had opened.
-    pub(crate) reads: bool,
+    /// No earlier than the last read. A commit has none: that it became durable shows that no
+    /// successor had opened.
+    pub(crate) read_at: Option<Instant>,
     pub(crate) commits: bool,
 }
 
@@ -27,8 +31,8 @@ impl Ticket {
         let Some(writer) = &self.writer else { return Some(Ok(())) };
         // Read first: a term that is over makes no more progress.
         let deposed = writer.progress.is_deposed();
-        let leased = || writer.host.now() < writer.progress.lease_end();
-        if writer.progress.is_durable(self.seen) && (!self.reads || leased()) {
+        let is_confirmed = self.read_at.is_none_or(|read_at| confirm(writer, read_at));
+        if is_confirmed && writer.progress.is_durable(self.seen) {
             return Some(Ok(()));
         }
         deposed.then(|| Err(self.failure(Error::Deposed)))
@@ -37,7 +41,7 @@ impl Ticket {
     /// May be dropped and called again. A read fails with `Unconfirmed` if the lease stays away.
     pub async fn wait(&self) -> Result<()> {
         let Some(writer) = &self.writer else { return Ok(()) };
-        if !writer.progress.is_durable(self.seen) {
+        if self.check().is_none() && !writer.progress.is_durable(self.seen) {
             writer.progress.settled(self.seen, writer.stripe).await;
         }
         if let Some(outcome) = self.check() {
@@ -57,7 +61,7 @@ impl Ticket {
     /// The same without the lease, so that it stays ready once it is.
     #[inline]
     pub fn for_durability(&self) -> Ticket {
-        Ticket { reads: false, ..self.clone() }
+        Ticket { read_at: None, ..self.clone() }
     }
 
     /// Makes this ticket cover `other` too.
@@ -65,7 +69,7 @@ impl Ticket {
         let term = |ticket: &Ticket| ticket.writer.as_ref().map(|writer| writer.term);
         if term(self) == term(&other) {
             self.seen.add(other.seen);
-            self.reads |= other.reads;
+            self.read_at = self.read_at.max(other.read_at);
             self.commits |= other.commits;
             return;
         }
@@ -87,11 +91,24 @@ impl Ticket {
         match (&self.writer, &other.writer) {
             (_, None) => {}
             (Some(own), Some(theirs)) if own.term == theirs.term => self.seen.add(other.seen),
-            _ => self.merge(Ticket { reads: false, commits: false, ..other.clone() }),
+            _ => self.merge(Ticket { read_at: None, commits: false, ..other.clone() }),
         }
     }
 
     fn failure(&self, of_read: Error) -> Error {
         if self.commits { Error::OutcomeUnknown } else { of_read }
     }
+}
+
+/// Whether the lease runs, and rests on a confirmation that was asked for after `read_at`. If not, asks.
+///
+/// That a lease runs is not enough: the clock may have stood still while a successor took over.
+#[inline]
+fn confirm(writer: &Handle, read_at: Instant) -> bool {
+    let lease_end = writer.progress.lease_end();
+    if lease_end <= read_at + LEASE {
+        writer.log.hasten_confirmation(read_at);
+        return false;
+    }
+    writer.host.now() < lease_end
 }

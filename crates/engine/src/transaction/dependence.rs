@@ -64,7 +64,8 @@ impl Transaction {
         self.settle_reads();
         let mut seen = self.seen;
         seen.add(self.dependence.kept);
-        Ticket { writer: self.writer.clone(), seen, reads: true, commits: false }
+        let read_at = self.writer.as_ref().map(|writer| writer.host.now());
+        Ticket { writer: self.writer.clone(), seen, read_at, commits: false }
     }
 
     /// Spares later rows from waiting for the reads so far. The caller vouches that those have gone

@@ -215,7 +215,7 @@ impl Transaction {
     /// The newest commits at any isolation level: for foreign keys, the catalog and index builds.
     #[inline]
     pub fn latest(&mut self) -> Result<Snapshot> {
-        let fresh = if self.writer.is_none() { self.client.engine().check_fresh() } else { Ok(()) };
+        let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };
         self.refresh()?;
         if self.writer.is_none() {
             fresh?;
@@ -406,7 +406,7 @@ impl Transaction {
             tokio::task::yield_now().await;
         }
         self.unlock_rows(0);
-        Ok(Ticket { writer: self.writer.clone(), seen: self.seen, reads: false, commits: true })
+        Ok(Ticket { writer: self.writer.clone(), seen: self.seen, read_at: None, commits: true })
     }
 
     #[inline]

@@ -7,6 +7,7 @@ use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::failover::STALL_NOTICE_EVERY;
+use crate::layout::{COPIES, Seat, Seats};
 use crate::message::{Append, Ask, Fence, Request};
 use crate::relay::Frames;
 use crate::shipping::Parcels;
@@ -135,6 +136,19 @@ impl Holder {
             frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
         }
         self.send_by_relays(frames, Some(now));
+    }
+
+    /// A heartbeat for the group that answers best, since any one can confirm the epoch.
+    pub(super) fn poll_one_group(&mut self, now: Instant) {
+        let is_heard = |seat: &&Seat| self.roster.has_just_answered(now, seat.voter.node);
+        let heard = |seats: &&Seats| seats.iter().filter(is_heard).count();
+        let groups = || self.state.layout.groups.iter();
+        let best =
+            groups().find(|seats| heard(seats) == COPIES).or_else(|| groups().max_by_key(heard));
+        let segments = best.into_iter().flatten().flat_map(|seat| seat.segments());
+        let nodes = segments.map(|it| it.node).filter(|&node| self.roster.takes_slices(now, node));
+        let frames = self.appends(now, nodes.map(|node| (node, Vec::new())).collect(), false);
+        self.send_or_bypass(now, frames);
     }
 
     fn assign(&mut self, now: Instant) {

@@ -23,6 +23,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         last_resort: false,
         unfit: false,
         has_claimed: false,
+        is_awaited: false,
         sent: at(millis),
         applied,
         floor: applied,

@@ -54,6 +54,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::kill,
     process::cut_power,
     process::pause,
+    process::pause_with_clock,
     process::kill_holder,
     process::pause_holder,
     process::raise_false_alarm,

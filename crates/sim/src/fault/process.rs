@@ -26,6 +26,21 @@ pub async fn pause(mut strike: Strike<'_>) {
     freeze(strike, &[node]).await;
 }
 
+/// A database node wakes with no sign that time has passed, and often hears nothing at first.
+pub async fn pause_with_clock(mut strike: Strike<'_>) {
+    let node = if strike.rng.chance(0.5) { strike.holder() } else { strike.any(Kind::Database) };
+    let world = strike.world;
+    strike.announce(&node);
+    world.referee().stopped_clocks.insert(node.id());
+    let silence = strike.rng.chance(0.7).then(|| world.sim.net().tamper(node.id(), |_| None));
+    node.pause_with_clock();
+    strike.linger().await;
+    node.resume();
+    world.workloads.burst(world.sim.now() + LONGEST_BURST);
+    world.sim.sleep(LONGEST_BURST).await;
+    drop(silence);
+}
+
 pub async fn pause_holder(mut strike: Strike<'_>) {
     let node = strike.holder();
     freeze(strike, &[node]).await;

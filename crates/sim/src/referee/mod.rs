@@ -27,6 +27,9 @@ pub struct Referee {
     pub copies: Copies,
     /// Machines on which bits have been flipped, so that their disks may lack what they once synced.
     pub damaged: BTreeSet<MachineId>,
+    /// Machines whose clocks have stood still. What they reckon by them, of leases and of freshness,
+    /// says nothing about true time. Their clients' replies are judged as ever.
+    pub stopped_clocks: BTreeSet<MachineId>,
     /// A script has put back an old copy of the metadata, so nodes may raise the alarm.
     pub metadata_is_old: bool,
     /// It has put back old disks too, and commits were lost.
@@ -187,7 +190,8 @@ impl Referee {
     }
 
     fn check_leases(&self, now: Duration) {
-        for Lease { process, epoch, until } in self.leases.values() {
+        let leases = self.leases.iter().filter(|(id, _)| !self.stopped_clocks.contains(id));
+        for (_, Lease { process, epoch, until }) in leases {
             let outlived = *epoch < self.opened && *until > now && process.is_alive();
             ensure!(
                 !outlived,

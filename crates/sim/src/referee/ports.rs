@@ -37,6 +37,10 @@ impl Pages for WatchedPages {
         let recipient = Box::new(WatchedRecipient { watch, inner: request.recipient });
         self.inner.request(host, PageRequest { recipient, ..request });
     }
+
+    fn hasten_freshness(&self, arrived: Instant) {
+        self.inner.hasten_freshness(arrived);
+    }
 }
 
 struct WatchedRead {
@@ -106,6 +110,10 @@ impl Log for WatchedLog {
 
     fn batch_bytes(&self) -> usize {
         self.inner.batch_bytes()
+    }
+
+    fn hasten_confirmation(&self, read_at: Instant) {
+        self.inner.hasten_confirmation(read_at);
     }
 
     fn room(&self) -> Room {
@@ -178,7 +186,7 @@ impl Compute for WatchedCompute {
         let (point, time) = (self.state.lock().point, self.machine.true_time(as_of));
         let owed = self.world.referee().log.acknowledged_before(time.saturating_sub(ROUNDING));
         ensure!(
-            point >= Some(owed),
+            point >= Some(owed) || self.world.referee().stopped_clocks.contains(&self.machine.id()),
             Freshness,
             "{point:?} was called fresh as of {time:?}, when {owed} was durable"
         );

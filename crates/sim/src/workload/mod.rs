@@ -101,6 +101,7 @@ impl Workloads {
             let workloads = &world.workloads;
             loop {
                 workloads.think(&world, &mut session.rng, 2).await;
+                session.arrive().await;
                 let workload = session.rng.pick(&workloads.chosen);
                 let interruption = session.interruption();
                 let request = if session.wants_to_write() {
@@ -119,7 +120,9 @@ impl Workloads {
     pub(crate) async fn read_everything(world: Arc<World>, engine: Arc<Engine>) {
         let mut session = Session::new(&world, &engine);
         for workload in &world.workloads.chosen {
-            while let Err(error) = workload.read(&mut session, true).await {
+            loop {
+                session.arrive().await;
+                let Err(error) = workload.read(&mut session, true).await else { break };
                 note_error(&world, error);
                 world.sim.sleep(Duration::from_millis(100)).await;
             }

@@ -24,6 +24,8 @@ pub(super) struct Session {
     pub world: Arc<World>,
     pub client: Client,
     pub rng: Rng,
+    /// The true time at which the request at hand arrived.
+    arrived: Duration,
     /// A commit's future must not be dropped.
     committing: Arc<AtomicBool>,
     /// For each workload, a measure of the latest state that this connection has been shown.
@@ -55,6 +57,7 @@ impl Session {
             world: world.clone(),
             client: engine.connect(0),
             rng: world.sim.rng(),
+            arrived: Duration::ZERO,
             committing: Arc::default(),
             shown: BTreeMap::new(),
         }
@@ -62,6 +65,11 @@ impl Session {
 
     pub fn now(&self) -> Duration {
         self.world.sim.now()
+    }
+
+    pub async fn arrive(&mut self) {
+        self.arrived = self.now();
+        self.client.admit_requests().await;
     }
 
     /// Mostly on the writer; now and then elsewhere, to be refused.
@@ -100,7 +108,14 @@ impl Session {
     pub fn first_snapshot(&self, transaction: &mut Transaction) -> Result<(Snapshot, Duration)> {
         let on_writer = self.client.engine().role() == Role::Writer;
         let allowed = if on_writer { Duration::ZERO } else { STALENESS };
-        Ok((transaction.statement()?, self.now().saturating_sub(allowed)))
+        // A replica that is paused with a request at hand owes it only what came before it.
+        let owed_before = self.now().saturating_sub(allowed);
+        let id = self.world.sim.running_on().expect("a client runs on its node").id();
+        let has_stood_still = !on_writer && self.world.referee().stopped_clocks.contains(&id);
+        Ok((
+            transaction.statement()?,
+            if has_stood_still { self.arrived } else { owed_before.max(self.arrived) },
+        ))
     }
 
     /// Sometimes waits, as a client does between statements.

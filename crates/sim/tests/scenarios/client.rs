@@ -22,7 +22,9 @@ pub async fn put(node: &Node, key: &str, value: &str) -> Result<(), Error> {
 }
 
 pub async fn get(node: &Node, key: &str) -> Result<String, Error> {
-    let mut transaction = engine(node).connect(0).begin(Isolation::ReadCommitted);
+    let client = engine(node).connect(0);
+    client.admit_requests().await;
+    let mut transaction = client.begin(Isolation::ReadCommitted);
     let snapshot = transaction.statement()?;
     let value = transaction.get(&snapshot, TreeId::CATALOG, key.as_bytes()).await?;
     transaction.ticket().wait().await?;

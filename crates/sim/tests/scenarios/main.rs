@@ -5,6 +5,7 @@
 
 mod bulk;
 mod client;
+mod clocks;
 mod disks;
 mod doubt;
 mod failover;
