@@ -14,12 +14,13 @@ use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
-use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::{Geometry, History, Layout, NodeId, SegmentId};
+use ledgerline_protocol::roster::{Roster, Verdict};
+use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, SegmentId};
 
-use crate::world::{BatchNo, Change, MAX_GROUPS, Phase, Points, World};
+use crate::world::{BatchNo, Change, MAX_GROUPS, Node, Past, Phase, Points, World};
 
 const NOW: Instant = Instant::from_nanos(0);
+const AFTER_ANY_GRACE: Instant = Instant::from_nanos(60_000_000_000);
 
 fn segment(node: usize, group: usize) -> Segment {
     Segment { id: SegmentId((node * MAX_GROUPS + group) as u32), node: NodeId(node as u64) }
@@ -120,24 +121,44 @@ fn recover<T>(
     ask: impl FnOnce(&mut Recovery, Facts<'_>) -> T,
 ) -> T {
     let history: History = world.history(world.holders[holder].history_len);
-    let marks = (0..world.nodes.len() as u64)
-        .map(|node| (NodeId(node), Mark { checked: true, ..Mark::default() }));
-    let roster = Roster::new(NOW, &marks.collect());
+    let mark = |node: &Node| {
+        let marked = if let Past::PutBackWithMemory(points) = node.past { points } else { [0; _] };
+        Mark { checked: true, position: position(marked), ..Mark::default() }
+    };
+    let marks = (0..).map(NodeId).zip(world.nodes.iter().map(mark));
+    let mut roster = Roster::new(NOW, &marks.collect());
     let mut recovery = Recovery::new(NOW, true);
     for node in 0..world.nodes.len() {
         if let Some((complete, told)) = reports(node) {
-            recovery.handle_report(NodeId(node as u64), report(world, node, complete, told));
+            let (id, report) = (NodeId(node as u64), report(world, node, complete, told));
+            if roster.check(NOW, id, report.boot, report.position) == Verdict::Sound {
+                recovery.handle_report(id, report);
+            }
         }
     }
     let Mind { layout, quorum, .. } = mind(world, holder);
     let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
     recovery.advance(NOW, facts);
+    if recovery.cut().is_none() {
+        recovery.advance(AFTER_ANY_GRACE, facts);
+    }
     ask(&mut recovery, facts)
 }
 
+/// A journal position, which rises with each slice.
+fn position(complete: Points) -> u64 {
+    complete.iter().copied().map(u64::from).sum()
+}
+
 fn report(world: &World, node: usize, complete: Points, told: BatchNo) -> Report {
-    let mut report =
-        Report { boot: Boot::default(), durable: world.lsn(told), ..Report::default() };
+    let number = u64::from(world.nodes[node].past == Past::BootedOnOldDisk);
+    let mut report = Report {
+        boot: Boot { number, ..Boot::default() },
+        position: position(complete),
+        durable: world.lsn(told),
+        digest: DurablePoint::of(&tails(world, told)).digest,
+        ..Report::default()
+    };
     for (group, &last) in complete[..world.groups].iter().enumerate() {
         let mut above: Vec<BatchNo> =
             world.chain(group, last).take_while(|&slice| slice > told).collect();

@@ -35,6 +35,31 @@ fn a_wholly_lost_batch_hides_those_after_it() {
 }
 
 #[test]
+fn a_machine_that_is_put_back_below_its_mark_loses_no_commit() {
+    check(Scope {
+        groups: 1,
+        first_batches: &[1],
+        recoveries: 1,
+        old_disks: 1,
+        with_memory: true,
+        ..Scope::default()
+    });
+}
+
+#[test]
+fn even_four_old_disks_leave_no_batch_in_part() {
+    check(Scope {
+        groups: 1,
+        first_batches: &[1],
+        recoveries: 1,
+        tells: true,
+        old_disks: 4,
+        may_lose: true,
+        ..Scope::default()
+    });
+}
+
+#[test]
 fn rival_recoveries_agree() {
     check(Scope { groups: 1, first_batches: &[1], recoveries: 2, ..Scope::default() });
 }

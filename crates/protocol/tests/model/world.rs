@@ -11,6 +11,7 @@ use crate::decisions;
 pub const MAX_GROUPS: usize = 2;
 pub const MAX_HOLDERS: usize = 3;
 /// A recovery is shown no more than this: one over its quorum. More can only show it more slices.
+/// With old disks it may need them all.
 const MAX_REPORTS: usize = 4;
 
 /// A batch, by its place in [`World::log`] counting from 1; 0 is before every batch. Along one
@@ -29,6 +30,13 @@ pub struct Scope {
     pub replacement: bool,
     /// Whether one node may be told a durable point, which a recovery then starts from.
     pub tells: bool,
+    /// So many nodes may go back to how they began. No mark shows it: the marks are as old, whether
+    /// because none was recorded since, or because the metadata has gone back too.
+    pub old_disks: usize,
+    /// They go back with their memory instead, and do not boot. Their marks are then current.
+    pub with_memory: bool,
+    /// There are more old disks than any rule allows for, so commits may be lost, but only whole.
+    pub may_lose: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +55,15 @@ pub enum Part {
     Newcomer,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Past {
+    /// It has run all along, or an operator has truthfully vouched for it.
+    Whole,
+    BootedOnOldDisk,
+    /// With the complete points that its mark stands for.
+    PutBackWithMemory(Points),
+}
+
 /// Holds one segment of every group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node {
@@ -55,6 +72,7 @@ pub struct Node {
     history_len: u8,
     complete: Points,
     told: BatchNo,
+    pub past: Past,
     /// What each holder has been acknowledged. It hears at once, which is the worst case, as it
     /// may still act as late as it likes.
     pub acknowledged: [Points; MAX_HOLDERS],
@@ -126,6 +144,9 @@ pub enum Step {
     },
     Tell {
         holder: usize,
+        node: usize,
+    },
+    PutBack {
         node: usize,
     },
     Acknowledge {
@@ -226,7 +247,7 @@ impl World {
             Step::Contact { holder, node } => {
                 let reports =
                     self.nodes.iter().filter(|node| node.reported[holder].is_some()).count();
-                if self.hears(holder, node) && reports < MAX_REPORTS {
+                if self.hears(holder, node) && (reports < MAX_REPORTS || scope.old_disks > 0) {
                     let node = &mut self.nodes[node];
                     node.reported[holder].get_or_insert((node.complete, node.told));
                 }
@@ -252,6 +273,21 @@ impl World {
                 let Phase::Open { durable } = self.holders[holder].phase else { return None };
                 self.hears(holder, node)
                     .then(|| self.nodes[node].told = self.nodes[node].told.max(durable))?;
+            }
+            Step::PutBack { node } => {
+                let (epoch, it) = (self.holders.len() as u8, &mut self.nodes[node]);
+                // Only what comes before a claim can be in the marks that it reads.
+                (it.past == Past::Whole
+                    && it.complete != [0; MAX_GROUPS]
+                    && (epoch == 1 || !scope.with_memory))
+                    .then_some(())?;
+                it.past = match scope.with_memory {
+                    true => Past::PutBackWithMemory(it.complete),
+                    false => Past::BootedOnOldDisk,
+                };
+                // A node reads the epoch when it starts.
+                (it.epoch, it.history_len) = (epoch, 1);
+                (it.complete, it.told, it.reported) = Default::default();
             }
             Step::Acknowledge { holder } => {
                 self.holders[holder].phase =
@@ -383,6 +419,7 @@ impl Model for Scope {
             history_len: 1,
             complete: [0; MAX_GROUPS],
             told: 0,
+            past: Past::Whole,
             acknowledged,
             reported,
         };
@@ -410,6 +447,10 @@ impl Model for Scope {
         };
         let untold = world.nodes.iter().all(|node| node.told == 0);
         steps.extend((world.holders.len() <= self.recoveries).then_some(Step::Claim));
+        let old_disks = world.nodes.iter().filter(|node| node.past != Past::Whole).count();
+        if old_disks < self.old_disks && world.cuts.len() == 1 {
+            steps.extend(distinct().map(|node| Step::PutBack { node }));
+        }
         for holder in 0..world.holders.len() {
             steps.extend([
                 Step::Acknowledge { holder },
@@ -444,14 +485,18 @@ impl Model for Scope {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("P3: nothing acknowledged is ever cut", |_, world: &World| {
-                world.promised().all(|batch| !world.is_annulled(batch))
-            }),
+            Property::always(
+                "P3: nothing acknowledged is ever cut",
+                |scope: &Self, world: &World| {
+                    scope.may_lose || world.promised().all(|batch| !world.is_annulled(batch))
+                },
+            ),
             Property::always(
                 "P1, P2: all that is promised is on four recorded voters",
-                |_, world: &World| {
+                |scope: &Self, world: &World| {
+                    let needed = WRITE_QUORUM - scope.old_disks;
                     world.promised().all(|batch| {
-                        (0..world.groups).all(|group| world.copies(batch, group) >= WRITE_QUORUM)
+                        (0..world.groups).all(|group| world.copies(batch, group) >= needed)
                     })
                 },
             ),
