@@ -427,3 +427,20 @@ fn a_switchover_to_a_replica_that_has_just_restarted_goes_to_its_new_process() {
         }
     });
 }
+
+/// A known issue (W32): no node reaches four copies, so none sees that it could do better.
+#[test]
+#[should_panic(expected = "nobody repairs")]
+fn a_writer_that_cannot_reach_the_only_spare_disk_is_replaced_by_a_replica_that_can() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, emptied) = (stage.writer().unwrap(), stage.named("b2"));
+        stage.power_off(&stage.storage_in(0));
+        stage.sim.net().cut(emptied.id(), writer.id());
+        stage.wipe(std::slice::from_ref(&emptied));
+        stage.boot(&emptied);
+        stage.wait(2 * SECOND).await;
+        let serves = stage.within(90 * SECOND, || stage.is_serving()).await;
+        assert!(serves, "nobody repairs");
+    });
+}
