@@ -313,13 +313,17 @@ impl World {
     }
 
     fn boot_storage(self: &Arc<Self>, node: &Node, process: &Process) {
+        let mut limits = self.plan.limits.clone();
+        if self.plan.uneven_journals && node.id().0.is_multiple_of(3) {
+            limits.journal_bytes *= 16;
+        }
         let config = ledgerline_storage::Config {
             name: node.configured_name(),
             zone: ZONES[node.zone()].to_owned(),
             listen: node.address(),
             advertise: node.address(),
             http_address: None,
-            limits: self.plan.limits.clone(),
+            limits,
         };
         let (host, disk) = (process.host(), process.disk());
         let meta = self.store_for(node, &host);

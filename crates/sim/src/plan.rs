@@ -40,6 +40,8 @@ pub struct Plan {
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
     pub limits: Limits,
+    /// Every third storage node has a journal of sixteen times the size.
+    pub uneven_journals: bool,
     pub engine: ledgerline_engine::Config,
     pub load: Load,
     /// The longest pause between two of a client's requests, outside bursts.
@@ -64,6 +66,7 @@ impl Plan {
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
             limits: Limits::tiny(),
+            uneven_journals: false,
             engine: ledgerline_engine::Config::default(),
             load: Load::Scripted,
             think_time: Duration::from_millis(200),
@@ -108,6 +111,7 @@ impl Plan {
             plan.limits.journal_bytes = [1, 16, 2][(seed % 3) as usize] << 20;
             plan.limits.queue_bytes = 16 << 20;
         }
+        plan.uneven_journals = rng.chance(0.2);
         if seed % LARGE_EVERY == LARGE_EVERY - 1 {
             let huge = seed % HUGE_EVERY == HUGE_EVERY - 1;
             plan.nodes_by_zone = if huge { [334, 333, 333] } else { [*rng.pick(&[4, 9, 26]); 3] };
