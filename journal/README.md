@@ -14,4 +14,4 @@ went wrong. [`docs/performance.md`](../docs/performance.md) has the current figu
 | The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
 | The ledger beyond memory | [Blind writes](blind-writes.md), and under Storage and The engine: one read a page, scheduling reads, what the cache keeps, loading |
 | Bugs | [One entry for each that was mended](bugs), and the bugs in [the work that did not land](unlanded-work.md), commit `75bfca7`, and in [its SQL](unlanded-work-sql.md) |
-| Evidence | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md), [the SQL bugs of work that was not taken](unlanded-work-sql.md), [those in the work that did not land](unlanded-work.md) |
+| Evidence | [The simulator](simulator.md), [old disks in the seeds](old-disks-in-the-seeds.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md), [the SQL bugs of work that was not taken](unlanded-work-sql.md), [those in the work that did not land](unlanded-work.md) |
