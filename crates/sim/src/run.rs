@@ -223,7 +223,10 @@ pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let is_asked = || {
         let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
         blockage.is_some_and(|blockage| {
-            matches!(blockage.reason, Reason::DoubtfulDisks | Reason::StoreRestarted)
+            matches!(
+                blockage.reason,
+                Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted
+            )
         })
     };
     loop {

@@ -35,6 +35,17 @@ fn a_wholly_lost_batch_hides_those_after_it() {
 }
 
 #[test]
+fn two_old_disks_lose_no_commit() {
+    check(Scope {
+        groups: 1,
+        first_batches: &[1],
+        recoveries: 1,
+        old_disks: 2,
+        ..Scope::default()
+    });
+}
+
+#[test]
 fn a_machine_that_is_put_back_below_its_mark_loses_no_commit() {
     check(Scope {
         groups: 1,

@@ -21,7 +21,7 @@ pub enum Loss {
     Unbooted,
 }
 
-const MOST_STEALTHY: usize = 1;
+const MOST_STEALTHY: usize = 2;
 
 #[derive(Default)]
 pub struct Harm {
