@@ -245,7 +245,7 @@ impl Binder<'_> {
         } else if catalog.schema_named(schema).is_none() && schema != "pg_temp" {
             bail!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist");
         }
-        for function in catalog.find_functions(&self.path, schema, name)? {
+        for function in catalog.find_callees(&self.path, schema, name)? {
             if self.stored_uses.as_ref().is_some_and(|uses| !uses.contains(&function.oid)) {
                 continue;
             }

@@ -324,6 +324,27 @@ impl Catalog {
         schema: &str,
         name: &str,
     ) -> Result<Vec<&Arc<Function>>> {
+        self.functions_named(path, schema, name, true)
+    }
+
+    /// The same with the hidden ones, whose defaults or parameters' names may suit a call that the
+    /// earlier one cannot take.
+    pub fn find_callees(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+    ) -> Result<Vec<&Arc<Function>>> {
+        self.functions_named(path, schema, name, false)
+    }
+
+    fn functions_named(
+        &self,
+        path: &SearchPath,
+        schema: &str,
+        name: &str,
+        hides: bool,
+    ) -> Result<Vec<&Arc<Function>>> {
         self.refuse_foreign_temporary(path, schema)?;
         let mut found: Vec<&Arc<Function>> = Vec::new();
         // Or anyone could stand in for a function that a more powerful role calls.
@@ -332,15 +353,15 @@ impl Catalog {
             let oids = names.functions.get(name).into_iter().flatten();
             for function in oids.filter_map(|oid| self.function(*oid)) {
                 let types = || function.inputs().map(|p| &p.ty);
-                if !is_hidden(function)
-                    && !found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types()))
-                {
+                let has_twin =
+                    hides && found.iter().any(|other| other.inputs().map(|p| &p.ty).eq(types()));
+                if !is_hidden(function) && !has_twin {
                     found.push(function);
                 }
             }
         }
         self.confirm_same_overloads(path, found.iter().map(|it| it.oid), |catalog, path| {
-            let found = catalog.find_functions(path, schema, name).unwrap_or_default();
+            let found = catalog.functions_named(path, schema, name, hides).unwrap_or_default();
             found.iter().map(|it| it.oid).collect()
         })?;
         Ok(found)

@@ -137,7 +137,7 @@ fn choose(
     let mut parts = name.iter().rev().filter_map(crate::session::node_text);
     let (name, schema) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
     let mut candidates = Vec::new();
-    for function in cx.catalog.find_functions(&cx.path, &schema, &name)? {
+    for function in cx.catalog.find_callees(&cx.path, &schema, &name)? {
         if let Some(order) = match_arguments(function, given) {
             let params: Vec<_> =
                 order.iter().map(|&at| function.parameters[at].ty.clone()).collect();
