@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use ledgerline_host::real::Folder;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Error::Unavailable;
-use ledgerline_protocol::{NodeId, SegmentId};
+use ledgerline_protocol::{DurablePoint, NodeId, SegmentId};
 use ledgerline_storage::Inspection;
 use ledgerline_volume::admin::{self, Grounds, LostNode, Witness};
 use serde::Deserialize;
@@ -123,6 +123,9 @@ async fn witness(source: &Path) -> anyhow::Result<Witness> {
         id: NodeId,
         epoch: Epoch,
         journal_position: u64,
+        durable: Lsn,
+        #[serde(default)]
+        digest: u64,
         segments: Vec<Held>,
     }
 
@@ -141,14 +144,17 @@ async fn witness(source: &Path) -> anyhow::Result<Witness> {
             description: inspection.description(),
             complete: inspection.segments.iter().map(|it| (it.segment, it.complete)).collect(),
             position: inspection.journal_position,
+            durable: inspection.durable_point(),
         });
     }
     let parse = || -> anyhow::Result<_> {
         let json = std::fs::read(source)?;
-        let Disk { id, epoch, journal_position: position, segments } =
+        let Disk { id, epoch, journal_position: position, durable, digest, segments } =
             serde_json::from_slice(&json)?;
         let complete = segments.iter().map(|it| (it.segment, it.complete)).collect();
-        Ok(Witness { id, epoch, description: serde_json::from_slice(&json)?, complete, position })
+        let (description, durable) =
+            (serde_json::from_slice(&json)?, DurablePoint { lsn: durable, digest });
+        Ok(Witness { id, epoch, description, complete, position, durable })
     };
     parse().with_context(|| {
         format!("cannot read {} as the output of `inspect --json`", source.display())

@@ -20,7 +20,7 @@ pub use self::evidence::{Account, Evidence};
 use crate::layout::{COPIES, COPIES_PER_ZONE, WRITE_QUORUM};
 use crate::message::{AssignmentId, Description};
 use crate::metadata::{Claimant, Mark, Registration, VolumeState, boots_before};
-use crate::{DurablePoint, Layout, NodeId, SegmentId, placement};
+use crate::{DurablePoint, History, Layout, NodeId, SegmentId, placement};
 
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
 /// resumes this far above the highest seen, so that none is used twice.
@@ -38,6 +38,8 @@ pub struct Witness {
     pub complete: BTreeMap<SegmentId, Lsn>,
     /// Where its journal ends.
     pub position: u64,
+    /// The highest durable point that it has been told.
+    pub durable: DurablePoint,
 }
 
 impl Witness {
@@ -255,13 +257,20 @@ pub fn rebuild_on(
         history: history.clone(),
         marks: witnesses.iter().map(|witness| (witness.id, mark)).collect(),
         layout,
-        durable: DurablePoint::default(),
+        durable: highest_durable_point(&witnesses, history),
         cluster: Some(*cluster),
         inherited_layout: None,
         rebuilt_from: Some(evidence),
         sealed: false,
     };
     Ok(Rebuilt { cluster: *cluster, state, registrations })
+}
+
+/// Recovery makes no cut below this, even if the disk that knew of it is silent by then. A point
+/// without a digest is left out, as recovery would start from it whether or not it had the slices (R17).
+fn highest_durable_point(witnesses: &[&Witness], history: &History) -> DurablePoint {
+    let points = witnesses.iter().map(|witness| witness.durable);
+    points.filter(|it| it.digest != 0 && !history.is_annulled(it.lsn)).max().unwrap_or_default()
 }
 
 /// Whether a group that no witness has heard of can only be new. Its first commit would be on some

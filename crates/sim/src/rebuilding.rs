@@ -34,6 +34,7 @@ pub fn testimony(disk: &Inspection) -> Witness {
         description: disk.description(),
         complete: disk.segments.iter().map(|it| (it.segment, it.complete)).collect(),
         position: disk.journal_position,
+        durable: disk.durable_point(),
     }
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use ledgerline_host::Disk;
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Assign, Description};
-use ledgerline_protocol::{History, NodeId, SegmentId};
+use ledgerline_protocol::{DurablePoint, History, NodeId, SegmentId};
 use serde::Serialize;
 
 use crate::Limits;
@@ -23,6 +23,8 @@ pub struct Inspection {
     pub history: History,
     pub assignment: Option<Assign>,
     pub durable: Lsn,
+    /// That of `durable`, as in [`DurablePoint`].
+    pub digest: u64,
     pub floor: Lsn,
     pub journal_position: u64,
     pub journal_used_bytes: u64,
@@ -66,6 +68,7 @@ pub async fn inspect(disk: &dyn Disk, verify: bool) -> Result<Inspection, LoadEr
         history: loaded.orders.history,
         assignment: loaded.orders.assignment,
         durable: loaded.durable,
+        digest: loaded.digest,
         floor: loaded.floor,
         journal_position: loaded.replayed.ring.position(),
         journal_used_bytes: loaded.replayed.ring.used(),
@@ -100,6 +103,10 @@ async fn inspect_segment(segment: &Segment, verify: bool) -> SegmentInspection {
 impl Inspection {
     pub fn bad_layers(&self) -> usize {
         self.segments.iter().map(|segment| segment.bad_layers).sum()
+    }
+
+    pub fn durable_point(&self) -> DurablePoint {
+        DurablePoint { lsn: self.durable, digest: self.digest }
     }
 
     /// What the node would answer to `Describe`.

@@ -7,7 +7,7 @@ use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{
     Grounds, LostNode, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
 };
-use ledgerline_protocol::{History, Layout, NodeId, placement};
+use ledgerline_protocol::{DurablePoint, History, Layout, NodeId, placement};
 
 use crate::{layout, lsn, registrations};
 
@@ -41,7 +41,8 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
         history: History::default(),
         assignment: Some(assignment),
     };
-    Witness { id, epoch: Epoch(1), description, complete: BTreeMap::new(), position: 0 }
+    let durable = DurablePoint::default();
+    Witness { id, epoch: Epoch(1), description, complete: BTreeMap::new(), position: 0, durable }
 }
 
 fn declare(layout: &Layout, id: NodeId) -> LostNode {

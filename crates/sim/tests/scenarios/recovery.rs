@@ -272,6 +272,35 @@ fn lost_metadata_is_rebuilt_from_the_disks_without_losing_a_commit() {
 }
 
 #[test]
+fn a_rebuilt_volume_waits_for_commits_that_only_one_of_the_disks_knew_of() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.wait(SECOND).await;
+        let restored = stage.nodes("b1 b2 c2");
+        let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
+        stage.power_off(&stage.storage_in(0));
+        let acknowledged = stage.commit().await;
+        stage.commit().await;
+        stage.power_off(&stage.all());
+        restored.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+        stage.wipe(&stage.nodes("meta"));
+        stage.referee().forget_metadata();
+
+        let witnesses = witnesses(stage).await;
+        stage.restart(&stage.nodes("meta"));
+        stage.wait(SECOND).await;
+        admin::rebuild_metadata(&*stage.bystander, &witnesses, &[], &Default::default())
+            .await
+            .unwrap();
+        let current = stage.named("c1");
+        stage.restart(&stage.all().into_iter().filter(|it| *it != current).collect::<Vec<_>>());
+        stage.always("the volume stays closed", 10 * SECOND, || stage.writer().is_none()).await;
+        stage.heal_and_audit().await;
+        assert!(stage.is_kept(acknowledged));
+    });
+}
+
+#[test]
 fn rebuilt_metadata_leads_nobody_to_the_addresses_on_the_disks() {
     play(six_nodes, async |stage| {
         stage.commit().await;
