@@ -29,7 +29,8 @@ Each row had only the named one of the new faults, and only the first had two ol
 
 In the model, old metadata means marks that are as old as the disks. It has no timers, so it cannot show V5.
 
-On the mended code the seeds found [W30](bugs/W30-forgotten-registration.md) and [W32](bugs/W32-writer-cut-off-from-the-spare.md).
+On the mended code the seeds found [W30](bugs/W30-forgotten-registration.md), [W32](bugs/W32-writer-cut-off-from-the-spare.md) and
+[W33](bugs/W33-advice-to-vouch-for-old-disks.md). Seeds 1,000 to 3,499 then passed, with two old disks, local marks and seals.
 
 **What is left out.** A machine goes back with its memory only below its mark, since the rest of V3 is open. A copy of the metadata from
 another epoch or membership stays only until the operator puts the current one back. Database nodes see it only if it lacks a cut and has

@@ -315,7 +315,9 @@ impl Recovery {
                 match trust {
                     Trust::Whole => {}
                     Trust::Doubtful => _ = doubtful.insert(name()),
-                    Trust::Old => _ = old.insert(name()),
+                    Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
+                    // A word for the doubtful ones is enough, and may be true.
+                    Trust::Old => {}
                 }
             }
         }
@@ -361,7 +363,7 @@ impl Tally {
         } else if self.votes() + self.old < READ_QUORUM {
             Some(Shortfall::Unreachable)
         } else {
-            Some(if self.old > 0 { Shortfall::Old } else { Shortfall::Doubtful })
+            Some(if self.votes() < READ_QUORUM { Shortfall::Old } else { Shortfall::Doubtful })
         }
     }
 

@@ -117,3 +117,10 @@ fn a_wait_says_which_copy_and_which_word_would_end_it() {
     let old = says(Reason::OldDisks, [KilledAndPutBack, Running, Running, Silent, Silent, Silent]);
     assert!(old.contains("put the right disks back in store-0,"), "{old}");
 }
+
+#[test]
+fn no_word_is_asked_for_an_old_disk_when_the_others_would_do() {
+    let fates = [KilledAndPutBack, KilledAndPutBack, Rebooted, Rebooted, Running, Running];
+    let doubt = recover(fates, 60_000).unwrap_err().unwrap();
+    assert_eq!((doubt.doubtful.len(), doubt.old), (2, Vec::new()));
+}
