@@ -22,8 +22,8 @@ knows which of two positions is the later. Three things had relied on an OID nev
 
 ## Cost
 The header has a new field, which is stored only after the first lap. Older builds cannot read the catalog from then on.
-After a lap, foreign keys are no longer sure to be checked in the order in which they were made. As in PostgreSQL, a
-session that outlives its dropped role would become a new role that happened to be given the same OID.
+After a lap, foreign keys are no longer sure to be checked in the order in which they were made.
+Sessions also kept roles and sequences by OID, which is mended under W120.
 
 ## Test
 `crates/server/tests/server/oids.rs`.

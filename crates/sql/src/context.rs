@@ -110,6 +110,7 @@ impl Context {
         let snapshot = self.catalogs.refresh(&mut self.txn, &mut self.catalog).await?;
         if self.catalog.generation() != generation {
             self.resolve_path();
+            self.confirm_same_roles()?;
             self.confirm_temporaries()?;
         }
         Ok(snapshot)
@@ -193,6 +194,7 @@ impl Context {
         let mut aside = self.txn.client().engine().connect(0).begin(Isolation::ReadCommitted);
         self.catalogs.refresh(&mut aside, &mut self.catalog).await?;
         self.resolve_path();
+        self.confirm_same_roles()?;
         aside.rollback().wait().await.sql()
     }
 

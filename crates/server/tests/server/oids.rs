@@ -3,7 +3,7 @@
 use ledgerline_sql::catalog::{FIRST_USER_OID, set_oid_counter};
 use tokio_postgres::Client;
 
-use crate::node::{Node, code};
+use crate::node::{Node, code, connect, until};
 
 /// One of each thing that has an oid. `$` stands for a suffix to its name.
 const ONE_OF_EACH: &str = "
@@ -119,4 +119,92 @@ async fn a_function_that_ddl_calls_can_make_objects_after_the_counter_has_gone_r
     client.batch_execute(setup).await.unwrap();
     set_oid_counter(&node.engine, 0, u32::MAX).await;
     client.batch_execute("ALTER TABLE t ADD CHECK (a = f()); TABLE made").await.unwrap();
+}
+
+/// Makes the next object take the first oid again.
+async fn go_round(node: &Node) {
+    set_oid_counter(&node.engine, 1, FIRST_USER_OID).await;
+}
+
+#[tokio::test]
+async fn a_session_of_a_dropped_role_does_not_become_a_new_role_with_the_same_oid() {
+    let node = Node::writer();
+    let (admin, replica) = (node.client().await, node.replica());
+    admin.batch_execute("CREATE ROLE eve LOGIN PASSWORD 'p'").await.unwrap();
+    let as_eve = async |node: &Node| {
+        let dsn = format!("{} user=eve password=p", node.dsn());
+        until(async || connect(&dsn).await.is_ok()).await;
+        connect(&dsn).await.unwrap()
+    };
+    let steal = "SELECT rolpassword FROM pg_authid";
+    let caught = "DO 'BEGIN FOR n IN 1..2 LOOP
+        BEGIN PERFORM FROM pg_authid; RETURN; EXCEPTION WHEN OTHERS THEN END; END LOOP; END'";
+    let mut sessions = Vec::new();
+    for (client, before, after) in [
+        (as_eve(&node).await, "", steal),
+        (as_eve(&replica).await, "", steal),
+        (as_eve(&node).await, "", caught),
+        (as_eve(&node).await, "", "SET SESSION AUTHORIZATION admin"),
+        (as_eve(&node).await, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SET ROLE admin"),
+        (node.client().await, "SET ROLE eve", steal),
+        (node.client().await, "SET SESSION AUTHORIZATION eve", steal),
+    ] {
+        client.batch_execute(before).await.unwrap();
+        sessions.push((client, after));
+    }
+
+    admin.batch_execute("DROP ROLE eve").await.unwrap();
+    go_round(&node).await;
+    admin.batch_execute("CREATE ROLE eve SUPERUSER LOGIN PASSWORD 'p'").await.unwrap();
+    let oid = "SELECT oid::bigint FROM pg_roles WHERE rolname = 'eve' AND rolsuper";
+    let watcher = replica.client().await;
+    until(async || watcher.query_opt(oid, &[]).await.unwrap().is_some()).await;
+    assert_eq!(number(&admin, oid).await, i64::from(FIRST_USER_OID));
+    for (client, statement) in sessions {
+        let (first, pipelined) =
+            tokio::join!(client.batch_execute(statement), client.batch_execute(steal));
+        assert_eq!(code(first), "57P01", "{statement}");
+        assert!(pipelined.is_err(), "{statement}");
+    }
+    as_eve(&node).await.batch_execute(steal).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_session_goes_on_while_the_counter_passes_its_role() {
+    let node = Node::writer();
+    let (admin, eve) = (node.client().await, node.client().await);
+    admin.batch_execute("CREATE ROLE eve; CREATE SEQUENCE s; GRANT ALL ON s TO eve").await.unwrap();
+    eve.batch_execute("SET ROLE eve; SELECT nextval('s')").await.unwrap();
+    go_round(&node).await;
+    let changes = "CREATE TABLE t (); ALTER ROLE eve RENAME TO ada; ALTER SEQUENCE s RESTART 9";
+    admin.batch_execute(changes).await.unwrap();
+    assert_eq!(number(&eve, "SELECT currval('s') + lastval()").await, 2);
+}
+
+#[tokio::test]
+async fn currval_of_a_dropped_sequence_is_not_that_of_a_new_one_with_the_same_oid() {
+    let node = Node::writer();
+    let (admin, other) = (node.client().await, node.client().await);
+    other.batch_execute("CREATE SEQUENCE old START 7; SELECT nextval('old')").await.unwrap();
+    admin.batch_execute("DROP SEQUENCE old").await.unwrap();
+    go_round(&node).await;
+    admin.batch_execute("CREATE SEQUENCE new").await.unwrap();
+    let oid = number(&admin, "SELECT 'new'::regclass::oid::bigint").await;
+    assert_eq!(oid, i64::from(FIRST_USER_OID));
+    assert_eq!(code(other.batch_execute("SELECT currval('new')").await), "55000");
+    assert_eq!(code(other.batch_execute("SELECT lastval()").await), "55000");
+    assert_eq!(number(&other, "SELECT nextval('new') + currval('new')").await, 2);
+}
+
+#[tokio::test]
+async fn a_prepared_statement_does_not_read_a_new_table_with_the_same_oid() {
+    let node = Node::writer();
+    let (admin, other) = (node.client().await, node.client().await);
+    admin.batch_execute("CREATE TABLE old AS SELECT 1 AS a").await.unwrap();
+    let prepared = other.prepare("SELECT a FROM old").await.unwrap();
+    other.query_one(&prepared, &[]).await.unwrap();
+    admin.batch_execute("DROP TABLE old").await.unwrap();
+    go_round(&node).await;
+    assert_eq!(oid_of_new_table(&admin, "new").await, i64::from(FIRST_USER_OID));
+    assert_eq!(code(other.query(&prepared, &[]).await), "42P01");
 }

@@ -31,7 +31,7 @@ impl Catalog {
         }
         for role in in_snapshot.roles().filter(|role| newest.role(role.oid).is_none()) {
             // The snapshot's objects may still name a role that was dropped. It has no powers left.
-            catalog.insert(Role::new(role.oid, &role.name).into());
+            catalog.insert(Role { lap: role.lap, ..Role::new(role.oid, &role.name) }.into());
         }
         for role in newest.roles() {
             catalog.insert(Object::Role(role.clone()));

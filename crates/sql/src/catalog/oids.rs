@@ -3,6 +3,7 @@
 //! It learns what is in use from the newest committed catalog, just before it gets there. That misses
 //! only what an open transaction drew a lap ago, and such a transaction may not commit. An old snapshot
 //! may still have an object whose oid is free again, so it is not mixed with the catalog that reuses it.
+//! A session may remember a role or a sequence for any length of time, so those record their lap.
 
 use ledgerline_value::{Result, bail, error};
 
@@ -36,11 +37,11 @@ impl Position {
         Position(u64::from(laps) * LAP + u64::from(oid))
     }
 
-    pub(super) fn laps(self) -> u32 {
+    pub(crate) fn laps(self) -> u32 {
         (self.0 / LAP) as u32
     }
 
-    pub(super) fn oid(self) -> Oid {
+    pub(crate) fn oid(self) -> Oid {
         (self.0 % LAP) as Oid
     }
 }
@@ -140,8 +141,13 @@ impl Catalog {
 impl Context {
     /// The first of `count` consecutive oids. A rollback does not give them back.
     pub(crate) fn new_oids(&mut self, count: u32) -> Result<Oid> {
+        self.draw_oids(count).map(Position::oid)
+    }
+
+    /// The same, for an object that must know its lap.
+    pub(crate) fn draw_oids(&mut self, count: u32) -> Result<Position> {
         let first = self.catalogs.take_oids(count)?;
         self.session.first_draw.get_or_insert(first);
-        Ok(first.oid())
+        Ok(first)
     }
 }

@@ -25,6 +25,9 @@ pub struct Role {
     /// `ALTER ROLE … SET`: applied at login.
     pub settings: Vec<(String, String)>,
     pub comment: Option<String>,
+    /// The lap in which its oid was drawn. It tells the role from a dropped one that a session still has.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub lap: u32,
 }
 
 impl Role {
@@ -47,6 +50,7 @@ impl Role {
             member_of: Vec::new(),
             settings: Vec::new(),
             comment: None,
+            lap: 0,
         }
     }
 }

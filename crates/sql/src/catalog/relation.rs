@@ -205,6 +205,9 @@ pub struct Sequence {
     pub counter: u64,
     /// The first value that `counter` hands out.
     pub first: i64,
+    /// The lap in which its oid was drawn. It tells the sequence from a dropped one that `currval` remembers.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub lap: u32,
 }
 
 impl Column {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::{Counter, LockMode, LockName, Wait};
 use ledgerline_value::{Result, bail, error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Oid, Privileges, Relation, Sequence, altered_concurrently, denied};
 use crate::{Context, EngineResult};
@@ -12,16 +12,18 @@ use crate::{Context, EngineResult};
 /// What `currval` and `lastval` remember for one session.
 #[derive(Default)]
 pub struct Drawn {
-    current: FxHashMap<Oid, i64>,
-    last: Option<Oid>,
+    /// By a sequence's oid and lap.
+    current: FxHashMap<(Oid, u32), i64>,
+    last: Option<(Oid, u32)>,
 }
 
 impl Drawn {
     /// For sequences whose creation was rolled back.
     pub(crate) fn forget(&mut self, oids: &[Oid]) {
-        for oid in oids {
-            self.current.remove(oid);
-            self.last.take_if(|last| last == oid);
+        if !oids.is_empty() {
+            let oids: FxHashSet<_> = oids.iter().collect();
+            self.current.retain(|(oid, _), _| !oids.contains(oid));
+            self.last.take_if(|(oid, _)| oids.contains(&*oid));
         }
     }
 }
@@ -114,13 +116,13 @@ pub(crate) async fn nextval(cx: &mut Context, oid: Oid) -> Result<i64> {
             relation.name
         );
     };
-    cx.exec.drawn.current.insert(oid, value);
-    cx.exec.drawn.last = Some(oid);
+    cx.exec.drawn.current.insert((oid, sequence.lap), value);
+    cx.exec.drawn.last = Some((oid, sequence.lap));
     Ok(value)
 }
 
 pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()> {
-    let (relation, Sequence { min, max, counter, .. }) = open(cx, oid, "setval").await?;
+    let (relation, Sequence { min, max, counter, lap, .. }) = open(cx, oid, "setval").await?;
     require_any(cx, &relation, Privileges::UPDATE)?;
     if !(min..=max).contains(&to.last) {
         bail!(
@@ -132,15 +134,15 @@ pub(crate) async fn setval(cx: &mut Context, oid: Oid, to: Counter) -> Result<()
     }
     cx.txn.set_counter(counter, to).await.sql()?;
     if to.called {
-        cx.exec.drawn.current.insert(oid, to.last);
+        cx.exec.drawn.current.insert((oid, lap), to.last);
     }
     Ok(())
 }
 
 pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
-    let (relation, _) = definition(cx.catalog.relation(oid).cloned(), oid)?;
+    let (relation, sequence) = definition(cx.catalog.relation(oid).cloned(), oid)?;
     require_any(cx, &relation, Privileges::USAGE.with(Privileges::SELECT))?;
-    cx.exec.drawn.current.get(&oid).copied().ok_or_else(|| {
+    cx.exec.drawn.current.get(&(oid, sequence.lap)).copied().ok_or_else(|| {
         error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "currval of sequence \"{}\" is not yet defined in this session", relation.name
@@ -149,8 +151,9 @@ pub(crate) fn currval(cx: &Context, oid: Oid) -> Result<i64> {
 }
 
 pub(crate) fn lastval(cx: &Context) -> Result<i64> {
-    match cx.exec.drawn.last.filter(|oid| cx.catalog.relation(*oid).is_some()) {
-        Some(oid) => currval(cx, oid),
+    let lap_of = |oid| Some(cx.catalog.relation(oid)?.sequence()?.lap);
+    match cx.exec.drawn.last.filter(|&(oid, lap)| lap_of(oid) == Some(lap)) {
+        Some((oid, _)) => currval(cx, oid),
         None => {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "lastval is not yet defined in this session")
         }

@@ -65,7 +65,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Resu
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create role");
     }
     cx.look_up(|cx| check_new_name(cx, &statement.role))?;
-    let mut role = Role::new(cx.new_oids(1)?, &statement.role);
+    let drawn = cx.draw_oids(1)?;
+    let mut role = Role { lap: drawn.laps(), ..Role::new(drawn.oid(), &statement.role) };
     role.login = statement.stmt_type() == RoleStmtType::RolestmtUser;
     configure(cx, role, &options(&statement.options)?, true).await
 }

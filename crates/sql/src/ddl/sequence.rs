@@ -94,6 +94,7 @@ fn configure(
         owned_by: old.and_then(|old| old.owned_by),
         counter: rand::random(),
         first: restart.flatten().unwrap_or(start),
+        lap: old.map_or(0, |old| old.lap),
     };
     check(&sequence)?;
     Ok((sequence, restart.is_some()))

@@ -27,12 +27,15 @@ pub(super) fn new_relation(
     schema: Oid,
     name: &str,
     columns: Vec<Column>,
-    kind: RelationKind,
+    mut kind: RelationKind,
 ) -> Result<Relation> {
-    let oid = cx.new_oids(Relation::OIDS)?;
+    let drawn = cx.draw_oids(Relation::OIDS)?;
+    if let RelationKind::Sequence(sequence) = &mut kind {
+        sequence.lap = drawn.laps();
+    }
     let acl = cx.catalog.initial_acl(cx.path.role, schema, kind.object_class());
     let (name, owner) = (name.to_owned(), cx.path.role);
-    Ok(Relation { oid, schema, name, owner, acl, comment: None, columns, kind })
+    Ok(Relation { oid: drawn.oid(), schema, name, owner, acl, comment: None, columns, kind })
 }
 
 /// An empty table that is not saved yet; `None` if `if_not_exists` applies.

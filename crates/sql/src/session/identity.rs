@@ -6,6 +6,7 @@
 
 use ledgerline_value::{Result, bail};
 
+use super::Interrupt;
 use crate::Context;
 use crate::catalog::Oid;
 
@@ -38,11 +39,32 @@ impl Context {
     /// previous definer, which the caller must put back whether or not its work succeeds.
     pub(crate) fn set_definer(&mut self, definer: Option<Oid>) -> Option<Oid> {
         let outer = std::mem::replace(&mut self.session.definer, definer);
+        if let Some(definer) = definer {
+            self.note_role_taken(definer);
+        }
         // Privileges are checked against the path's role, so it must never lag behind.
         if self.path.role != self.session.role() {
             self.resolve_path();
         }
         outer
+    }
+
+    /// Call as the session begins to act as a role of its present catalog.
+    pub(super) fn note_role_taken(&mut self, oid: Oid) {
+        if let Some(role) = self.catalog.role(oid) {
+            self.session.roles_taken.entry(oid).or_insert(role.lap);
+        }
+    }
+
+    /// Call when the catalog has changed. A session outlives a dropped role, and must end before it
+    /// would get the rights of a new role with the same oid.
+    pub(crate) fn confirm_same_roles(&self) -> Result<()> {
+        let is_another = |(&oid, &lap)| self.catalog.role(oid).is_some_and(|it| it.lap != lap);
+        if self.session.roles_taken.iter().any(is_another) {
+            self.session.backend.interrupt(Interrupt::Terminate);
+            bail!(ADMIN_SHUTDOWN, "terminating connection because a role that it used was dropped");
+        }
+        Ok(())
     }
 
     /// Returns to the session's own role after a failed statement, in case the failure skipped the

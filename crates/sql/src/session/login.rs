@@ -84,6 +84,7 @@ impl Session {
         cx.begin();
         self.began_on_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
+        cx.note_role_taken(role.oid);
         cx.session.backend.activity.lock().role = role.oid;
         cx.session.settings.set_roles(role.oid, None, false)?;
         for (name, value) in catalog.database().settings.iter().chain(&role.settings) {

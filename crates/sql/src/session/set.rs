@@ -172,10 +172,12 @@ impl Context {
         };
         match name {
             "role" if self.catalog.is_member_of(session, role) => {
+                self.note_role_taken(role);
                 self.session.settings.set_role(Some(role), local)
             }
             "role" => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\""),
             _ if role == login || self.catalog.is_superuser(login) => {
+                self.note_role_taken(role);
                 self.session.settings.set_roles(role, None, local)
             }
             _ => bail!(

@@ -30,6 +30,8 @@ pub struct State {
     pub modes: Modes,
     /// The role that gave its password.
     pub login_role: Oid,
+    /// The lap of each role that it has acted as. It may return to any of them without looking it up.
+    pub(super) roles_taken: FxHashMap<Oid, u32>,
     /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
     /// Change it only by [`Context::set_definer`].
     pub(super) definer: Option<Oid>,
@@ -111,6 +113,7 @@ impl State {
             backend,
             modes: settings.default_modes,
             login_role: settings.session_role,
+            roles_taken: FxHashMap::default(),
             settings,
             definer: None,
             restricted: false,
@@ -144,6 +147,7 @@ impl State {
     pub(super) fn keep_lasting(&mut self) {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
         (self.settings, self.login_role) = (old.settings, old.login_role);
+        self.roles_taken = old.roles_taken;
         (self.notices, self.notice_bytes) = (old.notices, old.notice_bytes);
         self.notice_memory = old.notice_memory;
         (self.prepared, self.portals) = (old.prepared, old.portals);
