@@ -21,8 +21,8 @@ use ledgerline_memory::{Account, Exhausted, meter};
 
 use crate::{Result, SqlError, error, pause};
 
-/// A cancelled thread runs on to its next checkpoint or its end. While there are this many a cancel
-/// waits for that, or a client could pile them up. Each of the others has a session waiting for it.
+/// A cancelled thread runs on to its next checkpoint or its end. A call that begins while there are
+/// this many is waited for, or a client could pile them up. Each session can thus add only one more.
 const MAX_ABANDONED_THREADS: usize = 8;
 const BACKGROUND_POLL: Duration = Duration::from_millis(5);
 const LOWEST_PRIORITY: i32 = 19;
@@ -156,6 +156,8 @@ pub fn in_background<T: Send + 'static>(
     if IS_BACKGROUND.get() {
         return call();
     }
+    let has_room = || ABANDONED_THREADS.load(Relaxed) < MAX_ABANDONED_THREADS;
+    let had_room = has_room();
     let (sender, receiver) = mpsc::channel();
     let task = Arc::new(Task::default());
     let copy = call.clone();
@@ -188,7 +190,7 @@ pub fn in_background<T: Send + 'static>(
             Ok(Err(cause)) => panic!("a call in the background panicked: {}", message_of(&*cause)),
             Err(RecvTimeoutError::Timeout) if is_requested() && is_interruptible => {
                 task.is_cancelled.store(1, Relaxed);
-                if ABANDONED_THREADS.load(Relaxed) < MAX_ABANDONED_THREADS {
+                if had_room || has_room() {
                     task.abandon();
                     unwind(Interrupted::Cancelled);
                 }
@@ -282,6 +284,31 @@ mod tests {
         };
         assert_eq!(Watch::new(flag).during(wait).unwrap_err().state, state::QUERY_CANCELED);
         release.wait();
+    }
+
+    #[test]
+    fn any_number_of_calls_that_run_at_once_can_be_cancelled() {
+        const CALLS: usize = 2 * MAX_ABANDONED_THREADS;
+        let flag = Arc::new(AtomicU8::new(0));
+        let step = Arc::new(std::sync::Barrier::new(CALLS + 1));
+        let (sender, ended) = mpsc::channel();
+        for _ in 0..CALLS {
+            let (flag, step, sender) = (flag.clone(), step.clone(), sender.clone());
+            let stuck = move || (0..2).for_each(|_| _ = step.wait());
+            let call = || {
+                in_background(1 << 20, stuck);
+                Ok(())
+            };
+            std::thread::spawn(move || {
+                sender.send(Watch::new(flag).during(|| interruptible(call)))
+            });
+        }
+        step.wait();
+        flag.store(1, Relaxed);
+        let next = |_| ended.recv_timeout(Duration::from_secs(60)).ok();
+        let cancelled = (0..CALLS).map_while(next).filter(Result::is_err).count();
+        step.wait();
+        assert_eq!(cancelled, CALLS);
     }
 
     #[test]
