@@ -1,5 +1,7 @@
 //! However many clients compute at once, only a few threads compete with those that carry the log.
 
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::task::JoinSet;
 
 use crate::harness::{Cluster, query, until};
@@ -21,10 +23,30 @@ fn competing_threads(pid: i32) -> usize {
     stats.map(|it| fields(&it)).filter(|it| it[0] == "R" && is_usual(it)).count()
 }
 
+/// Keeps a process to two cores. Its crowd then outnumbers them on any machine, and leaves the others to
+/// the tests that run beside this one.
+fn confine(pid: i32) {
+    let allowed = sched_getaffinity(None).unwrap();
+    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let mut chosen = CpuSet::new();
+    let first = pid as usize % allowed.count() as usize;
+    cores.cycle().skip(first).take(2).for_each(|core| chosen.set(core));
+    // A thread may start another before it is confined.
+    loop {
+        let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+        let ids = threads.map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+        let free = ids.filter(|&id| sched_getaffinity(id).is_ok_and(|cores| cores != chosen));
+        if free.filter(|&id| sched_setaffinity(id, &chosen).is_ok()).count() == 0 {
+            return;
+        }
+    }
+}
+
 /// Runs `endless` on many connections. Another one must still commit, and a cancel must end them all.
 async fn survives_a_crowd_of(endless: &'static str) {
     let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 8").await;
     let pid = cluster.status().await.writer().pid.unwrap();
+    confine(pid);
     let admin = cluster.writer().await;
     let mut crowd = JoinSet::new();
     for _ in 0..CROWD {
