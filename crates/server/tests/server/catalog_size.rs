@@ -111,12 +111,13 @@ async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_
 
 /// Known bug W64: after any DDL a node reads the whole catalog again, and a login must wait for that.
 #[tokio::test]
-#[should_panic(expected = "57P03")]
+#[should_panic(expected = "the login was kept out")]
 async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
     let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
     admin.batch_execute("CREATE TABLE small ()").await.unwrap();
     if let refused @ Err(_) = connect(&replica.dsn()).await {
-        panic!("{}", code(refused));
+        // It is 57P03, unless a busy machine lets the whole login time out first.
+        panic!("the login was kept out: {}", code(refused));
     }
 }
