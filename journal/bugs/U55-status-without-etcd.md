@@ -10,7 +10,7 @@ true of an empty list.
 
 ## Fix
 `status` says that no node could be asked, and that commits may be going on. Its JSON still has `"writable": false` and
-the health `unavailable` then, which mean that no commit is known to be possible.
+the health `unavailable` then, which mean that no commit is known to be possible. U61 added a key that says so.
 
 ## Test
 `a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped`, in `crates/ledgerline/tests/cluster/commands.rs`.

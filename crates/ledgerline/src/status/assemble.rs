@@ -55,6 +55,11 @@ pub(super) fn status(
     copies.iter().for_each(|&copies| *by_copies.entry(copies).or_default() += 1);
     let total = if copies.is_empty() { cluster.groups.unwrap_or(0) as usize } else { copies.len() };
 
+    let is_unlisted = seen.is_empty() && records.is_err();
+    let is_stopped = |it: &Sighting| it.is_local && it.pid.is_none();
+    let may_be_writer =
+        |it: &Sighting| it.member.role == Role::Db && it.report.is_none() && !is_stopped(it);
+
     let mut status = Status {
         health: Health::Unavailable,
         headline: String::new(),
@@ -62,6 +67,7 @@ pub(super) fn status(
         // The writer may not yet have missed a node that we found gone.
         writable: holder.is_some_and(DbReport::takes_writes)
             && copies.iter().all(|&it| usize::from(it) >= WRITE_QUORUM),
+        writable_is_known: holder.is_some() || !(is_unlisted || seen.iter().any(may_be_writer)),
         oldest_commit_ms: holder.map_or(0, |db| db.oldest_commit.as_millis() as u64),
         dsn: dsn(nodes.iter().filter_map(|node| node.sql.as_ref()), password)
             .map(|dsn| dsn + "?target_session_attrs=read-write"),
@@ -100,7 +106,7 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
-    status.headline = match status.nodes.is_empty() && records.is_err() {
+    status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
         false => headline(&status),
     };

@@ -150,6 +150,8 @@ pub struct Status {
     pub headline: String,
     pub epoch: u64,
     pub writable: bool,
+    /// False if there may be a writer that could not be asked. `writable` is then false too.
+    pub writable_is_known: bool,
     /// How long the oldest commit that is not yet durable has waited.
     pub oldest_commit_ms: u64,
     /// Lists every database node. It holds the password only if the reader can read that anyway.

@@ -31,6 +31,20 @@ async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
     assert!(!said.contains("stopped") && !said.contains("no writer"), "{said}");
 }
 
+#[tokio::test]
+async fn status_says_whether_it_knows_that_commits_would_fail() {
+    let verdict = |said: String| {
+        let status: serde_json::Value = serde_json::from_str(&said).unwrap();
+        (status["writable"].as_bool(), status["writable_is_known"].as_bool())
+    };
+    let cluster = Cluster::up(SMALL).await;
+    let port = cluster.site.spare_port(0);
+    let blind = format!("status --json --etcd http://127.0.0.1:{port} --insecure");
+    assert_eq!(verdict(succeed(&mut ledgerline(&blind)).await), (Some(false), Some(false)));
+    cluster.run("down").await;
+    assert_eq!(verdict(cluster.run("status --json").await), (Some(false), Some(true)));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rebuild_waits_for_a_metadata_store_that_is_slow_to_answer() {
     let cluster = Cluster::up(SMALL).await;
