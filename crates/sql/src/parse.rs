@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_memory::meter::{self, Footprint};
-use ledgerline_value::interrupt::in_background;
+use ledgerline_value::interrupt::in_background_in_turn;
 use ledgerline_value::{Result, SqlError, state};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ParseResult, Token};
@@ -60,7 +60,7 @@ pub fn parse_with(sql: &str, mode: Mode) -> Result<Vec<Statement>> {
             return parse_here(sql, mode);
         }
         let sql = Arc::<str>::from(sql);
-        pure(|| in_background(STACK_BYTES, move || parse_here(&sql, mode)))
+        pure(|| in_background_in_turn(STACK_BYTES, move || parse_here(&sql, mode)))
     });
     let tree = tree?;
     let footprint = Arc::new(Footprint::new(sql.len() + bytes)?);

@@ -14,7 +14,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, Condvar, LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
 use ledgerline_memory::{Account, Exhausted, meter};
@@ -25,10 +25,13 @@ use crate::{Result, SqlError, error, pause};
 /// this many is waited for, or a client could pile them up. Each session can thus add only one more.
 const MAX_ABANDONED_THREADS: usize = 8;
 const BACKGROUND_POLL: Duration = Duration::from_millis(5);
+const TURN_POLL: Duration = Duration::from_millis(250);
 const LOWEST_PRIORITY: i32 = 19;
 
 static ABANDONED_THREADS: AtomicUsize = AtomicUsize::new(0);
 static UNPAUSABLE_CALLS: AtomicUsize = AtomicUsize::new(0);
+static TURNS_TAKEN: Mutex<usize> = Mutex::new(0);
+static TURN_ENDED: Condvar = Condvar::new();
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
@@ -238,6 +241,46 @@ pub fn in_background_unpausable<T: Send + 'static>(
     })
 }
 
+/// Like [`in_background`], for a call that has few checkpoints, and is soon over. Such calls wait while
+/// each core has one. A low priority would not do for calls that map much memory: every thread would
+/// wait for them at the kernel's lock on the address space.
+pub fn in_background_in_turn<T: Send + 'static>(
+    stack_bytes: usize,
+    call: impl FnOnce() -> T + Clone + Send + 'static,
+) -> T {
+    // The background thread takes the turn, since the caller may be paused for long.
+    in_background(stack_bytes, move || {
+        let _turn = Turn::wait();
+        call()
+    })
+}
+
+/// One of as many as there are cores.
+struct Turn;
+
+impl Turn {
+    fn wait() -> Turn {
+        loop {
+            let taken = TURNS_TAKEN.lock().unwrap_or_else(PoisonError::into_inner);
+            let waited = TURN_ENDED.wait_timeout_while(taken, TURN_POLL, |taken| *taken >= *CORES);
+            let (mut taken, _) = waited.unwrap_or_else(PoisonError::into_inner);
+            if *taken < *CORES {
+                *taken += 1;
+                return Turn;
+            }
+            drop(taken);
+            checkpoint();
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *TURNS_TAKEN.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
+        TURN_ENDED.notify_one();
+    }
+}
+
 /// Shared by a background thread and its caller. Once abandoned, it is counted until both are done.
 #[derive(Default)]
 struct Task {
@@ -309,6 +352,20 @@ mod tests {
         let cancelled = (0..CALLS).map_while(next).filter(Result::is_err).count();
         step.wait();
         assert_eq!(cancelled, CALLS);
+    }
+
+    #[test]
+    fn calls_that_take_turns_never_outnumber_the_cores() {
+        static RUNNING: AtomicUsize = AtomicUsize::new(0);
+        let call = || {
+            let running = RUNNING.fetch_add(1, Relaxed) + 1;
+            std::thread::sleep(Duration::from_millis(200));
+            RUNNING.fetch_sub(1, Relaxed);
+            running
+        };
+        let start = |_| std::thread::spawn(move || in_background_in_turn(1 << 20, call));
+        let callers: Vec<_> = (0..3 * *CORES).map(start).collect();
+        assert!(callers.into_iter().all(|caller| caller.join().unwrap() <= *CORES));
     }
 
     #[test]
