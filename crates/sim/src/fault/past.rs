@@ -218,7 +218,9 @@ impl Strike<'_> {
     fn copy_store(&self) -> Option<OldStore> {
         let recorded = self.world.recorded().filter(|_| !self.chaos.store_is_swapped.get())?;
         let image = self.world.named("meta").drive().image();
-        Some(OldStore { image, revision: Revision::of(&recorded) })
+        // With a write under way, the copy could be later than it is taken for.
+        let revision = Revision::of(&recorded);
+        self.world.referee().is_surely_at(revision).then_some(OldStore { image, revision })
     }
 
     /// Puts `old` back for good, if nothing but marks and registrations has changed since.
