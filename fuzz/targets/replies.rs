@@ -77,6 +77,7 @@ impl Writer {
             vouched_boot: None,
             lost_commits: Default::default(),
             old_metadata: Default::default(),
+            accepted_tear: None,
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();

@@ -26,7 +26,7 @@ A point that an older build stored has no digest, and is believed as before. Tha
 
 ## Cost
 An append grows by up to ten bytes, and so does a journal frame. The history grows by up to 16 bytes a cut. The writer does one subtraction and one addition for each slice.
-A fleet that really has lost part of a durable transaction now stays closed, and `vouch` does not open it.
+A fleet that really has lost part of a durable transaction now stays closed, and `vouch` does not open it. An operator has to [accept the tear](W110-torn-volume-could-never-be-opened.md).
 
 ## Test
 `no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices` in `crates/protocol/tests/rules/recovering.rs` has the rule. Two

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, Registration, STORAGE_PREFIX};
@@ -79,6 +80,18 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     for name in names {
         admin::vouch(&*observer.meta, name).await?;
     }
+    Ok(())
+}
+
+pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
+    ensure!(
+        observer.observe(false).await.torn_at == Some(at),
+        "recovery is not waiting at a tear at {at}; see `ledgerline status`"
+    );
+    admin::accept_tear(&*observer.meta, at).await?;
+    println!(
+        "The volume will open with parts of transactions missing. Use it only to make a dump."
+    );
     Ok(())
 }
 

@@ -130,6 +130,14 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Open a volume whose disks hold only part of the log, so that it can be dumped. Transactions
+    /// may then be half applied, and it cannot be undone, so copy every data folder first
+    AcceptTear {
+        /// The position that `status` names
+        at: ledgerline_log::Lsn,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Read a storage node's data folder, without a node and without changing it
     Inspect {
         folder: PathBuf,
@@ -256,6 +264,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster).await?, &names).await,
         Command::AcknowledgeLoss { names, cluster } => {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await
+        }
+        Command::AcceptTear { at, cluster } => {
+            admin::accept_tear(&observe(cluster).await?, at).await
         }
         Command::Inspect { folder, verify, json } => offline::inspect(&folder, verify, json).await,
         Command::RebuildMetadata { sources, lost, stopped_together, disks_suffice, cluster } => {

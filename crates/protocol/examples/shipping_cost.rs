@@ -69,6 +69,7 @@ impl Writer {
             vouched_boot: None,
             lost_commits: None,
             old_metadata: None,
+            accepted_tear: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");

@@ -4,8 +4,8 @@
 //! touches, so some replier has each of its slices, and the same goes for every batch before it.
 //! The walk below therefore cannot stop short of it (P1, P3).
 //!
-//! Old disks break that argument. The walk takes only whole batches, and starts only from a point whose
-//! slices are all there, so even then a cut holds no part of a transaction without the rest (R17).
+//! Old disks break that argument. The walk takes only whole batches, and says so if the point that it starts
+//! from lacks slices. So even then no cut holds part of a transaction unnoticed (R17).
 
 use std::collections::BTreeMap;
 
@@ -17,18 +17,27 @@ use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
 pub type Reports = BTreeMap<NodeId, Report>;
 
-/// `None` if the repliers lack some slice of the highest durable point, which is `recorded` at least.
+pub struct Finding {
+    pub cut: Tails,
+    /// The durable point that the cut starts from, if the repliers lack some of its slices.
+    pub torn_at: Option<Lsn>,
+}
+
+/// Starts from the highest durable point, which is `recorded` at least.
 pub fn find_cut(
     layout: &Layout,
     history: &History,
     recorded: DurablePoint,
     reports: &Reports,
-) -> Option<Tails> {
-    let known = recorded.max(history.durable_point());
-    let start = reports.values().map(Report::durable_point).fold(known, Ord::max);
+) -> Finding {
+    let last_cut = history.durable_point();
+    let highest = reports.values().map(Report::durable_point).fold(recorded, Ord::max);
+    // A cut that an operator has accepted as torn has a smaller digest than the nodes were told.
+    let start = if highest.lsn > last_cut.lsn { highest } else { last_cut };
     let found = Found::gather(layout, history, reports);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
-    (!start.contradicts(&tails)).then(|| found.walk(tails))
+    let torn_at = start.contradicts(&tails).then_some(start.lsn);
+    Finding { cut: found.walk(tails), torn_at }
 }
 
 /// Takes `cut` on over the whole batches that `reports` have after it.

@@ -416,6 +416,7 @@ impl Holder {
     fn recover(&mut self, now: Instant) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let (layout, history) = (&self.state.layout, &self.state.history);
+        recovery.set_accepted_tear(Registration::accepted_tear(self.registrations.values()));
         let last_cut = recovery.cut().map(|cut| cut.lsn);
         recovery
             .advance(now, Facts { layout, history, roster: &self.roster, quorum: &self.quorum });

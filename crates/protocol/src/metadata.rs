@@ -130,9 +130,18 @@ pub struct Registration {
     /// Why the node last refused to start. Cleared when it does start.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub old_metadata: Option<OldMetadata>,
+    /// An operator lets the volume open on this durable point, though it lacks slices (R17). Kept
+    /// across starts and for good, since the tables may be torn from then on.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub accepted_tear: Option<Lsn>,
 }
 
 impl Registration {
+    /// The latest that any of the entries has.
+    pub fn accepted_tear<'a>(entries: impl IntoIterator<Item = &'a Self>) -> Option<Lsn> {
+        entries.into_iter().filter_map(|entry| entry.accepted_tear).max()
+    }
+
     pub fn unacknowledged_loss(&self) -> Option<LostCommits> {
         self.lost_commits.filter(|lost| !lost.acknowledged)
     }

@@ -341,5 +341,6 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         vouched_boot: None,
         lost_commits: None,
         old_metadata: None,
+        accepted_tear: None,
     }
 }

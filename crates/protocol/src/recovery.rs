@@ -10,14 +10,14 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::cut::{Reports, extend_cut, find_cut};
+use crate::cut::{Finding, Reports, extend_cut, find_cut};
 use crate::doubt::{Trust, replies_needed};
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
 use crate::rebuild::Evidence;
-use crate::roster::Roster;
+use crate::roster::{Condition, Roster};
 use crate::stall::Stall;
 use crate::status::Doubt;
 use crate::{DurablePoint, History, Layout, NodeId};
@@ -44,6 +44,8 @@ enum Step {
         enough_since: Option<Instant>,
         /// The groups in which the cut from these reports would leave out what is known to be durable.
         lacking: Vec<GroupId>,
+        /// A durable point that lacks slices, when there is no disk left to ask for them.
+        tear: Option<Lsn>,
     },
     /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
     Copying {
@@ -75,6 +77,8 @@ pub struct Recovery {
     told_durable: Lsn,
     /// The durable point that the claim read from the metadata store.
     recorded: DurablePoint,
+    /// The durable point from which an operator lets the cut start, though it lacks slices.
+    accepted_tear: Option<Lsn>,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
     /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
@@ -105,6 +109,7 @@ impl Recovery {
             applied: Tails::default(),
             told_durable: Lsn::ZERO,
             recorded: DurablePoint::default(),
+            accepted_tear: None,
             evidence: None,
             is_layout_in_doubt: false,
         }
@@ -118,6 +123,18 @@ impl Recovery {
     /// No cut is made below this one either.
     pub fn set_recorded(&mut self, durable: DurablePoint) {
         self.recorded = durable;
+    }
+
+    pub fn set_accepted_tear(&mut self, at: Option<Lsn>) {
+        self.accepted_tear = at;
+    }
+
+    /// The torn durable point that fencing is held up by, if only an operator can end that.
+    pub fn tear(&self) -> Option<Lsn> {
+        match self.step {
+            Step::Fencing { tear, .. } => tear,
+            _ => None,
+        }
     }
 
     /// A node has been told that `durable` is durable. Sound disks always yield a cut at or above it.
@@ -183,7 +200,8 @@ impl Recovery {
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
         match &mut self.step {
-            Step::Fencing { reports, enough_since, lacking } => {
+            Step::Fencing { reports, enough_since, lacking, tear } => {
+                *tear = None;
                 // A node that has started again is asked again: only its latest boot can be vouched for.
                 reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
@@ -201,14 +219,22 @@ impl Recovery {
                 if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
-                let cut = find_cut(facts.layout, facts.history, self.recorded, reports);
-                let Some(cut) = cut.filter(|cut| cut.lsn >= self.told_durable) else {
+                let Finding { cut, torn_at } =
+                    find_cut(facts.layout, facts.history, self.recorded, reports);
+                // A disk that came back with the missing slices would disagree with its group for good.
+                let is_final = torn_at.is_some() && has_heard_every_disk(now, reports, facts);
+                let is_accepted = is_final && torn_at == self.accepted_tear;
+                if torn_at.is_some() && !is_accepted || cut.lsn < self.told_durable {
+                    *tear = torn_at.filter(|_| is_final && !is_accepted);
                     *lacking = facts.layout.iter().map(|(group, _)| group).collect();
                     return;
-                };
+                }
                 *lacking = groups_below(&cut, &self.applied, facts.layout);
                 if !lacking.is_empty() {
                     return;
+                }
+                if let Some(at) = torn_at {
+                    tracing::error!(%at, "cutting from a torn durable point, on an operator's word");
                 }
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
                 self.step =
@@ -328,7 +354,12 @@ impl Recovery {
 
 impl Step {
     fn fencing() -> Self {
-        Self::Fencing { reports: Reports::new(), enough_since: None, lacking: Vec::new() }
+        Self::Fencing {
+            reports: Reports::new(),
+            enough_since: None,
+            lacking: Vec::new(),
+            tear: None,
+        }
     }
 }
 
@@ -391,6 +422,13 @@ fn repliers<'a>(
             Trust::Doubtful if is_settled => (node, Trust::Whole),
             trust => (node, trust),
         }
+    })
+}
+
+fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {
+    let mut voters = facts.layout.groups.iter().flatten().map(|seat| seat.voter.node);
+    voters.all(|node| {
+        reports.contains_key(&node) || facts.roster.condition(now, node) == Condition::Gone
     })
 }
 

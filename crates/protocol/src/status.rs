@@ -177,6 +177,17 @@ pub enum Reason {
     WitnessesMissing,
     OldDisks,
     SealNotLifted,
+    /// No disk is left that could have the missing slices of this durable point (R17).
+    Torn(Lsn),
+}
+
+impl Reason {
+    pub fn torn_at(self) -> Option<Lsn> {
+        match self {
+            Self::Torn(at) => Some(at),
+            _ => None,
+        }
+    }
 }
 
 impl Blockage {
@@ -209,6 +220,13 @@ impl Blockage {
 impl fmt::Display for Blockage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let waiting = match self.reason {
+            Reason::Torn(at) => {
+                return write!(
+                    f,
+                    "the disks hold only part of the log that was durable up to {at}, so some are old \
+                     copies, and recovery waits for an operator"
+                );
+            }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
             Reason::DoubtfulDisks => match self.doubt.as_ref().map(|it| (it.replies, it.needed)) {
                 Some((3, 5)) => {

@@ -341,6 +341,7 @@ impl Process {
             vouched_boot: None,
             lost_commits: None,
             old_metadata: None,
+            accepted_tear: None,
         }
     }
 
@@ -362,6 +363,7 @@ impl Process {
                 lost_commits: old.unacknowledged_loss(),
                 condemned: old.condemned,
                 draining: old.draining,
+                accepted_tear: old.accepted_tear,
                 ..first
             })
         };

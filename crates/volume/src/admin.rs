@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_log::Lsn;
 use ledgerline_meta::{self as meta, Put, Store};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
@@ -43,6 +44,15 @@ pub async fn undrain(store: &dyn Store, name: &str) -> Result<(), Error> {
 /// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost.
 pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
     amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
+}
+
+/// Lets recovery go on from the durable point `at` without the slices that no disk has (R17). Every
+/// node's entry says so, so that the warning outlasts any of them.
+pub async fn accept_tear(store: &dyn Store, at: Lsn) -> Result<(), Error> {
+    for name in crate::claim::read_registrations(store).await?.keys() {
+        amend(store, name, |entry| entry.accepted_tear = Some(at)).await?;
+    }
+    Ok(())
 }
 
 /// Ends the node's alarm over lost commits (R13). It then deletes them, and is rebuilt from its peers.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
+use ledgerline_protocol::metadata::Registration;
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
 
@@ -60,6 +61,7 @@ pub(super) fn problems(
         .filter_map(|(name, entry)| Some((name.as_str(), entry.unacknowledged_loss()?)))
         .collect();
     let mut problems = Vec::from_iter(lost_commits(&losses));
+    problems.extend(records.ok().and_then(accepted_tear));
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
         let remedy = "There can be no failover, repair or node start until an operator puts the \
@@ -207,6 +209,16 @@ fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
     ))
 }
 
+fn accepted_tear(records: &Records) -> Option<Problem> {
+    let at = Registration::accepted_tear(records.storage.values())?;
+    Some(problem(
+        format!(
+            "TRANSACTIONS MAY BE HALF APPLIED: an operator gave up part of the log up to {at}."
+        ),
+        "Dump what can be read, check it, and restore it into a new cluster. See \"A torn volume\" in the runbook.",
+    ))
+}
+
 fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Records>) -> Problem {
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
     if let Some(blockage) = findings.blockage {
@@ -214,6 +226,13 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             Reason::GrowthNotRecorded | Reason::SealNotLifted => {
                 "It resumes by itself once the store answers."
             }
+            Reason::AppliedCommitsMissing => {
+                "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."
+            }
+            Reason::Torn(at) => &format!(
+                "Put the newer folders back. If there are none, follow \"A torn volume\" in the \
+                 runbook, which leads to `ledgerline accept-tear {at}`."
+            ),
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)

@@ -171,6 +171,9 @@ pub struct Status {
     /// Another local cluster's folder, whose nodes answer under this one's names and addresses.
     #[serde(skip)]
     pub other_home: Option<String>,
+    /// The torn durable point at which recovery waits for an operator.
+    #[serde(skip)]
+    pub torn_at: Option<ledgerline_log::Lsn>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

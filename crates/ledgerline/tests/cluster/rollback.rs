@@ -106,3 +106,54 @@ async fn metadata_from_an_earlier_epoch_is_named_by_status_and_can_be_rebuilt() 
     cluster.until_healthy().await;
     assert_eq!(query(&cluster.writer().await, "TABLE t").await.unwrap(), "7");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_from_different_moments_open_only_on_an_operators_word_and_say_so_for_good() {
+    const TORN: &str = "TRANSACTIONS MAY BE HALF APPLIED";
+    let cluster = Cluster::up("--storage-nodes 9 --groups 40 --replicas 1").await;
+    let fill = "CREATE TABLE t AS SELECT 0 AS n, repeat('x', 500) FROM generate_series(1, 3000)";
+    query(&cluster.writer().await, fill).await.unwrap();
+    assert!(complaint(&mut cluster.command("accept-tear 1/1")).await.contains("not waiting"));
+
+    // All folders but one are from before the updates, and that one has only some of the groups.
+    let storage = cluster.names(|node| node.name.starts_with("store-")).await;
+    let old = Vec::from_iter(storage.iter().filter(|name| *name != "store-a1"));
+    kill_all(&cluster).await;
+    for name in &old {
+        cluster.back_up(name).await;
+    }
+    cluster.run("up --detach").await;
+    cluster.until_healthy().await;
+    // Without zone b it must take both commits, and the second tells it that the first is durable.
+    let zone_b = cluster.storage_in("b").await;
+    cluster.kill(&zone_b).await;
+    for _ in 0..2 {
+        query(&cluster.writer().await, "UPDATE t SET n = n + 1").await.unwrap();
+    }
+    kill_all(&cluster).await;
+    old.iter().for_each(|name| cluster.restore(name));
+    cluster.wipe("meta").await;
+    cluster.run("rebuild-metadata").await;
+    // While zone b is away, recovery cannot do without the newer folder's report.
+    let first = Vec::from_iter(storage.iter().filter(|name| !zone_b.contains(name)).cloned());
+    cluster.start(&first).await;
+    cluster.run(&format!("vouch {}", first.join(" "))).await;
+    cluster.start(&["db-1"]).await;
+    let waits = "The disks that answer are old";
+    let status = cluster.until_status("it waits", |it| it.complaints().contains(waits)).await;
+    assert!(!status.complaints().contains("accept-tear"));
+    cluster.start(&zone_b).await;
+
+    let offer = "`ledgerline accept-tear ";
+    let status = cluster.until_status("the way on", |it| it.complaints().contains(offer)).await;
+    let complaints = status.complaints();
+    assert!(!status.writable && !complaints.contains("by itself"));
+    let at = complaints.split_once(offer).and_then(|(_, rest)| rest.split_once('`')).unwrap().0;
+    cluster.run(&format!("accept-tear {at}")).await;
+    let summary = "SELECT count(*) || ' ' || count(DISTINCT n) FROM t";
+    assert_eq!(query(&cluster.writer().await, summary).await.unwrap(), "3000 2");
+
+    kill_all(&cluster).await;
+    cluster.run("up --detach").await;
+    cluster.until_status("the warning", |it| it.writable && it.complaints().contains(TORN)).await;
+}

@@ -205,6 +205,8 @@ impl Holder {
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies
+        } else if let Some(at) = recovery.tear() {
+            Reason::Torn(at)
         } else if any(Shortfall::BelowApplied) {
             Reason::AppliedCommitsMissing
         } else if any(Shortfall::Old) {
@@ -214,7 +216,7 @@ impl Holder {
         };
         let groups = unfenced.into_keys().collect();
         let blockage = Blockage::new(reason, &self.state.layout, groups, |_, voter| {
-            recovery.wants_report(voter.node).is_some()
+            recovery.wants_report(voter.node).is_some() && recovery.tear().is_none()
         })?;
         let is_doubt = matches!(reason, Reason::DoubtfulDisks | Reason::OldDisks);
         Some(Blockage { doubt: recovery.doubt(self.facts()).filter(|_| is_doubt), ..blockage })

@@ -140,6 +140,33 @@ fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
     }
 }
 
+#[test]
+fn a_torn_point_is_cut_from_only_if_it_is_the_accepted_one_and_every_disk_has_reported() {
+    let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
+    let torn = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), Lsn::ZERO] };
+    let slices: [&[&str]; 2] = [&["1/1", "1/2"], &[]];
+    let mut script = Script::new();
+    script.told = DurablePoint::of(&whole);
+    script.recovery.set_accepted_tear(Some(whole.lsn));
+    (0..5).for_each(|node| script.report(0, node, CHECKED, slices));
+    assert_eq!((script.cut(0), script.recovery.tear()), (None, None));
+
+    script.report(0, 5, CHECKED, slices);
+    for accepted in [None, Some(lsn("1/1"))] {
+        script.recovery.set_accepted_tear(accepted);
+        assert_eq!((script.cut(0), script.recovery.tear()), (None, Some(whole.lsn)));
+    }
+    script.recovery.set_accepted_tear(Some(whole.lsn));
+    assert_eq!(script.cut(0).as_ref(), Some(&torn));
+
+    // Once it is recorded, the next recovery is an ordinary one, whatever the nodes were told before.
+    let (mut script, digest) = (Script::new(), DurablePoint::of(&torn).digest);
+    script.told = DurablePoint::of(&whole);
+    script.history.push(Cut { epoch: Epoch(2), at: torn.lsn, nonce: 0, digest });
+    (0..3).for_each(|node| script.report(0, node, CHECKED, slices));
+    assert_eq!(script.cut(0), Some(torn));
+}
+
 /// Rebuilt metadata has only the history, and the nodes may know no more than that either.
 #[test]
 fn the_last_cut_is_checked_against_its_digest_like_any_durable_point() {
