@@ -134,11 +134,15 @@ impl Roster {
             let Boot { number, position, author } = boot;
             let checked = self.vouching;
             let last_checked = contact.mark.latest_checked().filter(|_| !checked);
-            contact.mark = Mark { position, boot: number, checked, author, last_checked };
+            // A boot that finds the marked frame says nothing against a copy that has gone on from it.
+            let is_same = (position, author) == (contact.mark.position, contact.mark.author);
+            let found_by = if is_same { contact.mark.found_by } else { number };
+            contact.mark = Mark { position, boot: number, checked, author, found_by, last_checked };
             contact.assignment = None;
         }
         if position > contact.mark.position {
-            (contact.mark.position, contact.mark.author) = (position, boot.author_at(position));
+            let author = boot.author_at(position);
+            contact.mark = Mark { position, author, found_by: 0, ..contact.mark };
         }
         contact.heard = Some(now);
         Verdict::Sound

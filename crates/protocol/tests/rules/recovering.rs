@@ -35,7 +35,7 @@ impl Script {
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
         quorum.set_layout(&layout);
         let marks = layout.nodes.keys().map(|&node| {
-            (node, Mark { position: 10, boot: 1, checked: true, author: 1, last_checked: None })
+            (node, Mark { position: 10, boot: 1, checked: true, author: 1, ..Mark::default() })
         });
         Self {
             roster: Roster::new(at(0), &marks.collect()),
@@ -352,4 +352,15 @@ fn a_disk_with_more_frames_is_condemned_if_another_copy_of_it_has_acknowledged_s
     assert_eq!(verdict(10, 1), Verdict::Sound, "the copy wrote nothing");
     assert_eq!(verdict(11, 2), Verdict::Sound, "it is the copy itself");
     assert_eq!(verdict(11, 3), Verdict::Sound, "a later holder admitted boot 3");
+}
+
+/// Boot 3 ran on an old copy, and boot 2 on the disk that now returns.
+#[test]
+fn a_copy_that_had_nothing_beyond_the_mark_does_not_condemn_the_disk_that_went_on_from_it() {
+    for (found, verdict) in [(10, Verdict::Sound), (11, Verdict::Condemned)] {
+        let (mut roster, node) = (Script::new().roster, NodeId(0));
+        roster.check(at(0), node, Boot { number: 3, position: found, author: 1 }, found);
+        let returned = Boot { number: 4, position: 400, author: 2 };
+        assert_eq!(roster.check(at(1), node, returned, 400), verdict);
+    }
 }

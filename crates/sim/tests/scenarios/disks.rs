@@ -351,3 +351,61 @@ fn the_volume_never_opens_on_a_durable_point_whose_slices_no_disk_has() {
         assert_eq!(stage.blockage().unwrap().reason, Reason::AppliedCommitsMissing);
     });
 }
+
+#[test]
+fn the_right_disks_are_taken_back_after_recovery_has_waited_on_old_copies() {
+    put_the_right_disks_back(false);
+}
+
+/// W111. The copies raise the marks under a later boot than any that the right disks have seen.
+#[test]
+#[should_panic(expected = "never happened: there is a writer")]
+fn the_right_disks_are_taken_back_after_copies_that_were_newer_than_the_metadata() {
+    put_the_right_disks_back(true);
+}
+
+/// The old copies are of an earlier boot than the one that wrote the right disks' last frames.
+fn put_the_right_disks_back(are_copies_past_their_marks: bool) {
+    play(six_nodes, async |stage| {
+        let (old, databases) = (stage.nodes("a1 a2 b1 b2"), stage.of_kind(Kind::Database));
+        stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let meta = stage.named("meta");
+        let images = || Vec::from_iter(old.iter().map(|node| node.drive().image()));
+        let old_metadata = meta.drive().image();
+        if are_copies_past_their_marks {
+            stage.commit().await;
+        }
+        let copies = images();
+        for node in &old {
+            node.kill();
+            stage.boot(node);
+            stage.wait(SECOND).await;
+        }
+        let acknowledged = stage.commit_without(&stage.nodes("c1 c2")).await;
+        stage.wait(100 * MILLISECOND).await;
+
+        let down = [&old[..], &databases, std::slice::from_ref(&meta)].concat();
+        stage.power_off(&down);
+        let right = images();
+        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+        meta.drive().restore(&old_metadata);
+        stage.referee().forget_metadata();
+        stage.stop_steering();
+        // An operator tries restarts before finding the mistake, at first with no database node.
+        stage.restart(&[&old[..], std::slice::from_ref(&meta)].concat());
+        stage.wait(SECOND).await;
+        stage.power_off(&down);
+        for _ in 0..2 {
+            stage.restart(&down);
+            stage.wait(10 * SECOND).await;
+            assert!(stage.writer().is_none());
+            stage.power_off(&down);
+        }
+        stage.restart(&[&databases[..], std::slice::from_ref(&meta)].concat());
+        old.iter().zip(&right).for_each(|(node, image)| node.drive().restore(image));
+        stage.restart(&old);
+        stage.await_writer().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}

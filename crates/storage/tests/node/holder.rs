@@ -167,7 +167,7 @@ impl Holder {
     pub async fn record_mark(&mut self, node: usize) {
         let Ack { boot, position, .. } = self.last_ack(node);
         let author = boot.author_at(position);
-        let mark = Mark { position, boot: boot.number, checked: true, author, last_checked: None };
+        let mark = Mark { position, boot: boot.number, checked: true, author, ..Mark::default() };
         self.marks.insert(self.id(node), mark);
         self.record().await;
     }
