@@ -336,7 +336,7 @@ fn the_volume_never_opens_on_a_durable_point_whose_slices_no_disk_has() {
         let (writer, meta) = (stage.writer().unwrap().id(), stage.named("meta").id());
         stage.sim.net().cut(writer, meta);
         let images: Vec<_> = old.iter().map(|node| node.drive().image()).collect();
-        stage.commit_without(&stage.nodes("c1 c2")).await;
+        let durable = stage.commit_without(&stage.nodes("c1 c2")).await;
         stage.wait(100 * MILLISECOND).await;
 
         let (cuts, down) =
@@ -348,7 +348,7 @@ fn the_volume_never_opens_on_a_durable_point_whose_slices_no_disk_has() {
         stage.restart(&down);
         let is_uncut = || stage.recorded().unwrap().history == cuts;
         stage.always("no cut is recorded", 20 * SECOND, is_uncut).await;
-        assert_eq!(stage.blockage().unwrap().reason, Reason::AppliedCommitsMissing);
+        assert_eq!(stage.blockage().unwrap().reason, Reason::Torn(durable));
     });
 }
 
