@@ -193,7 +193,10 @@ async fn a_snapshot_is_ended_although_no_one_writer_logs_as_much_as_the_limit() 
         if after_snapshot == 0 {
             after_snapshot = until("the disk can be read", async || point("durable").await).await;
         }
-        cluster.until_healthy().await;
+        // `status` rightly names the report's snapshot once that holds back much of the limit.
+        let is_ours = |it: &serde_json::Value| it.to_string().contains("A snapshot on");
+        let is_sound = |status: &Status| status.writable && status.problems.iter().all(is_ours);
+        cluster.until_status("nothing else is wrong", is_sound).await;
         cluster.run(&format!("switchover --to {}", successor.name)).await;
     }
     let writer = cluster.writer().await;
