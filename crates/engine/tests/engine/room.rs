@@ -81,6 +81,8 @@ async fn a_deletion_that_would_copy_its_leaves_is_refused_and_others_are_not() {
     let tree = tree_with(&writer, &[]).await;
     commit(filling(&writer, tree, ROWS, 8).await).await;
     volume.set_room(above_reserve(0));
+    // The removals are too many for one such batch.
+    volume.set_batch_bytes(4 << 20);
     assert_eq!(delete(&writer, tree, (0..ROWS).step_by(2)).await, Err(Error::DiskFull));
     assert_eq!(volume.room().for_upkeep >> 10, (4 * MB - 1) >> 10);
     assert_eq!(delete(&writer, tree, (0..ROWS).step_by(1000)).await, Ok(()));
