@@ -32,7 +32,7 @@ those, and finds the rest from higher pages, which go later. The first commit ta
 Up to 512 bytes for each 256 MB of the volume, a few more bytes in a batch that frees a long value, and one more small batch
 for a round with over 2 MB of new pages. A successor may erase up to seven empty pages for each that had contents. Earlier builds ignore the
 marks, but never finish freeing a tree that this build has begun on. Pages that an earlier build left unerased have no marks, and
-keep their contents until they are used again.
+are found [in another way](W132-pages-of-earlier-builds-never-erased.md).
 
 ## Test
 `crates/engine/tests/engine/erasing.rs` loses the writer at each step, and reads old snapshots and reused pages afterwards.

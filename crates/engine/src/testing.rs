@@ -10,6 +10,7 @@ use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Room
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
 use parking_lot::Mutex;
 
+use crate::tree::Records;
 use crate::{Config, Engine};
 
 const FOREVER: Instant = Instant::from_nanos(u64::MAX - 1);
@@ -84,6 +85,21 @@ impl MemoryVolume {
         let store = Arc::new(Store(Mutex::new(self.store.0.lock().clone())));
         let nodes = Nodes { epoch: nodes.epoch, durable: nodes.durable, ..Nodes::default() };
         Arc::new(Self { host, nodes: Mutex::new(nodes), store })
+    }
+
+    /// Leaves the map of free pages as a build that knew no marks wrote it. No engine may be running.
+    pub fn remove_marks(&self) {
+        let has_marks =
+            |page: &Page| page.tree() == 0 && page.len() == 2 && page.cell(1).key == [1];
+        for (&id, stored) in self.store.0.lock().iter_mut().filter(|(_, it)| has_marks(&it.newest))
+        {
+            let (mut records, lsn) = (Records::default(), stored.newest.lsn());
+            records.format(id, stored.newest.tree(), 0, &[stored.newest.cell(0)]);
+            let change = records.iter().next().expect("just made").change.to_vec();
+            stored.newest = Page::zeroed();
+            stored.newest.apply(lsn, &change).expect("the record is sound");
+            stored.records = vec![(lsn, change)];
+        }
     }
 
     /// A ready writer, which deposes the one before it.

@@ -42,6 +42,9 @@ struct Header {
     trees_created: u32,
     /// No region has marks outside this range, which includes its start and not its end.
     marked: [u32; 2],
+    /// A build that knew no marks has written the volume, so any free page may have contents. The page
+    /// shows this by having no cell for `marked`, which means nothing until every region has its marks.
+    lacks_marks: bool,
 }
 
 impl Header {
@@ -53,7 +56,10 @@ impl Header {
         };
         let ([first_open, trees_created], marked) = (words(0)?, words(1)?);
         let is_sound = marked[1] as usize <= MAX_REGIONS;
-        is_sound.then_some(Self { first_open, trees_created, marked }).ok_or(BAD_BITMAP)
+        let lacks_marks = page.len() == 1;
+        is_sound
+            .then_some(Self { first_open, trees_created, marked, lacks_marks })
+            .ok_or(BAD_BITMAP)
     }
 
     fn has_marks(self) -> bool {
@@ -75,14 +81,15 @@ impl Header {
                 .map(|words| words.map(u32::to_le_bytes));
             let cells =
                 [Cell::new(&[], words.as_flattened()), Cell::new(MARKS_KEY, marked.as_flattened())];
-            records.format(SPACE_HEADER, NO_TREE, 0, &cells[..1 + usize::from(new.has_marks())]);
+            records.format(SPACE_HEADER, NO_TREE, 0, &cells[..1 + usize::from(!new.lacks_marks)]);
         }
     }
 }
 
 /// Whether an earlier writer may have left pages to erase.
 pub(crate) async fn has_marks(base: &Base) -> Result<bool> {
-    Ok(base.read(SPACE_HEADER, Header::read).await??.has_marks())
+    let header = base.read(SPACE_HEADER, Header::read).await??;
+    Ok(header.has_marks() || header.lacks_marks)
 }
 
 pub(crate) struct Space {
@@ -104,6 +111,8 @@ pub(crate) struct Space {
     unerased: PageSet,
     /// Regions that an earlier writer may have marked, and whose bitmaps this one has not read.
     inherited: BTreeSet<usize>,
+    /// While the header lacks marks, the first region that this writer has not given any.
+    next_unmarked: usize,
     backlog: Arc<Backlog>,
 }
 
@@ -131,6 +140,7 @@ impl Space {
             reserved: PageSet::default(),
             unerased: PageSet::default(),
             inherited: BTreeSet::new(),
+            next_unmarked: 0,
             backlog,
         }
     }
@@ -213,7 +223,9 @@ impl Space {
     /// Empties up to `most` free pages that may have contents. Call it once the batch has made all its
     /// allocations: a page that is free then has no other record in it, and is in nobody's reservation.
     pub async fn erase(&mut self, mut most: usize, records: &mut Records) -> Result<()> {
-        self.header().await?;
+        if self.header().await?.lacks_marks {
+            self.mark_next_region().await?;
+        }
         for _ in 0..REGIONS_PER_ERASURE {
             let next = self.unerased.regions().chain(self.inherited.iter().copied()).next();
             let Some(index) = next.filter(|_| most > 0) else { break };
@@ -225,6 +237,19 @@ impl Space {
                 most -= 1;
             }
         }
+        Ok(())
+    }
+
+    /// Takes every free page of one more region to have contents. Regions are used in order.
+    async fn mark_next_region(&mut self) -> Result<()> {
+        let index = self.next_unmarked;
+        if self.region(index).await?.logged.is_none() {
+            self.header().await?.lacks_marks = false;
+            return Ok(());
+        }
+        let free = (0..REGION_PAGES).filter(|&page| !self.regions[&index].is_used(page));
+        free.for_each(|page| self.unerased.insert((index, page)));
+        self.next_unmarked += 1;
         Ok(())
     }
 
@@ -279,9 +304,10 @@ impl Space {
             self.cache.counters.pages_freed.inc();
             self.reopen(locate(page).0).await?;
         }
-        self.backlog.set(self.unerased.len() + self.inherited.len() * REGION_PAGES);
 
         let Some((logged, current)) = &mut self.header else { return Ok(()) };
+        let unread = self.inherited.len() + usize::from(current.lacks_marks);
+        self.backlog.set(self.unerased.len() + unread * REGION_PAGES);
         let mut header = Header { marked: [0; 2], ..*current };
         if let Some(index) = self.reserved.regions().next() {
             header.first_open = header.first_open.min(index as u32);

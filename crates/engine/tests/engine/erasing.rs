@@ -129,6 +129,20 @@ async fn a_successor_erases_what_was_logged_ahead_of_a_commit_that_was_cut() {
     .await;
 }
 
+/// The commit is too small to be staged, and too large for one of these batches.
+#[tokio::test]
+async fn a_successor_erases_what_the_applier_sent_ahead_of_a_round_that_was_cut() {
+    let volume = MemoryVolume::new();
+    volume.set_batch_bytes(1 << 20);
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    let loader = writing(&writer, tree, 0..15, Some(&[7; 100_000])).await;
+    let successor = fail_over_after(&volume, 3, loader).await;
+    assert!(volume.pages() > 2 * FIXED_PAGES, "nothing was logged ahead");
+    shrinks_to(&volume, 0).await;
+    assert_eq!(all_rows(&mut begin(&successor), tree).await, Ok(Vec::new()));
+}
+
 #[tokio::test]
 async fn what_was_logged_ahead_of_a_commit_that_failed_is_erased() {
     let volume = MemoryVolume::new();
@@ -198,4 +212,100 @@ async fn no_page_in_use_is_erased_among_loads_drops_and_failovers() {
     dropper.drop_tree(tree).await.unwrap();
     commit(dropper).await;
     shrinks_to(&volume, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_build_without_marks_left_unerased_is_erased_wherever_the_writer_is_lost() {
+    let original = MemoryVolume::new();
+    let writer = original.writer();
+    let (kept, tree) = (tree_with(&writer, &[]).await, tree_with(&writer, &[]).await);
+    commit(writing(&writer, tree, 0..100, Some(&[7; 100_000])).await).await;
+    commit(writing(&writer, kept, 0..2, Some(&[8; 100_000])).await).await;
+    let mut dropper = begin(&writer);
+    dropper.drop_tree(tree).await.unwrap();
+    // The drop and the freeing.
+    original.stall_after(2);
+    commit(dropper).await;
+    eventually(|| original.is_stalled()).await;
+    assert!(original.pages_with_contents() > 1000);
+
+    futures::future::join_all((1..=3).map(async |batches| {
+        let volume = original.copy_on(ledgerline_host::real::host(None));
+        volume.remove_marks();
+        volume.stall_after(batches);
+        let _lost = volume.writer();
+        let stalled = tokio::time::timeout(PATIENCE, eventually(|| volume.is_stalled()));
+        stalled.await.expect("nothing is erased");
+        let successor = volume.writer();
+        volume.set_stalled(false);
+        commit(writing(&successor, kept, 2..30, Some(&[8; 100_000])).await).await;
+        shrinks_to(&volume, 30 * 13).await;
+        let rows = all_rows(&mut begin(&volume.replica()), kept).await.unwrap();
+        assert!(rows.len() == 30 && rows.iter().all(|(_, value)| value == &[8; 100_000]));
+    }))
+    .await;
+}
+
+/// A commit, a load that spills and a drop run side by side, and the writer is lost after some batch.
+async fn cut_at_random(seed: u64) {
+    let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(seed));
+    volume.set_batch_bytes(*[1 << 20, 48 << 20].choose(&mut rng).unwrap());
+    let mut writer = volume.writer();
+    let (tree, mut model) = (tree_with(&writer, &[]).await, BTreeMap::new());
+    let (mut snapshots, watcher) = (Vec::new(), volume.replica_with(TINY_CACHE));
+    for round in 1..=12u8 {
+        let mut dropper = begin(&writer);
+        let doomed = dropper.create_tree().await.unwrap();
+        for key in 0..40u8 {
+            dropper.put(doomed, &[key], &[0; 100_000]).await.unwrap();
+            dropper.spill(doomed).await.unwrap();
+        }
+        let shapes = [(3_000, 900), (150, 20_000), (30, 20_000), (3_000, 0)];
+        let (count, bytes) = *shapes.choose(&mut rng).unwrap();
+        let rows = (rng.random_range(0..2_000)..).step_by(rng.random_range(1..4)).take(count);
+        let value = (bytes > 0).then(|| vec![round; bytes]);
+        let mut transaction = writing(&writer, tree, rows.clone(), value.as_deref()).await;
+        transaction.put(tree, b"round", &[round]).await.unwrap();
+
+        volume.stall_after(rng.random_range(1..20));
+        drop(dropper);
+        let committing = tokio::spawn(async { transaction.commit().await?.wait().await });
+        eventually(|| volume.is_stalled() || committing.is_finished()).await;
+        let is_acknowledged = !volume.is_stalled();
+        volume.set_stalled(true);
+        writer = if rng.random() { tiny_writer(&volume) } else { volume.writer() };
+        volume.stall_after(usize::MAX);
+        volume.set_stalled(false);
+
+        let last = get(&mut begin(&writer), tree, "round").await.unwrap();
+        if last.is_some_and(|last| last.as_bytes() == [round]) {
+            model.insert(b"round".to_vec(), vec![round]);
+            for key in rows.map(|row| row.to_be_bytes().to_vec()) {
+                match &value {
+                    Some(value) => model.insert(key, value.clone()),
+                    None => model.remove(&key),
+                };
+            }
+        } else {
+            assert!(!is_acknowledged, "seed {seed} lost round {round}");
+        }
+        let mut reader = watcher.connect(0).begin(Isolation::RepeatableRead);
+        reader.statement().unwrap();
+        snapshots.push((reader, model.clone()));
+    }
+    snapshots.push((begin(&writer), model));
+    for (mut reader, model) in snapshots {
+        assert!(all_rows(&mut reader, tree).await.unwrap().into_iter().eq(model), "seed {seed}");
+    }
+    let mut dropper = begin(&writer);
+    dropper.drop_tree(tree).await.unwrap();
+    commit(dropper).await;
+    shrinks_to(&volume, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_page_is_lost_or_left_unerased_wherever_commits_spills_and_erasures_are_cut() {
+    for seed in 0..3 {
+        cut_at_random(seed).await;
+    }
 }
