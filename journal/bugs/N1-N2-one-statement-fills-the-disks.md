@@ -28,6 +28,7 @@ sixty-fourth of the segment if that is more. Files are rid of dead layers once t
 - Near the end of a disk, commits are refused that would have fitted. Rows count uncompressed, and as if all went to one disk. What was
   logged ahead counts again at the commit, since another commit may spoil it. So a large transaction needs twice its size.
 - A large `DELETE` of scattered rows is refused on nearly full disks, and any `DELETE` once something has taken the last journal's worth.
+  [W130](W130-deletions-did-not-lead-out-of-full-disks.md) narrows both.
 - Segments are rewritten sooner after pages are freed, the more so as the disk fills.
 - An acknowledgment is up to ten bytes longer.
 

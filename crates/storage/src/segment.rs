@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use ledgerline_host::Instant;
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::SegmentId;
 use parking_lot::Mutex;
@@ -17,6 +18,8 @@ pub struct Segment {
     complete: AtomicU64,
     /// Commits are waiting for this copy, so no budget holds it back.
     pub urgent: AtomicBool,
+    /// When the disk last refused a merge of its layers.
+    pub merge_refused: Mutex<Option<Instant>>,
 }
 
 /// The tail starts where the stack ends.
@@ -30,7 +33,7 @@ impl Segment {
         let upto = stack.upto();
         let contents = Mutex::new(Contents { stack: Arc::new(stack), tail: Tail::new(upto) });
         let (complete, urgent) = (AtomicU64::new(upto.0), AtomicBool::new(false));
-        Arc::new(Self { id, group, contents, complete, urgent })
+        Arc::new(Self { id, group, contents, complete, urgent, merge_refused: Mutex::default() })
     }
 
     /// The complete point: on disk, and covered by the journal's position (R1).

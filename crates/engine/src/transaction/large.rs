@@ -260,7 +260,10 @@ impl Transaction {
 
         let sorted = Sorted { writes, positions: &large.sorted };
         let grafted = large.grafts.iter().map(Graft::rows_with_ends).collect();
-        let mut stager = Stager::new(watch, sorted, grafted, Shares(handle.log.batch_bytes()));
+        // What is logged ahead counts again at the commit.
+        let has_room = handle.has_room_for(Need::Growth(2 * (leaves.len() * PAGE_SIZE) as u64));
+        let shares = Shares(handle.log.batch_bytes());
+        let mut stager = Stager::new(watch, sorted, grafted, shares, has_room);
         while !stager.is_done() {
             self.pause().await?;
             self.refresh()?;

@@ -35,6 +35,11 @@ impl Shares {
         self.0 / 24
     }
 
+    /// The same for leaves that only lose rows, while storage has no room for copies of them.
+    pub fn staged_removals(self) -> usize {
+        self.0 / 4
+    }
+
     /// A commit is published by one batch, which cannot be split. That may take half a journal.
     pub fn check_commit(self, pages: usize) -> Result<()> {
         let most = 2 * self.0 / BYTES_PER_PUBLISHED_PAGE;

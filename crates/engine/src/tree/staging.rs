@@ -197,6 +197,8 @@ pub(crate) struct Stager<'r> {
     staged: Staged,
     sorted: Sorted<'r>,
     shares: Shares,
+    /// Whether storage could take a copy of every leaf.
+    has_room: bool,
     /// The rows that are still to be looked at.
     rest: Range<usize>,
     /// Rows that are in grafts, in order. A leaf that any of them goes to is left to the applier.
@@ -212,6 +214,7 @@ impl<'r> Stager<'r> {
         sorted: Sorted<'r>,
         grafted: VecDeque<Range<usize>>,
         shares: Shares,
+        has_room: bool,
     ) -> Self {
         let (leaves, records, separators, pages, dropped) = Default::default();
         let staged = Staged { leaves, watch, records, separators, pages, dropped, skipped: 0 };
@@ -219,6 +222,7 @@ impl<'r> Stager<'r> {
             staged,
             sorted,
             shares,
+            has_room,
             rest: 0..sorted.positions.len(),
             grafted,
             unlogged: VecDeque::new(),
@@ -296,6 +300,7 @@ impl<'r> Stager<'r> {
         let references: Vec<_> =
             rows.clone().filter_map(|at| sorted.logged_value(at)).map(External::encode).collect();
         let mut references = references.iter();
+        let avoids_copy = !self.has_room && rows.clone().all(|at| sorted.row(at).value.is_none());
         let detail = Detail::without_window(sorted.row(rows.start).hint.is_checked());
         let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
@@ -326,7 +331,10 @@ impl<'r> Stager<'r> {
             let Staged { records, leaves, watch, .. } = &mut self.staged;
             let start = records.len();
             write_in_place(page, &edits, &mut Change(records));
-            let allowed = self.shares.staged_records() * (leaves.len() + 1) / watch.0.len();
+            let allowed = match avoids_copy {
+                true => self.shares.staged_removals(),
+                false => self.shares.staged_records() * (leaves.len() + 1) / watch.0.len(),
+            };
             if records.len() <= allowed {
                 // The leaf may not be cached at the commit, and then no page would test the record.
                 page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;

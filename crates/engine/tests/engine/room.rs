@@ -102,3 +102,43 @@ async fn a_drop_works_when_nothing_else_does() {
     commit(dropper).await;
     eventually(|| volume.pages_with_contents() < 10).await;
 }
+
+/// Deletes every other row of a tree of 200,000, on disks that are nearly full.
+async fn delete_half(batch_bytes: usize) -> Result<()> {
+    const ROWS: u32 = 200_000;
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    commit(filling(&writer, tree, ROWS, 8).await).await;
+    volume.set_room(above_reserve(0));
+    volume.set_batch_bytes(batch_bytes);
+    delete(&writer, tree, (0..ROWS).step_by(2)).await?;
+    let rows = all_rows(&mut begin(&volume.replica()), tree).await?;
+    let left = (1..ROWS).step_by(2).map(|row| (row.to_be_bytes().to_vec(), vec![row as u8; 8]));
+    assert!(rows.into_iter().eq(left));
+    Ok(())
+}
+
+#[tokio::test]
+async fn leaves_that_only_lose_rows_are_not_copied_while_room_is_short() {
+    assert_eq!(delete_half(2 << 20).await, Ok(()));
+}
+
+/// A known limit (W131): one batch publishes a commit, so what does not fit it must be copied ahead.
+#[tokio::test]
+#[should_panic(expected = "the deletion is refused")]
+async fn a_deletion_of_any_size_goes_on_while_room_is_short() {
+    assert!(delete_half(256 << 10).await != Err(Error::DiskFull), "the deletion is refused");
+}
+
+/// A known limit (W131): its records would take the room that a drop needs.
+#[tokio::test]
+#[should_panic(expected = "the deletion is refused")]
+async fn a_deletion_goes_on_though_something_else_has_taken_the_reserve() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    commit(filling(&writer, tree, 1, 8).await).await;
+    volume.set_room(Room { for_growth: 0, for_upkeep: 0 });
+    assert!(delete(&writer, tree, 0..1).await != Err(Error::DiskFull), "the deletion is refused");
+}

@@ -19,6 +19,11 @@ fn small_journals(plan: &mut Plan) {
     plan.limits = Limits { journal_bytes: 4 << 20, flush_age: 2 * SECOND, ..Limits::default() };
 }
 
+fn smaller_journals(plan: &mut Plan) {
+    small_journals(plan);
+    plan.limits.journal_bytes = 1 << 20;
+}
+
 fn begin(stage: &Stage) -> Transaction {
     engine(&stage.writer().unwrap()).connect(0).begin(Isolation::ReadCommitted)
 }
@@ -128,5 +133,65 @@ fn the_room_of_long_values_comes_back_after_a_deletion_or_a_drop_though_the_writ
         stage.restart(&[stage.writer().unwrap()]);
         stage.until("every node serves", || stage.is_serving()).await;
         demand_room_back(stage).await;
+    });
+}
+
+/// No leaf is emptied, and each gets too few records to be folded on a roomy disk.
+#[test]
+fn deleting_scattered_rows_in_small_batches_leads_out_of_nearly_full_disks() {
+    play_times(1, smaller_journals, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        let rows = fill(stage, tree, 1_000, 200).await;
+        // Each pass takes about one row of every leaf.
+        for first in 0..16 {
+            let pass = Vec::from_iter((first..rows).step_by(32));
+            for batch in pass.chunks(100) {
+                let mut refusals = 0;
+                while let Err(error) = delete(stage, tree, batch.iter().copied()).await {
+                    refusals += 1;
+                    assert!(error == Error::DiskFull && refusals < 60, "{error} in pass {first}");
+                    stage.wait(SECOND).await;
+                }
+            }
+        }
+        stage.wait(30 * SECOND).await;
+        insert(stage, tree, rows..rows + 1_000, 200).await.unwrap();
+        stage.demand_six_copies().await;
+    });
+}
+
+#[test]
+fn truncating_again_and_again_does_not_fill_nearly_full_disks() {
+    play_times(1, smaller_journals, async |stage| {
+        let (tree, mut small) = (tree_on_small_disks(stage).await, new_tree(stage).await);
+        fill(stage, tree, 1_000, 200).await;
+        for _ in 0..1_500 {
+            let mut transaction = begin(stage);
+            transaction.drop_tree(small).await.unwrap();
+            small = transaction.create_tree().await.unwrap();
+            transaction.put(TreeId::CATALOG, b"small", &[7; 2_000]).await.unwrap();
+            let ticket = transaction.commit().await.unwrap();
+            stage.until("a truncation is durable", || ticket.check().is_some()).await;
+        }
+        drop_tree(stage, tree).await;
+        demand_room_back(stage).await;
+    });
+}
+
+/// A known limit (W133): a node has to write in order to drop anything, and the writer keeps room for that
+/// only on four copies.
+#[test]
+#[should_panic(expected = "the full disk keeps what was dropped")]
+fn a_disk_that_is_quite_full_is_emptied_by_a_drop() {
+    play_times(1, small_journals, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        insert(stage, tree, 0..50, 200_000).await.unwrap();
+        stage.wait(10 * SECOND).await;
+        let drive = stage.of_kind(Kind::Storage)[0].drive().clone();
+        drive.change_conditions(|disk| disk.capacity = Some(DISK_BYTES / 8));
+        drop_tree(stage, tree).await;
+        let used = || drive.files().iter().map(|(_, size)| size).sum::<u64>();
+        let is_emptied = stage.within(60 * SECOND, || used() < DISK_BYTES / 8).await;
+        assert!(is_emptied, "the full disk keeps what was dropped");
     });
 }

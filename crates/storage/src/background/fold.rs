@@ -19,6 +19,8 @@ use crate::rebuild::rebuild;
 use crate::stack::Stack;
 use crate::store::Store;
 
+/// In place of a number of bytes: every page is folded, unless its image would take more room.
+pub const FOLD_IF_SMALLER: usize = 1;
 /// A page that has this many times its due of records above the floor gets an image as well, so
 /// that a long snapshot does not slow the readers at the head.
 const EXTRA_IMAGE_FACTOR: usize = 2;
@@ -186,6 +188,11 @@ impl<'a, 's> Folder<'a, 's> {
             version = version.or_else(|| start(base, changes, kept));
             version = advance(page, version, changes, foldable);
             new_base = version.as_ref().map(|version| self.seal(version));
+            if self.fold_bytes == FOLD_IF_SMALLER {
+                let old_bytes = base.map_or(0, SealedImage::stored_bytes)
+                    + changes.stored_bytes(kept..foldable);
+                new_base = new_base.filter(|it| it.stored_bytes() < old_bytes);
+            }
         }
         let mut head = None;
         if verdict.adds_head {

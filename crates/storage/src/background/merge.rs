@@ -5,10 +5,12 @@
 //! up no other, and the extra disk in use is at most one segment and the two smaller bounds.
 //! Merges that do not fit the disk together take turns.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ledgerline_host::Priority;
 use ledgerline_log::{Lsn, PageId};
@@ -40,6 +42,12 @@ struct Class {
 const DEAD_SHARE_OF_SPARE: u64 = 4;
 /// With none spare, small merges must still keep the stacks low. Each may use this fraction of what is left.
 const USABLE_SHARE_FOR_MERGES: u64 = 8;
+/// Records that deletions have left unfolded may take this fraction of the journal's worth that is kept for them.
+const UNFOLDED_SHARE: u64 = 4;
+/// A file takes more merges only while it is within this fraction of the journal. What they leave of it
+/// can then be moved out in the room that is kept for deletions.
+const SHARED_FILE_SHARE: u64 = 4;
+const PAUSE: Duration = WRITE_RETRY.saturating_mul(5);
 
 const SHORT: Class = Class { most: 16, bytes_per_record_byte: 3 };
 const LONGER: [Class; 2] = [
@@ -72,8 +80,7 @@ impl Lane {
     async fn run(self: Arc<Self>, store: Arc<Store>) {
         while let Some(merge) = self.merges.pop().await {
             if let Err(error) = fill_file(&store, vec![merge], self.class).await {
-                store.write_refused(&error);
-                store.host.sleep(5 * WRITE_RETRY).await;
+                pause_after(&store, &error).await;
             }
             *self.claim.lock() = None;
             store.stacks_changed.notify_one();
@@ -103,14 +110,22 @@ pub async fn run(store: Arc<Store>) {
             }
             Err(error) => {
                 installed_ids.extend(ids);
-                store.write_refused(&error);
-                store.host.sleep(5 * WRITE_RETRY).await;
+                pause_after(&store, &error).await;
             }
         }
     }
     for lane in lanes {
         lane.merges.close();
     }
+}
+
+/// A merge that was stopped at its bound has left the journal its room, so the disk does not count as
+/// full. If it did, the writer would take the node for absent, and it might never hear of a drop.
+async fn pause_after(store: &Store, error: &io::Error) {
+    if error.kind() != io::ErrorKind::FileTooLarge {
+        store.write_refused(error);
+    }
+    store.host.sleep(PAUSE).await;
 }
 
 fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
@@ -131,9 +146,18 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>]) -> io::Result<bool> {
     let mut idle: Vec<_> =
         lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
     let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
-    stacks.sort_by_key(|(_, stack)| std::cmp::Reverse(stack.layers().len()));
+    // The deepest first, except that a merge which never fits must not keep out those that would.
+    let refusals = stacks.iter().filter_map(|(segment, _)| *segment.merge_refused.lock());
+    let is_full = refusals.max().is_some_and(|last| store.host.now().since(last) < 2 * PAUSE);
+    stacks.sort_by_cached_key(|(segment, stack)| {
+        (segment.merge_refused.lock().filter(|_| is_full), Reverse(stack.layers().len()))
+    });
+    // With nothing usable, a merge that drops little would not fit.
+    let is_on_reserve = spare_bytes == 0 && store.usable_bytes() > 0;
+    let unfolded_bytes = store.identity.journal_bytes / UNFOLDED_SHARE / stacks.len().max(1) as u64;
     let planner =
-        Planner::new(&stacks, store.known().floor, store.identity.id.0, limits, spare_bytes);
+        Planner::new(&stacks, store.known().floor, store.identity.id.0, limits, spare_bytes)
+            .folding_above(is_on_reserve.then_some(unfolded_bytes));
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {
@@ -185,7 +209,8 @@ async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Resul
     let mut output =
         Output::new(store, &metrics.merge_written, behind).metered(earned).replacing(most_bytes);
     let drafts = write_layers(store, &mut output, (first, claim), merges).await;
-    let additions = finish_file(output, drafts).await?;
+    let note_refusal = |_: &io::Error| *deepest.merge_refused.lock() = Some(store.host.now());
+    let additions = finish_file(output, drafts).await.inspect_err(note_refusal)?;
     if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
 }
 
@@ -209,7 +234,10 @@ async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<(Claim, u64)>
             && let Some(claim) = store.merge_claims.claim(u64::MAX, u64::MAX)
         {
             let left = free_bytes.saturating_sub(store.owed_to_journal());
-            return Ok((claim, left.max(free_bytes / USABLE_SHARE_FOR_MERGES)));
+            let share = free_bytes / USABLE_SHARE_FOR_MERGES;
+            // Its parity is on top of the bound.
+            let parity = store.identity.stripe.with_parity(left) - left;
+            return Ok((claim, left.saturating_sub(parity).max(share)));
         }
         store.host.sleep(WRITE_RETRY).await;
     }
@@ -222,6 +250,8 @@ async fn write_layers(
     mut others: impl Iterator<Item = Merge>,
 ) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
     let (mut drafts, mut next) = (Vec::new(), Some(first));
+    let shared_bytes =
+        store.limits.merge_bytes.min(store.identity.journal_bytes / SHARED_FILE_SHARE);
     while let Some((merge, claim)) = next.take().filter(|_| !store.is_stopped()) {
         let draft = write_layer(store, output, &merge).await?;
         store.check_for_damage(&merge.segment);
@@ -230,7 +260,7 @@ async fn write_layers(
         drop(claim);
         if let Some(merge) = others
             .find(|merge| is_affordable(store, merge))
-            .filter(|_| output.position() < store.limits.merge_bytes)
+            .filter(|_| output.position() < shared_bytes)
         {
             next = claim_room(store, &merge).await?.map(|claim| (merge, claim));
         }

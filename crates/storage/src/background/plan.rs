@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
+use super::fold::FOLD_IF_SMALLER;
 use crate::Limits;
 use crate::layer::Layer;
 use crate::segment::Segment;
@@ -60,6 +61,8 @@ pub struct Planner<'a> {
     wasteful: Option<u64>,
     is_short_of_room: bool,
     freed_share: u64,
+    /// If set, a segment with more than this above its bottom layer has all its records folded.
+    most_unfolded_bytes: Option<u64>,
 }
 
 impl<'a> Planner<'a> {
@@ -80,7 +83,14 @@ impl<'a> Planner<'a> {
             wasteful: most_wasteful_file(layers, limits),
             is_short_of_room: spare_bytes == 0,
             freed_share: freed_share.clamp(FREED_SHARE, FREED_SHARE_WHEN_SHORT),
+            most_unfolded_bytes: None,
         }
+    }
+
+    /// A record that removes rows takes room until it is folded, and only then gives theirs back. So while
+    /// deletions live on the reserve, no segment may keep more than `bytes` of records.
+    pub fn folding_above(self, bytes: Option<u64>) -> Self {
+        Self { most_unfolded_bytes: bytes, ..self }
     }
 
     /// What is worth merging in one segment now. The inputs are sound, end after `claimed_upto`,
@@ -115,11 +125,20 @@ impl<'a> Planner<'a> {
         let for_floor = (lowest..layers.len()).find(|&at| self.is_worth_folding(&layers[at..]));
         let for_reads = by_reads(&sizes[lowest..], &debts[lowest..]).map(|from| lowest + from);
         let for_space = frees_enough(&stack, self.floor, self.freed_share).then_some(0);
-        let reasons = [for_shape, for_file, for_floor, for_reads, for_space];
+        let for_reserve = self.has_too_much_unfolded(layers).then_some(0);
+        let reasons = [for_shape, for_file, for_floor, for_reads, for_space, for_reserve];
         let from = reasons.into_iter().flatten().filter(|&from| from >= lowest).min()?;
         let share = if for_reads == Some(0) { FOLD_SHARE_FOR_READS } else { 1 };
-        let gives_room = [for_floor, for_space].contains(&Some(from));
-        Some(Merge { segment, stack, from, fold_bytes: limits.fold_bytes / share, gives_room })
+        let folds_all = from == 0 && self.is_short_of_room;
+        let fold_bytes = if folds_all { FOLD_IF_SMALLER } else { limits.fold_bytes / share };
+        let gives_room = [for_floor, for_space, for_reserve].contains(&Some(from));
+        Some(Merge { segment, stack, from, fold_bytes, gives_room })
+    }
+
+    fn has_too_much_unfolded(&self, layers: &[Arc<Layer>]) -> bool {
+        let foldable = layers.iter().skip(1).filter(|layer| layer.info.upto <= self.floor);
+        let bytes: u64 = foldable.map(|layer| layer.info.bytes).sum();
+        self.most_unfolded_bytes.is_some_and(|most| bytes > most)
     }
 
     /// Whether the first of `layers` has records that a snapshot kept and no longer needs, and all

@@ -82,6 +82,10 @@ pub struct SealedImage {
 }
 
 impl SealedImage {
+    pub fn stored_bytes(&self) -> usize {
+        self.section.len()
+    }
+
     pub fn open(&self) -> Result<Page, Malformed> {
         block::open_image(&self.section)
     }

@@ -41,7 +41,7 @@ pub struct Output<'s> {
     allowance: Option<Allowance<'s>>,
     /// Grows by all that is written.
     tally: Option<Claim>,
-    /// Beyond this it fails as if the disk were full.
+    /// Beyond this it fails with `FileTooLarge`.
     most_bytes: u64,
     number: u64,
     /// Made by the first write.
@@ -220,7 +220,7 @@ impl<'s> Output<'s> {
 
     async fn write(&mut self, length: usize) -> io::Result<Files> {
         if self.written + length as u64 > self.most_bytes {
-            return Err(io::ErrorKind::StorageFull.into());
+            return Err(io::ErrorKind::FileTooLarge.into());
         }
         let files = match self.files.clone() {
             Some(files) => files,

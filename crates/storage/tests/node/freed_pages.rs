@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use ledgerline_log::PageId;
+use ledgerline_protocol::message::Shipment;
 
 use crate::fleet::{Fleet, simulate};
-use crate::model::PAGES;
+use crate::model::{GROUPS, PAGES};
 
 /// Frees every page, and leaves the floor before that.
 async fn fill_and_free(fleet: &mut Fleet) {
@@ -54,5 +55,88 @@ fn a_freed_page_that_is_used_again_is_right_at_every_point_above_the_floor() {
             }
             points.remove(0);
         }
+    });
+}
+
+fn pages_of(group: u64, count: u64) -> impl Iterator<Item = PageId> {
+    (0..count).map(move |index| PageId(index * u64::from(GROUPS) + group))
+}
+
+async fn commit(fleet: &mut Fleet, batch: Shipment) {
+    fleet.send(0, fleet.append(vec![batch]));
+    fleet.until_it_has(0, fleet.model.head()).await;
+    fleet.durable = fleet.model.head();
+}
+
+/// Fills and then frees the first pages of some groups, so many of each, and leaves the floor between.
+async fn fill_and_free_groups(fleet: &mut Fleet, counts: &[(u64, u64)]) {
+    for (group, &(filled, _)) in (0..).zip(counts) {
+        for page in pages_of(group, filled) {
+            let batch = fleet.model.fill(page);
+            commit(fleet, batch).await;
+        }
+        fleet.until_flushed(0).await;
+    }
+    fleet.floor = fleet.durable;
+    let freed = (0..).zip(counts).flat_map(|(group, &(_, freed))| pages_of(group, freed));
+    let batch = fleet.model.free(freed);
+    commit(fleet, batch).await;
+    fleet.until_flushed(0).await;
+    fleet.sim.sleep(Duration::from_secs(5)).await;
+}
+
+fn leave_free(fleet: &Fleet, bytes: u64) {
+    let drive = fleet.machines[0].drive();
+    let used: u64 = drive.files().iter().map(|(_, size)| size).sum();
+    drive.change_conditions(|disk| disk.capacity = Some(used + bytes));
+}
+
+async fn until_live_bytes_fall(fleet: &mut Fleet, from: u64, by: u64) {
+    fleet.floor = fleet.durable;
+    fleet.fresh_ack(0).await;
+    let shrunk = || (fleet.metric(0, "storage_live_bytes") < from - by).then_some(());
+    fleet.until("freed pages are dropped", || {}, shrunk).await;
+}
+
+#[test]
+fn a_few_freed_pages_are_dropped_once_the_disk_is_short_of_room_and_not_before() {
+    simulate(3, 1, async |fleet| {
+        fill_and_free_groups(fleet, &[(60, 2)]).await;
+        let before = fleet.metric(0, "storage_live_bytes");
+        fleet.floor = fleet.durable;
+        fleet.fresh_ack(0).await;
+        fleet.sim.sleep(Duration::from_secs(5)).await;
+        assert_eq!(fleet.metric(0, "storage_live_bytes"), before);
+        leave_free(fleet, 200 << 10);
+        until_live_bytes_fall(fleet, before, 2_000).await;
+    });
+}
+
+/// The second does not fit either by what it reads, but it writes next to nothing.
+#[test]
+fn a_merge_that_never_fits_does_not_keep_out_one_that_gives_room() {
+    for (seed, counts) in [(4, [(60, 5), (30, 30)]), (5, [(30, 30), (60, 5)])] {
+        simulate(seed, 1, async |fleet| {
+            fill_and_free_groups(fleet, &counts).await;
+            let before = fleet.metric(0, "storage_live_bytes");
+            leave_free(fleet, 30 << 10);
+            until_live_bytes_fall(fleet, before, 40_000).await;
+        });
+    }
+}
+
+#[test]
+fn a_merge_that_never_fits_does_not_make_the_node_count_as_full() {
+    simulate(6, 1, async |fleet| {
+        fill_and_free_groups(fleet, &[(60, 5)]).await;
+        leave_free(fleet, 60 << 10);
+        let merged = |fleet: &Fleet| fleet.metric(0, r#"storage_written_bytes_total{by="merge"}"#);
+        let before = merged(fleet);
+        fleet.floor = fleet.durable;
+        for _ in 0..50 {
+            assert!(!fleet.fresh_ack(0).await.health.disk_full);
+            fleet.sim.sleep(Duration::from_millis(100)).await;
+        }
+        assert!(merged(fleet) > before + (60 << 10), "the merge was not tried again and again");
     });
 }

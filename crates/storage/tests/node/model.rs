@@ -108,6 +108,16 @@ impl Model {
         self.push(BTreeMap::from([(HOT_PAGE, change)]))
     }
 
+    /// Gives a page 1,600 bytes that do not compress.
+    pub fn fill(&mut self, page: PageId) -> Shipment {
+        let mut change = Vec::new();
+        Change(&mut change).format(1, 0);
+        let value: Vec<_> = (0..200).flat_map(|_| self.rng.next_u64().to_le_bytes()).collect();
+        Change(&mut change).put(&[0], &value);
+        self.pages.entry(page).or_insert_with(Page::zeroed).apply(self.next, &change).unwrap();
+        self.push(BTreeMap::from([(page, change)]))
+    }
+
     /// Empties the pages, as the writer does those of a dropped table.
     pub fn free(&mut self, pages: impl Iterator<Item = PageId>) -> Shipment {
         let mut change = Vec::new();
