@@ -9,6 +9,7 @@
 mod parts;
 mod unity;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -83,8 +84,8 @@ pub struct Client {
 struct Member {
     endpoint: String,
     connection: OnceCell<etcd_client::Client>,
-    /// As of when it was last found to belong with the others.
-    trusted: Mutex<Option<unity::Term>>,
+    /// As of when it was last found to belong with the others. A proxy answers for several members.
+    trusted: Mutex<Vec<unity::Term>>,
     /// It was last found not to, and the log says so.
     is_stray: AtomicBool,
 }
@@ -116,8 +117,10 @@ impl Client {
             trusted: Mutex::default(),
             is_stray: AtomicBool::default(),
         };
+        let mut listed = BTreeSet::new();
+        let endpoints = config.endpoints.into_iter().filter(|it| listed.insert(it.clone()));
         Self {
-            members: config.endpoints.into_iter().map(member).collect(),
+            members: endpoints.map(member).collect(),
             options,
             prefix: config.prefix,
             preferred: AtomicUsize::new(0),
@@ -217,7 +220,8 @@ impl Client {
             split.upload(&member, revision).await?;
             unchanged.extend(split.are_present());
             changes.extend(split.delete_others());
-        } else if current.is_some_and(parts::is_index) {
+        } else {
+            // A write that never ended may have left parts, whatever the key holds.
             changes.push(parts::delete_all(&key));
         }
         let response = member.txn(Txn::new().when(unchanged).and_then(changes)).await;

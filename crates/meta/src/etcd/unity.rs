@@ -30,14 +30,17 @@ pub struct Term {
 struct Roll {
     cluster: u64,
     member: u64,
-    members: BTreeSet<u64>,
+    /// A proxy does not tell.
+    members: Option<BTreeSet<u64>>,
 }
 
 impl Roll {
     fn agrees_with(&self, other: &Self) -> bool {
-        self.cluster == other.cluster
-            && self.members.contains(&other.member)
-            && other.members.contains(&self.member)
+        self.cluster == other.cluster && self.admits(other) && other.admits(self)
+    }
+
+    fn admits(&self, other: &Self) -> bool {
+        self.members.as_ref().is_none_or(|members| members.contains(&other.member))
     }
 }
 
@@ -49,14 +52,16 @@ impl Client {
         header: &ResponseHeader,
     ) -> Result<(), String> {
         let (cluster, number) = (header.cluster_id(), header.raft_term());
-        let term = Some(Term { cluster, member: header.member_id(), number });
-        if self.members.len() == 1 || *member.trusted.lock() == term {
+        let term = Term { cluster, member: header.member_id(), number };
+        if self.members.len() == 1 || member.trusted.lock().contains(&term) {
             return Ok(());
         }
         let objection = self.find_objection(member, &self.roll(member).await?).await;
         let was_stray = member.is_stray.swap(objection.is_some(), Relaxed);
         let Some(objection) = objection else {
-            *member.trusted.lock() = term;
+            let mut trusted = member.trusted.lock();
+            trusted.retain(|it| (it.cluster, it.number) == (cluster, number) && *it != term);
+            trusted.push(term);
             return Ok(());
         };
         if !was_stray {
@@ -85,17 +90,24 @@ impl Client {
             return Some(format!("it is not one cluster with {stranger}"));
         }
         // The silent ones could then be a quorum without it.
-        let members = own.members.len();
+        let members = own.members.as_ref()?.len();
         (2 * members < count).then(|| {
             format!("its cluster is too small for {count} endpoints; add members, or list only its {members}")
         })
     }
 
     async fn roll(&self, member: &Member) -> Result<Roll, String> {
-        let mut connection = self.connect(member).await?.cluster_client();
-        let list = connection.member_list().await.map_err(|error| gist(&error))?;
-        let header = list.header().ok_or("etcd gave no header")?;
-        let members = list.members().iter().map(|member| member.id()).collect();
+        let mut connection = self.connect(member).await?.clone();
+        let mut list = connection.member_list().await.map_err(|error| gist(&error))?;
+        let (header, members) = match list.take_header() {
+            Some(header) => (header, Some(list.members().iter().map(|it| it.id()).collect())),
+            // A proxy lists only itself, but passes on the header of a read.
+            None => {
+                let found = connection.get(self.full_key("any"), None).await;
+                let header = found.map_err(|error| gist(&error))?.take_header();
+                (header.ok_or("etcd gave no header")?, None)
+            }
+        };
         Ok(Roll { cluster: header.cluster_id(), member: header.member_id(), members })
     }
 }

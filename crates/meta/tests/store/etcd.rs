@@ -1,6 +1,7 @@
 //! The etcd backend, against three real members. Needs `etcd` on the path.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use ledgerline_meta::etcd::{Client, Config, Tls};
-use ledgerline_meta::{Error, Store, read, update};
+use ledgerline_meta::{Error, Put, Store, read, update};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
@@ -199,6 +200,14 @@ async fn a_member_that_has_become_a_cluster_of_its_own_is_not_believed() {
         .await;
     }
 
+    // Nor does it outvote another by being listed twice.
+    let endpoints = [0, 0, 1].map(|index| etcd.config.endpoints[index].clone()).to_vec();
+    until(async || {
+        let client = Client::new(Config { endpoints: endpoints.clone(), ..etcd.config.clone() });
+        value(&client).await.is_err_and(|error| error.to_string().contains("not one cluster"))
+    })
+    .await;
+
     // The others may only be out of this client's reach.
     etcd.members[1..].iter_mut().for_each(Member::kill);
     assert!(value(&early).await.is_err() && value(&etcd.client()).await.is_err());
@@ -214,6 +223,26 @@ async fn endpoints_of_two_clusters_are_refused() {
         client.get("key").await.is_err_and(|error| error.0.contains("not one cluster"))
     })
     .await;
+}
+
+#[tokio::test]
+async fn proxies_serve_as_endpoints() {
+    let etcd = Etcd::start(false).await;
+    let (host, _) = etcd.config.endpoints[0].rsplit_once(':').unwrap();
+    let endpoints =
+        Vec::from_iter((0..2).map(|at| format!("{host}:{}", FIRST_PORT + 2 * MEMBERS + at)));
+    let proxy = |url: &String| {
+        let mut command = Command::new("etcd");
+        command.stdout(Stdio::null()).stderr(Stdio::null()).args(["grpc-proxy", "start"]);
+        command.arg(format!("--endpoints={}", etcd.config.endpoints.join(",")));
+        command.arg(format!("--listen-addr={}", url.trim_start_matches("http://")));
+        Member { process: command.spawn().unwrap(), command }
+    };
+    let mut proxies = Vec::from_iter(endpoints.iter().map(proxy));
+    let client = Client::new(Config { endpoints, ..etcd.config.clone() });
+    until(async || update(&client, "key", |_| Some(1u8)).await.is_ok()).await;
+    proxies[0].kill();
+    until(async || update(&client, "key", |_| Some(2u8)).await.is_ok()).await;
 }
 
 #[tokio::test]
@@ -276,6 +305,74 @@ async fn a_value_may_be_larger_than_a_request_and_leaves_nothing_behind() {
         let all = etcd_client::GetOptions::new().with_prefix().with_count_only();
         assert_eq!(direct.get("/ledgerline/", Some(all)).await.unwrap().count(), keys);
     }
+}
+
+/// A value in three parts, each of whose words is `number`.
+fn large_value(number: u64) -> Bytes {
+    number.to_le_bytes().repeat(250_000).into()
+}
+
+#[tokio::test]
+async fn rival_writes_in_parts_are_atomic_though_calls_are_given_up_and_members_die() {
+    let mut etcd = Etcd::start(false).await;
+    let config = Config { patient: true, ..etcd.config.clone() };
+    let clients = [(); 3].map(|()| Client::new(config.clone()));
+    // Each value that was written, and the one that it was to replace.
+    let (parents, refused) = (RefCell::new(vec![0]), RefCell::new(BTreeSet::new()));
+    let (heirs, done) = (RefCell::new(BTreeMap::new()), Cell::new(false));
+    let note_landed = |number: u64| {
+        assert!(!refused.borrow().contains(&number), "a refused write landed");
+        let parent: u64 = parents.borrow()[number as usize];
+        let heir = *heirs.borrow_mut().entry(parent).or_insert(number);
+        assert_eq!(heir, number, "two writes replaced one value");
+    };
+    let load = clients.iter().map(async |client| {
+        while !done.get() {
+            let Ok(stored) = client.get("volume").await else { continue };
+            let parent = stored.as_ref().map_or(0, |stored| {
+                let number = u64::from_le_bytes(stored.value[..8].try_into().unwrap());
+                assert!(stored.value == large_value(number), "a value is torn");
+                note_landed(number);
+                number
+            });
+            let number = parents.borrow().len() as u64;
+            parents.borrow_mut().push(parent);
+            let write = client.put_if("volume", stored.map(|it| it.version), large_value(number));
+            let limit = if number.is_multiple_of(2) {
+                GIVE_UP
+            } else {
+                Duration::from_millis(number % 150)
+            };
+            match timeout(limit, write).await {
+                Ok(Ok(Put::Written(_))) => note_landed(number),
+                Ok(Ok(Put::Conflict)) => {
+                    assert_ne!(heirs.borrow().get(&parent), Some(&number), "it had landed");
+                    refused.borrow_mut().insert(number);
+                }
+                Ok(Err(_)) | Err(_) => {}
+            }
+        }
+    });
+    let faults = async {
+        for member in &mut etcd.members {
+            member.kill();
+            let landed = heirs.borrow().len();
+            until(async || heirs.borrow().len() > landed + 2).await;
+            member.process = member.command.spawn().unwrap();
+        }
+        done.set(true);
+    };
+    join(join_all(load), faults).await;
+}
+
+#[tokio::test]
+async fn a_write_removes_the_parts_of_one_that_never_ended() {
+    let etcd = Etcd::start(false).await;
+    let mut direct = etcd_client::Client::connect(&etcd.config.endpoints, None).await.unwrap();
+    let orphan = "/ledgerline/volume\x000123456789abcdef/0000";
+    until(async || direct.put(orphan, "part", None).await.is_ok()).await;
+    put(&etcd.client(), "volume", None, "small").await;
+    until(async || direct.get(orphan, None).await.is_ok_and(|it| it.count() == 0)).await;
 }
 
 #[tokio::test]
