@@ -91,6 +91,12 @@ pub async fn rebuild_metadata(
     };
     let (groups, nodes) = (state.layout.groups.len(), state.layout.nodes.len());
     println!("Rebuilt the metadata of {groups} groups on {nodes} nodes. Start the cluster again.");
+    if disks_suffice {
+        println!(
+            "This rests on your word. Any commit that only the lost disks have is gone once the \
+             volume opens, perhaps with no alarm. Keep those disks, and do not start nodes on them."
+        );
+    }
     if !lost.is_empty() {
         println!("If a group has fewer than five disks left, `status` will ask you to vouch.");
     }

@@ -230,14 +230,21 @@ pub fn rebuild_on(
 
     // Groups are added a stripe at a time.
     let (last, any) = groups.last_key_value().ok_or(Unsafe::NoVolume)?;
-    for id in (0..(last.0 + 1).next_multiple_of(layout.geometry.stripe_groups)).map(GroupId) {
+    let stripe = layout.geometry.stripe_groups;
+    // A stripe is recorded well before its first page. Only that long can a group be new to every disk.
+    let is_in_unused_stripe = |id: GroupId| {
+        let first = GroupId(id.0 / stripe * stripe);
+        first.0 > 0 && groups.range(first..).all(|(_, group)| group.is_empty())
+    };
+    for id in (0..(last.0 + 1).next_multiple_of(stripe)).map(GroupId) {
         let seats = match groups.get(&id) {
             Some(group) => group.seat(grounds, id, &lost, &mut layout)?,
-            None if grounds == Grounds::OperatorsWord
+            None if grounds == Grounds::OperatorsWord && is_in_unused_stripe(id)
                 || unknown_groups_are_empty(&witnesses, lost_nodes) =>
             {
                 any.empty_twin().seat(grounds, id, &lost, &mut layout)?
             }
+            None if grounds == Grounds::OperatorsWord => return Err(Unsafe::TooFewLeft(id)),
             None => return Err(Unsafe::TooManyLost(id)),
         };
         layout.groups.push(seats);

@@ -153,6 +153,26 @@ async fn lost_metadata_is_rebuilt_without_a_disk_that_is_declared_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_operators_word_rebuilds_the_metadata_only_from_three_disks_of_each_group() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1").await;
+    query(&cluster.writer().await, "CREATE TABLE t AS SELECT 7").await.unwrap();
+    cluster.kill(&cluster.names(|_| true).await).await;
+    std::fs::remove_dir_all(cluster.data("meta")).unwrap();
+    let names = ["store-a1", "store-a2", "store-b1", "store-b2", "store-c1", "store-c2"];
+    let rebuild = |options: &str, disks: usize| {
+        let mut command = cluster.command(&format!("rebuild-metadata {options}"));
+        command.args(names[..disks].iter().map(|name| cluster.data(name)));
+        command.args(names.iter().flat_map(|name| ["--lost", name]));
+        command
+    };
+    assert!(complaint(&mut rebuild("--stopped-together", 6)).await.contains("--disks-suffice"));
+    assert!(complaint(&mut rebuild("--disks-suffice", 2)).await.contains("fewer than three"));
+    assert!(succeed(&mut rebuild("--disks-suffice", 6)).await.contains("rests on your word"));
+    cluster.run("up --detach").await;
+    assert_eq!(query(&cluster.writer().await, "TABLE t").await.unwrap(), "7");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_advice_fits_a_cluster_that_is_short_of_copies_or_stopped() {
     let cluster = Cluster::up(SMALL).await;
     let writer = cluster.until_healthy().await.writer().clone();

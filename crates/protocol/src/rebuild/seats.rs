@@ -64,6 +64,11 @@ impl Group {
         Self { named: self.named.clone(), held: BTreeMap::new() }
     }
 
+    /// Whether no disk has any slice of it.
+    pub fn is_empty(&self) -> bool {
+        self.held.values().all(|held| held.covers == Lsn::ZERO)
+    }
+
     /// `layout` has every named node. A lost disk keeps its seat until repair. A disk that has not
     /// heard of its segment has acknowledged nothing of it, and is given an empty one.
     pub fn seat(

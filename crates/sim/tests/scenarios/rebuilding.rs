@@ -1,7 +1,8 @@
 //! Rebuilding the metadata from accounts that disagree, or are out of date.
 
+use ledgerline_log::GroupId;
 use ledgerline_protocol::message::Ask;
-use ledgerline_protocol::rebuild::Witness;
+use ledgerline_protocol::rebuild::{Grounds, Unsafe, Witness, rebuild_on};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::rebuilding::lost_node;
 use ledgerline_sim::wire::Sent;
@@ -9,9 +10,13 @@ use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
 use crate::recovery::witnesses;
-use crate::stage::{SECOND, Stage, play, spare_nodes};
+use crate::stage::{SECOND, Stage, disjoint_groups, play, spare_nodes};
 
 async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
+    rebuild_on_grounds(Grounds::Accounts, stage, witnesses, lost).await;
+}
+
+async fn rebuild_on_grounds(grounds: Grounds, stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
     stage.power_off(&stage.all());
     stage.stop_steering();
     stage.wipe(&stage.nodes("meta"));
@@ -21,7 +26,9 @@ async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
     let is_left = |it: &&Witness| lost.iter().all(|node| node.name() != it.description.name);
     let left = Vec::from_iter(witnesses.iter().filter(is_left).cloned());
     let lost = Vec::from_iter(lost.iter().map(lost_node));
-    admin::rebuild_metadata(&*stage.bystander, &left, &lost, &Default::default()).await.unwrap();
+    admin::rebuild_metadata_on(grounds, &*stage.bystander, &left, &lost, &Default::default())
+        .await
+        .unwrap();
 }
 
 async fn drain(stage: &Stage, node: &Node) {
@@ -119,4 +126,47 @@ fn an_old_disk_and_a_former_voter_do_not_outvote_a_late_witness_after_a_rebuild(
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged);
     });
+}
+
+#[test]
+fn no_operators_word_empties_a_group_whose_disks_are_all_missing() {
+    play(disjoint_groups, async |stage| {
+        stage.commit().await;
+        let missing = stage.voters(1);
+        stage.power_off(&stage.all());
+        let mut left = witnesses(stage).await;
+        left.retain(|it| missing.iter().all(|node| node.name() != it.description.name));
+        let lost = Vec::from_iter(missing.iter().map(lost_node));
+        let outcome = rebuild_on(Grounds::OperatorsWord, &left, &lost);
+        assert_eq!(outcome.err(), Some(Unsafe::TooFewLeft(GroupId(1))));
+    });
+}
+
+/// Its former voters have the group up to a point, and the other groups have a batch beyond that.
+#[test]
+fn a_false_word_that_the_disks_suffice_opens_no_half_of_a_batch() {
+    for is_told_durable in [true, false] {
+        play(disjoint_groups, async |stage| {
+            let kept = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let (former, mut images) = (stage.voters(1), Vec::new());
+            images.extend(former.iter().map(|node| node.drive().image()));
+            let torn = stage.append(0..3);
+            if is_told_durable {
+                stage.wait(2 * SECOND).await;
+            } else {
+                stage.lose(|sent| sent.answer().is_some());
+                stage.wait(SECOND / 10).await;
+            }
+            stage.power_off(&stage.all());
+            stage.referee().lose_commits_after(kept);
+            former.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+
+            rebuild_on_grounds(Grounds::OperatorsWord, stage, &witnesses(stage).await, &[]).await;
+            stage.restart(&[stage.of_kind(Kind::Storage), stage.of_kind(Kind::Database)].concat());
+            let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+            assert_eq!(opens, !is_told_durable, "{}", stage.describe());
+            assert!(!opens || stage.last_cut() < torn);
+        });
+    }
 }
