@@ -21,4 +21,8 @@ operator who knows that they do not can now [rebuild the metadata](V7-N3-N5-K1-r
 After the loss of a zone and a node, empty groups get their fourth copy only once the groups with pages have theirs.
 
 ## Test
-`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the two tests after it, in `crates/sim/tests/scenarios/disks.rs`.
+`a_fleet_that_ran_once_on_empty_folders_opens_again_on_its_disks` and the tests after it, in `crates/sim/tests/scenarios/disks.rs`.
+
+## What remains
+After a slow restart the real disks still need that operator, so V15 stays among the [known issues](../../README.md#known-issues).
+`a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks` shows it, and is expected to fail.

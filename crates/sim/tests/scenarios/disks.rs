@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use ledgerline_log::Lsn;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_sim::cluster::{Above, Kind};
 use ledgerline_sim::events::Moment;
@@ -12,7 +13,7 @@ use ledgerline_volume::admin::{self, Grounds};
 use ledgerline_volume::status::Reason;
 
 use crate::recovery::witnesses;
-use crate::stage::{MILLISECOND, SECOND, play, play_from_the_start, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes};
 
 #[test]
 fn recovery_that_reaches_only_a_bad_disk_and_two_copies_that_missed_commits_waits() {
@@ -282,33 +283,51 @@ fn a_fleet_that_was_restarted_on_empty_folders_node_by_node_opens_again_on_its_d
     });
 }
 
-/// Small groups move to the wrong folders while a large one stays on the real disks. Only an operator
-/// can know that nothing was committed to those folders.
+/// Small groups move to the wrong folders while a large one stays on the real disks. Gives the last commit.
+async fn restart_slowly_on_empty_folders_and_then_on_the_disks(stage: &Stage) -> Lsn {
+    let mut acknowledged = stage.commit().await;
+    for _ in 0..100 {
+        acknowledged = stage.append((0..20).map(|page| page * u64::from(stage.plan.groups)));
+        stage.until("the batch is durable", || stage.is_kept(acknowledged)).await;
+    }
+    stage.wait(2 * SECOND).await;
+    // The large group stands for one that takes longer to copy than the restart does.
+    stage.lose(|sent| matches!(sent.answer(), Some(Answer::Peer(bytes)) if bytes.len() > 2000));
+    let (storage, mut disks) = (stage.of_kind(Kind::Storage), Vec::new());
+    for node in &storage {
+        node.power_off();
+        disks.push(node.drive().image());
+        node.drive().wipe();
+        stage.boot(node);
+        stage.wait(SECOND).await;
+    }
+    stage.wait(8 * SECOND).await;
+
+    stage.power_off(&stage.all());
+    stage.stop_steering();
+    storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
+    stage.restart(&stage.all());
+    acknowledged
+}
+
+/// A known limit: it reads the same as a fleet whose new disks have later commits, and are away.
 #[test]
+#[should_panic(expected = "the real disks do not open the volume")]
 fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks() {
     play(six_nodes, async |stage| {
-        let mut acknowledged = stage.commit().await;
-        for _ in 0..100 {
-            acknowledged = stage.append((0..20).map(|page| page * u64::from(stage.plan.groups)));
-            stage.until("the batch is durable", || stage.is_kept(acknowledged)).await;
-        }
-        stage.wait(2 * SECOND).await;
-        // The large group stands for one that takes longer to copy than the restart does.
-        stage.lose(|sent| matches!(sent.answer(), Some(Answer::Peer(bytes)) if bytes.len() > 2000));
-        let (storage, mut disks) = (stage.of_kind(Kind::Storage), Vec::new());
-        for node in &storage {
-            node.power_off();
-            disks.push(node.drive().image());
-            node.drive().wipe();
-            stage.boot(node);
-            stage.wait(SECOND).await;
-        }
-        stage.wait(8 * SECOND).await;
+        let acknowledged = restart_slowly_on_empty_folders_and_then_on_the_disks(stage).await;
+        let opens = stage.within(60 * SECOND, || stage.is_serving()).await;
+        assert!(opens, "the real disks do not open the volume: {}", stage.describe());
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
 
-        stage.power_off(&stage.all());
-        stage.stop_steering();
-        storage.iter().zip(&disks).for_each(|(node, disk)| node.drive().restore(disk));
-        stage.restart(&stage.all());
+/// Only an operator can know that nothing was committed to those folders.
+#[test]
+fn a_fleet_that_was_slowly_restarted_on_empty_folders_opens_on_an_operators_word() {
+    play(six_nodes, async |stage| {
+        let acknowledged = restart_slowly_on_empty_folders_and_then_on_the_disks(stage).await;
+        let storage = stage.of_kind(Kind::Storage);
         stage.always("recovery waits", 10 * SECOND, || stage.writer().is_none()).await;
 
         stage.power_off(&stage.all());
