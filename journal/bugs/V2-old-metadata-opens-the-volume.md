@@ -36,7 +36,7 @@ So no rule can refuse the one and open the other, unless it looks at what happen
 
 If the stored incarnation is not the present one, and the claimant has not kept such a watch, three replies of a group are not enough.
 It takes a fourth, a seal or `vouch`. An ordinary failover after the loss of a zone and a node is as before, even if etcd loses its leader
-with the zone, since the replica that takes over has been watching.
+with the zone, provided that some replica is left to watch. [W140 to W142](W140-a-deposed-writer-went-on-with-old-metadata.md) are about holders, and about having none.
 
 ## Cost
 The volume's value has a new field during a recovery, and a report has one. The store has a new key, and the writer makes one more small
@@ -49,7 +49,7 @@ restarts or holds an election, and either every database node has restarted or t
 `metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late`, in
 `crates/sim/tests/scenarios/rollback.rs`, and `a_writer_stays_if_the_metadata_store_has_just_become_an_old_copy` in `handover.rs` beside it.
 `old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses` shows the hole, and the test after it the last case.
-The three after that show the cost, and its bounds.
+Those named `three_copies_…` show the cost, and its bounds.
 
 ## What remains
 The volume can still open on old metadata that no answering node contradicts, in these cases.
@@ -57,6 +57,7 @@ The volume can still open on old metadata that no answering node contradicts, in
 - Four replaced nodes of a group answer. That reads the same as the loss of a zone and the writer with a restart of the store. To refuse
   it, recovery would have to wait for five or six copies whenever everything is restarted, so that a cluster could not start by itself
   while a zone is out. `old_metadata_is_refused_though_four_replaced_nodes_answer` shows it, and is expected to fail.
+  That is a choice. Only with all six replaced is there nobody whom a rule could wait for.
 - The restore leaves the incarnation as it was: only keys are written back, the store's machine is put back with its memory, or an etcd
   is restored with the same id and comes to the same term.
 - The copy is from before any writer of this build confirmed the store, or was made under a seal or a `vouch` for the same three nodes.

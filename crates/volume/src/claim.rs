@@ -86,8 +86,7 @@ pub async fn claim(
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
     let is_new = suspected.is_none() && cluster.is_some();
     let registrations = read_registrations(store).await?;
-    let has_watched = node.bulletin.lock().watch.is_unbroken(node.host.now());
-    let is_unconfirmed = !has_watched && provenance::has_restarted_unseen(store).await?;
+    let is_unconfirmed = provenance::is_in_doubt(node).await?;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {

@@ -253,7 +253,7 @@ impl Follower<'_> {
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.bulletin.lock().failed_writes = FailedWrites::default();
-                self.node.bulletin.lock().watch.handle_writer(sent);
+                self.node.bulletin.lock().watch.renew(sent);
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                 }

@@ -41,6 +41,7 @@ use crate::claim::{Claim, ClaimId, Registrations};
 use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
+use crate::provenance::Watch;
 use crate::publisher::{self, Publisher};
 use crate::recorder;
 use crate::replica::Replica;
@@ -68,6 +69,8 @@ pub enum Input {
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
     EpochLost,
+    /// The metadata store has restarted unseen, and storage does not confirm the epoch (R13).
+    StoreInDoubt,
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
         cut: Tails,
@@ -211,6 +214,8 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         news: News::default(),
     };
     if is_unconfirmed {
+        // Recovery makes up for the watch, which begins again with the first lease.
+        node.bulletin.lock().watch = Watch::default();
         holding.holder.doubt_layout();
     }
     if let Some(applied) = holding.replica.applied() {
@@ -315,6 +320,7 @@ impl Holding<'_> {
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
+            Input::StoreInDoubt => return Flow::Break("the metadata store restarted unseen"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
             Input::Drained => {
@@ -455,7 +461,8 @@ impl Holding<'_> {
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
-        self.node.bulletin.lock().watch.handle_writer(self.node.host.now());
+        // The replies may have waited out a pause of this process.
+        self.node.bulletin.lock().watch.renew(until.min(self.node.host.now()));
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use ledgerline_meta::{self as meta, Put, Unavailable, Version, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
-use ledgerline_protocol::status::Role;
 use tokio::sync::mpsc;
 
 use crate::claim::{ClaimId, read_registrations};
@@ -16,6 +15,8 @@ use crate::node::{META_RETRY, Node};
 use crate::{pacing, provenance};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// Storage has this many looks at a store that restarted unseen in which to confirm the epoch.
+const MOST_LOOKS_IN_DOUBT: u32 = 6;
 
 /// Writes `next` in place of `expected`, however long that takes.
 ///
@@ -32,7 +33,8 @@ pub async fn record(
         // An old copy counts its versions again, so `expected` may come to name another value.
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
         let mut error = None;
-        if !is_old_copy {
+        let has_lapsed = node.bulletin.lock().watch.has_lapsed(node.host.now());
+        if !is_old_copy && !has_lapsed {
             match meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await {
                 Ok(Put::Written(version)) => break Input::Recorded(version),
                 Ok(Put::Conflict) => {}
@@ -59,11 +61,21 @@ pub async fn record(
 /// of a store that has been emptied.
 pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     let host = &node.host;
-    let (mut next_list, mut confirmed) = (host.now(), None);
+    let (mut next_list, mut confirmed, mut looks_in_doubt) = (host.now(), None, 0);
     while !inputs.is_closed() {
         host.sleep(WATCH_EVERY).await;
-        let is_writer = node.bulletin.lock().status.role == Role::Writer;
-        let incarnation = if is_writer { node.meta.incarnation().await.ok() } else { None };
+        let watch = node.bulletin.lock().watch;
+        // Nothing is written to a copy that is known to be old, and no successor could claim on it.
+        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
+        let is_in_doubt = !is_old_copy
+            && watch.has_lapsed(host.now())
+            && provenance::is_in_doubt(&node).await == Ok(true);
+        looks_in_doubt = if is_in_doubt { looks_in_doubt + 1 } else { 0 };
+        if looks_in_doubt > MOST_LOOKS_IN_DOUBT {
+            let _ = inputs.send(Input::StoreInDoubt).await;
+        }
+        let is_watching = watch.is_unbroken(host.now());
+        let incarnation = if is_watching { node.meta.incarnation().await.ok() } else { None };
         let stored = match read_current(&node, ours).await {
             Found::Current(stored) => stored.value,
             Found::Empty => {
@@ -79,6 +91,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         let _ = inputs.send(Input::StoreAnswered).await;
         node.bulletin.lock().watch.handle_look(host.now());
         if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some(it))
+            && watch.is_unbroken(host.now())
             && provenance::confirm(&*node.meta, incarnation).await.is_ok()
         {
             confirmed = Some(incarnation);

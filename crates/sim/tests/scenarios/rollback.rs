@@ -304,6 +304,51 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
     });
 }
 
+/// The old copy names that writer, which never heard that it was deposed.
+#[test]
+fn old_metadata_is_refused_by_a_writer_that_was_cut_off_with_the_replaced_nodes() {
+    for is_paused in [false, true] {
+        play(six_nodes, async |stage| {
+            let kept = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let (meta, deposed) = (stage.named("meta"), stage.writer().unwrap());
+            let (old_image, replaced) = (meta.drive().image(), stage.nodes(REPLACED));
+            let old_history = stored_volume(stage).await.history;
+            let side = [&replaced[..], std::slice::from_ref(&deposed)].concat();
+            if is_paused {
+                deposed.pause();
+            }
+            let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+            stage.set_partition(&side, true);
+            // A cut link only holds messages up.
+            let inside = Vec::from_iter(side.iter().map(|node| node.id()));
+            stage.lose(move |sent| inside.contains(&sent.to) && !inside.contains(&sent.from));
+            let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+            stage.until("they are replaced", is_repaired).await;
+            stage.commit().await;
+            stage.wait(10 * SECOND).await;
+
+            let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
+            others.retain(|node| *node != deposed);
+            stage.power_off(&[&others[..], &added, &stage.nodes("meta")].concat());
+            stage.referee().lose_commits_after(kept);
+            stage.referee().log.forget_cuts_after(&old_history);
+            meta.drive().restore(&old_image);
+            stage.boot(&meta);
+            stage.set_partition(&side, false);
+            stage.stop_steering();
+            deposed.resume();
+            let fourth = stage.add(Kind::Storage, 0);
+            stage.wait(60 * SECOND).await;
+            let (layout, disk) =
+                (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
+            let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
+            assert!(!is_seated, "the writer goes on without acknowledged commits");
+            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        });
+    }
+}
+
 /// The writer dies with a zone and a node, and the metadata store is off for so long.
 async fn lose_three_nodes_and_restart_the_store(stage: &Stage, seconds: u32) -> Lsn {
     let (acknowledged, meta) = (stage.commit().await, stage.named("meta"));
@@ -334,6 +379,58 @@ fn three_copies_suffice_for_a_replica_that_has_watched_the_store_restart() {
     play(six_nodes, async |stage| {
         lose_three_nodes_and_restart_the_store(stage, 4).await;
         stage.commit().await;
+    });
+}
+
+/// Making a fourth copy takes long, and the node that began it may not last.
+#[test]
+fn three_copies_suffice_for_a_new_process_if_a_claimant_has_watched_the_store_restart() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (meta, epoch) = (stage.named("meta"), stage.epoch());
+        stage.power_off(&[stage.nodes(STAYED), vec![stage.writer().unwrap()]].concat());
+        stage.restart(&[meta]);
+        stage.until("a replica claims", || stage.epoch() > epoch).await;
+        stage.wait(2 * SECOND).await;
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.add(Kind::Storage, 0);
+        stage.commit().await;
+    });
+}
+
+/// A known limit: the zone has etcd's leader and the only replica, and an election looks like a restore.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn three_copies_suffice_if_the_store_holds_an_election_as_every_database_node_is_lost() {
+    for seconds in [0, 3, 8, 60] {
+        play(six_nodes, async |stage| {
+            let (acknowledged, databases) = (stage.commit().await, stage.of_kind(Kind::Database));
+            stage.wait(2 * SECOND).await;
+            stage
+                .power_off(&[stage.nodes(STAYED), stage.nodes("meta"), databases.clone()].concat());
+            stage.wait(2 * SECOND).await;
+            stage.restart(&stage.nodes("meta"));
+            stage.wait(seconds * SECOND).await;
+            stage.restart(&databases[..1]);
+            stage.add(Kind::Storage, 0);
+            let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+            assert!(opens, "it waits for an operator: {}", stage.describe());
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_writer_keeps_its_epoch_through_a_long_loss_of_the_store_and_of_storage() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (epoch, away) = (stage.epoch(), [stage.nodes(STAYED), stage.nodes("meta")].concat());
+        stage.power_off(&[away.clone(), stage.replicas()].concat());
+        stage.wait(30 * SECOND).await;
+        stage.restart(&away);
+        stage.commit().await;
+        stage.wait(10 * SECOND).await;
+        assert_eq!(stage.epoch(), epoch);
     });
 }
 
