@@ -23,7 +23,8 @@ seconds at most, but it commits until then.
 
 One window remains. If the store fails after the claim has landed and before the cut is recorded, commits wait for it.
 That is the time of the drain and of a fence, usually some milliseconds. It cannot be closed wholly: the new epoch opens by a write to the
-store, and while the outcome of that write is unknown neither node may commit.
+store, and while the outcome of that write is unknown neither node may commit. Making the claim and the cut one write leaves the same doubt about
+that one. Only a change of R7 would do, by which storage nodes agree on a cut before the store hears of it.
 
 ## Cost
 There is one new notice and one new field. An older build drops the offer, so it cannot be handed over to. A hand-over
