@@ -44,6 +44,10 @@ SELECT E'n\x6fw'::timestamptz = now();
 SELECT E'n\x6fw'::timestamptz = now();
 SELECT E'n\x6fw'::timestamptz = now();
 SELECT E'n\x6fw'::timestamptz = now();
+SELECT ('(1,n"o"w,)'::paid).at = now();
+SELECT ('(1,n"o"w,)'::paid).at = now();
+SELECT ('(1,n"o"w,)'::paid).at = now();
+SELECT ('(1,n"o"w,)'::paid).at = now();
 BEGIN \; COMMIT \; SELECT 'now'::timestamptz = now();
 -- Each session has its own first run.
 \set QUIET on

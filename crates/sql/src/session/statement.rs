@@ -252,13 +252,18 @@ impl Statement {
         found.filter(|statement| statement.declared == declared)
     }
 
+    /// If so, its plan has that time in it, and suits no other statement.
+    pub(super) fn has_read_clock(&self) -> bool {
+        self.moment.as_ref().is_some_and(|it| it.reads_clock())
+    }
+
     pub(super) fn share(self: &Arc<Self>) {
         let bytes = self.footprints().map(Footprint::bytes).sum();
         if self.is_whole
             && bytes <= MAX_CACHED_COMPILED_BYTES
             && self.text.len() <= MAX_CACHED_STATEMENT_BYTES
             && !names_the_present(&self.text)
-            && !self.moment.as_ref().is_some_and(|it| it.reads_clock())
+            && !self.has_read_clock()
         {
             self.footprints().for_each(Footprint::release);
             let (text, length) = (self.text.clone(), self.text.len());

@@ -174,6 +174,7 @@ impl<'a> Occurrence<'a> {
         let own = model.param_types.len();
         let hoisting = Hoisting { candidates: &candidates, first_param: own };
         let (kind, hoisted, index_constants) = match (&model.kind, model.node.as_deref()?) {
+            _ if candidates.is_empty() && model.has_read_clock() => return None,
             (kind, _) if candidates.is_empty() => (kind.clone(), Vec::new(), Vec::new()),
             (Kind::Plan(_), node) => {
                 let (plan, hoisted, constants) =
