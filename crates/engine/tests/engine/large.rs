@@ -216,16 +216,32 @@ fn simulate(script: impl AsyncFnOnce(&Sim, &Arc<MemoryVolume>)) {
     assert_eq!(machine.halted(), None);
 }
 
+/// Reads take no simulated time, so this lets time pass only while `measure` stands still.
+async fn peak_until<T>(
+    sim: &Sim,
+    measure: impl Fn() -> u64,
+    done: impl Future<Output = Result<T, Error>>,
+) -> u64 {
+    let (mut peak, mut done) = (0, std::pin::pin!(done));
+    while done.as_mut().now_or_never().map(Result::unwrap).is_none() {
+        let before = measure();
+        for _ in 0..32 {
+            tokio::task::yield_now().await;
+            peak = peak.max(measure());
+        }
+        if measure() == before {
+            sim.sleep(Duration::from_micros(10)).await;
+        }
+    }
+    peak
+}
+
 /// Commits, and checks what the applier does once all other commits wait for it: it reads next to
 /// no leaf, logs little, and does not swell the cache.
 async fn commit_briefly(sim: &Sim, writer: &Arc<Engine>, transaction: Transaction) {
     let ordered = transaction.commit().await.unwrap();
     let before = writer.stats();
-    let (mut peak, mut durable) = (0, std::pin::pin!(ordered.wait()));
-    while durable.as_mut().now_or_never().map(Result::unwrap).is_none() {
-        peak = peak.max(writer.stats().cached_bytes);
-        sim.sleep(Duration::from_micros(10)).await;
-    }
+    let peak = peak_until(sim, || writer.stats().cached_bytes, ordered.wait()).await;
     let after = writer.stats();
     let (reads, logged) =
         (after.cache_misses - before.cache_misses, after.log_bytes - before.log_bytes);
@@ -335,6 +351,30 @@ fn leaves_that_another_large_commit_has_changed_are_staged_again() {
     }
 }
 
+/// Does `work` while small commits keep changing the leaves of `model`.
+async fn while_spoiled<T>(
+    writer: &Arc<Engine>,
+    tree: TreeId,
+    model: &Model,
+    work: impl Future<Output = T>,
+) -> T {
+    // Each of these changes seven leaves, too few to be staged.
+    let spoil = async {
+        for (turn, keys) in Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate() {
+            let mut small = begin(writer);
+            for key in keys {
+                small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
+            }
+            commit(small).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = work => outcome,
+        () = spoil => unreachable!("it goes on for ever"),
+    }
+}
+
 #[test]
 fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
     for (budget, fits) in [(0, false), (1 << 30, true)] {
@@ -346,24 +386,7 @@ fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
                 large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
             }
             writer.memory().set_limit(budget);
-            // Each of these changes seven leaves, too few to be staged.
-            let spoil = async {
-                for (turn, keys) in
-                    Vec::from_iter(model.keys().step_by(4)).chunks(7).cycle().enumerate()
-                {
-                    let mut small = begin(&writer);
-                    for key in keys {
-                        small.put(tree, key, &[turn as u8; 1500]).await.unwrap();
-                    }
-                    commit(small).await;
-                }
-            };
-            let outcome = tokio::select! {
-                biased;
-                outcome = large.commit() => outcome,
-                () = spoil => unreachable!("it goes on for ever"),
-            };
-            match outcome {
+            match while_spoiled(&writer, tree, &model, large.commit()).await {
                 Ok(ticket) if fits => ticket.wait().await.unwrap(),
                 Err(Error::OutOfMemory(_)) if !fits => {}
                 outcome => panic!("{:?} on a budget of {budget}", outcome.err()),
