@@ -25,6 +25,7 @@ place in the order. One that finds a quarter of its leaves spoiled or replaced s
 What small commits have spoiled even then is still the applier's to merge, and later commits wait for that. Those leaves are
 charged before the commit is ordered, as far as they exceed a quarter of the cache, and the commit fails with 53200 if the budget
 lacks the room. The leaves of a spill are not charged; a spill has 192 kB of rows, unless its transaction buffers much else.
+The wait and the spill's leaves are still open, as W162 and W163.
 
 ## Cost
 

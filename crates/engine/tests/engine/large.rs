@@ -396,3 +396,46 @@ fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
         });
     }
 }
+
+/// W162.
+#[test]
+#[should_panic(expected = "later commits wait for the reads")]
+fn leaves_that_small_commits_keep_spoiling_hold_up_no_later_commit() {
+    simulate(async |_, volume| {
+        let writer = tiny_writer(volume);
+        let (tree, model) = even_keys(&writer, 4000, 1500).await;
+        let mut large = begin(&writer);
+        for row in 0..4000 {
+            large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
+        }
+        let _ordered = while_spoiled(&writer, tree, &model, large.commit()).await.unwrap();
+        let before = writer.stats().cache_misses;
+        put(&writer, tree, "later", "").await;
+        let reads = writer.stats().cache_misses - before;
+        assert!(reads < 20, "later commits wait for the reads of {reads} leaves");
+    });
+}
+
+/// W163.
+#[test]
+#[should_panic(expected = "beyond the cache and the budget")]
+fn the_leaves_of_a_spill_stay_within_the_cache_or_are_charged() {
+    simulate(async |sim, volume| {
+        let (writer, mut rng) = (tiny_writer(volume), StdRng::seed_from_u64(1));
+        let mut loader = begin(&writer);
+        let tree = loader.create_tree().await.unwrap();
+        for row in 0..8000 {
+            loader.put(tree, &key(2 * row), &noise(&mut rng, 1500)).await.unwrap();
+            loader.spill(tree).await.unwrap();
+        }
+        // Each pair splits a leaf, so it cannot be written blind.
+        for row in (0..400).flat_map(|leaf| [40 * leaf + 1, 40 * leaf + 3]) {
+            loader.put(tree, &key(row), &noise(&mut rng, 2600)).await.unwrap();
+        }
+        loader.spill(tree).await.unwrap();
+        let uncharged =
+            || writer.stats().cached_bytes.saturating_sub(writer.memory().used() as u64);
+        let peak = peak_until(sim, uncharged, writer.connect(0).position()).await as usize;
+        assert!(peak < 8 * TINY_CACHE.cache_bytes, "{peak} bytes, beyond the cache and the budget");
+    });
+}
