@@ -20,6 +20,11 @@ async fn read(client: &Client, sql: &str) -> String {
     until("the replica answers", attempt).await
 }
 
+/// Begins a transaction with `sql`. A refusal fails its block, so each attempt begins afresh.
+async fn take_snapshot(client: &Client, sql: &str) -> String {
+    read(client, &format!("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; {sql}")).await
+}
+
 /// The number of payments in one snapshot, which must balance.
 async fn audit(client: &Client) -> u64 {
     let row = read(client, &std::fs::read_to_string(workload("check.sql")).unwrap()).await;
@@ -150,8 +155,7 @@ async fn an_old_snapshot_is_shown_and_then_ended_and_never_sees_a_newer_page() {
     .await;
     let rewrite = "UPDATE t SET v = v + 1, pad = repeat(md5(random()::text), 6)";
     for report in &reports {
-        read(report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
-        assert_eq!(read(report, "SELECT max(v) FROM t").await, "0");
+        assert_eq!(take_snapshot(report, "SELECT max(v) FROM t").await, "0");
     }
 
     for first in (0..20_000).step_by(1000) {
@@ -181,8 +185,7 @@ async fn a_snapshot_is_ended_although_no_one_writer_logs_as_much_as_the_limit() 
     let [reader, other] = status.with_role("replica")[..] else { panic!("two replicas") };
     let report = cluster.session(reader).await;
     until("the replica has the table", async || query(&report, "TABLE t").await.ok()).await;
-    read(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ").await;
-    read(&report, "TABLE t").await;
+    take_snapshot(&report, "TABLE t").await;
 
     // About 3 MB of log in each term.
     let grow = "INSERT INTO t SELECT sha512(random()::text::bytea) FROM generate_series(1, 36000)";
