@@ -32,6 +32,9 @@ async fn even_keys(writer: &Arc<Engine>, rows: u32, bytes: usize) -> (TreeId, Mo
         loader.put(tree, key, value).await.unwrap();
     }
     commit(loader).await;
+    // A commit can be durable before its pages are in the writer's view, and a row that is written until
+    // then does not know its leaf. The next round begins only after that.
+    tree_with(writer, &[]).await;
     (tree, model)
 }
 
