@@ -52,7 +52,10 @@ impl Freshness {
             self.moved = now;
         }
         if self.answers.len() == MAX_ANSWERS {
-            self.answers.pop_front();
+            // The oldest is the next to come true. If it went, a steady lag would let none do so.
+            let gap = |&at: &usize| self.answers[at + 1].1.since(self.answers[at - 1].1);
+            let least_missed = (1..MAX_ANSWERS - 1).min_by_key(gap).expect("several are kept");
+            self.answers.remove(least_missed);
         }
         self.answers.push_back((durable, sent.min(now)));
     }

@@ -147,6 +147,20 @@ fn a_replica_is_fresh_as_of_its_probe_and_only_once_it_has_applied_the_answer() 
 }
 
 #[test]
+fn a_replica_that_lags_stays_fresh_however_often_its_requests_make_it_probe() {
+    const LAG: u64 = 300;
+    let mut freshness = Freshness::default();
+    for now in LAG + 1..5000 {
+        freshness.handle_answer(at(now), at(now), Lsn(now));
+        freshness.handle_applied(at(now), Lsn(now - LAG));
+        freshness.poll_fresh();
+        if now > 3 * LAG {
+            assert!(freshness.fresh_as_of() >= Some(at(now - LAG - 50)), "at {now} ms");
+        }
+    }
+}
+
+#[test]
 fn the_lease_runs_from_asking_not_from_the_answer() {
     let mut rounds = Rounds::default();
     let first = rounds.begin(at(0));
