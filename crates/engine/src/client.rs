@@ -63,13 +63,14 @@ impl Client {
 
     /// To be called when requests have arrived, before they run. A replica's clock may have stood
     /// still, so only a later word from the writer shows that it is fresh (R10). If none comes in
-    /// time, their statements fail with `Stale`.
-    #[inline]
-    pub async fn admit_requests(&self) {
-        if !self.engine().is_writer() {
-            let now = self.engine().host.now();
-            self.0.arrived.store(now.as_nanos(), Relaxed);
-            Box::pin(self.engine().await_freshness(now)).await;
+    /// time, or the future is dropped before it does, their statements fail with `Stale`.
+    pub fn admit_requests(&self) -> impl Future<Output = ()> {
+        let now = self.engine().host.now();
+        self.0.arrived.store(now.as_nanos(), Relaxed);
+        async move {
+            if !self.engine().is_writer() {
+                self.engine().await_freshness(now).await;
+            }
         }
     }
 

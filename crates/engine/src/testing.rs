@@ -1,6 +1,7 @@
 //! A volume in memory, for tests of the engine and of the layers above it. Needs a tokio runtime.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Release;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -144,6 +145,18 @@ impl MemoryVolume {
         nodes.replicas.retain(|replica| !replica.ptr_eq(&Arc::downgrade(engine)));
         engine.lead(Arc::new(EpochLog(self.clone())), Lsn::first(nodes.epoch));
         engine.leased(FOREVER);
+    }
+
+    /// While it is withheld, the writer's reads wait for their confirmation.
+    pub fn withhold_confirmation(&self, is_withheld: bool) {
+        if let Some(writer) = self.nodes.lock().writer.upgrade() {
+            writer.leased(if is_withheld { Instant::default() } else { FOREVER });
+        }
+    }
+
+    /// Makes a replica fresh as of now and no later, as if its writer had just fallen silent.
+    pub fn leave_unanswered(&self, replica: &Engine) {
+        replica.fresh_as_of.store(self.host.now().as_nanos(), Release);
     }
 
     /// While stalled, no batch becomes durable.

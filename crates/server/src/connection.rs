@@ -149,8 +149,8 @@ impl Connection<'_> {
             if std::mem::replace(&mut is_between_requests, ends_request) {
                 self.client.begin_request();
             }
-            if std::mem::take(&mut self.client.has_new_input) {
-                self.session.backend().client.admit_requests().await;
+            if self.client.has_new_input {
+                self.client.has_new_input = !self.session.admit_requests().await;
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {

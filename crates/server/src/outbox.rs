@@ -23,6 +23,7 @@ const MAX_HELD_BYTES: usize = 128 << 10;
 /// An empty buffer that is larger is freed.
 const MAX_IDLE_BYTES: usize = 16 << 10;
 /// A cancel that finds a reply held lets it come if it soon will. Giving up costs the connection.
+/// A shorter timeout gives a read this long too, since every read is held for a round trip (R11).
 const CANCEL_GRACE: Duration = Duration::from_millis(500);
 
 pub struct Outbox {
@@ -94,11 +95,12 @@ impl Outbox {
             if let Some(began) = began {
                 self.stages.execution.observe(began.elapsed());
             }
+            let least = if clearance.has_commit { Duration::ZERO } else { CANCEL_GRACE };
             self.holds.push_back(Hold {
                 length,
                 clearance,
                 since,
-                give_up: timeout.map(|limit| since + limit),
+                give_up: timeout.map(|limit| since + limit.max(least)),
                 is_timed: began.is_some(),
             });
         }

@@ -1,7 +1,9 @@
 //! Cancels, timeouts, and what one session can see of another.
 
+use std::time::Duration;
+
 use crate::node::{Node, until};
-use crate::raw::{Raw, query};
+use crate::raw::{Raw, query, run, sync};
 
 const ENDLESS: [&str; 4] = [
     "SELECT pg_sleep(1000)",
@@ -128,4 +130,58 @@ async fn requests_behind_a_long_statement_survive_the_search_for_a_lost_client()
     raw.send(&query("SELECT 7")).await;
     assert!(raw.replies().await.ends_with("SELECT 1, ready I"));
     assert_eq!(raw.replies().await, "T, (7), SELECT 1, ready I");
+}
+
+// The waits below last a second at most, which a busy machine can overrun. So each is tried until it shows.
+
+#[tokio::test]
+async fn a_short_timeout_lets_a_read_wait_for_its_confirmation() {
+    let node = Node::writer();
+    until(async || {
+        let mut raw = node.raw().await;
+        raw.query("SET statement_timeout = 1").await;
+        let before = node.server.stats().statements;
+        node.volume.withhold_confirmation(true);
+        raw.send(&[query("SELECT 1"), query("")].concat()).await;
+        until(async || node.server.stats().statements >= before + 2 || !raw.is_silent()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        node.volume.withhold_confirmation(false);
+        raw.replies().await == "T, (1), SELECT 1, ready I"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cancel_ends_a_replicas_wait_for_the_writer() {
+    let writer = Node::writer();
+    writer.raw().await.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    let replica = writer.replica();
+    let mut raw = replica.raw().await;
+    for request in [query("SELECT * FROM t"), [run("SELECT * FROM t"), sync()].concat()] {
+        until(async || {
+            writer.volume.leave_unanswered(&replica.engine);
+            raw.send(&request).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            raw.cancel(raw.key).await;
+            raw.replies().await.ends_with("ERROR 57014, ready I")
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_timeout_ends_a_replicas_wait_for_the_writer_and_fails_only_what_needs_it() {
+    let writer = Node::writer();
+    writer.raw().await.query("CREATE TABLE t (id int PRIMARY KEY)").await;
+    let replica = writer.replica();
+    let mut raw = replica.raw().await;
+    raw.query("SET statement_timeout = 200").await;
+    until(async || {
+        writer.volume.leave_unanswered(&replica.engine);
+        let read = raw.query("BEGIN; SELECT * FROM t").await;
+        assert!(!read.contains("SELECT"), "{read}");
+        let end = raw.query("ROLLBACK").await;
+        read.ends_with("ERROR 57014, ready E") && end == "ROLLBACK, ready I"
+    })
+    .await;
 }

@@ -268,7 +268,7 @@ impl Backend {
 }
 
 #[cold]
-fn interrupted(why: u8) -> SqlError {
+pub(super) fn interrupted(why: u8) -> SqlError {
     if why == Interrupt::CutOff as u8 {
         error!(ADMIN_SHUTDOWN, "terminating connection because this writer is cut off from storage")
             .with_hint("Connect again: another node may have taken over.")

@@ -34,6 +34,7 @@ impl Session {
             revealed_catalog: 0,
             text: None,
             is_active: false,
+            wait_ended_by: None,
             began_on_writer: false,
             reported: Reported::default(),
         }

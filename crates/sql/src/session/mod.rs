@@ -74,6 +74,8 @@ pub struct Session {
     /// The statement at hand, which errors' positions point into.
     text: Option<Arc<str>>,
     is_active: bool,
+    /// What cut short this request's wait for the writer, on a replica.
+    wait_ended_by: Option<Interrupt>,
     began_on_writer: bool,
     reported: login::Reported,
 }
@@ -197,6 +199,11 @@ impl Session {
     #[cold]
     pub fn fail(&mut self, mut error: SqlError) -> Failure {
         let backend = &self.cx.session.backend;
+        if let Some(why) = self.wait_ended_by.take()
+            && error.state == code::CANNOT_CONNECT_NOW
+        {
+            error = backend::interrupted(why as u8);
+        }
         if let (code::QUERY_CANCELED, Err(why)) = (error.state, backend.check_interrupt()) {
             (error.state, error.message) = (why.state, why.message.clone());
         }
@@ -230,7 +237,9 @@ impl Session {
     fn show_activity(&mut self, text: &Arc<str>) {
         let same = self.text.as_ref().is_some_and(|known| Arc::ptr_eq(known, text));
         if !std::mem::replace(&mut self.is_active, true) {
-            self.cx.session.backend.forget_cancel();
+            if self.wait_ended_by != Some(Interrupt::Cancel) {
+                self.cx.session.backend.forget_cancel();
+            }
         } else if same {
             return;
         }
@@ -251,6 +260,7 @@ impl Session {
     #[inline]
     pub fn become_idle(&mut self, mut report: impl FnMut(&str, &str)) {
         (self.is_active, self.refusals.wants_block) = (false, false);
+        self.wait_ended_by = None;
         self.reported.update(&self.cx, |name, value| {
             // A write may have made the setting from a row, by `set_config`.
             self.reveals = self.reveals.max(Reveals::Rows);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use ledgerline_value::Result;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
-use super::Backend;
+use super::{Backend, Interrupt, Session};
 use crate::Context;
 
 /// A session has one at a time. It costs nothing without a timeout, and takes a timer only if the statement has to wait.
@@ -58,6 +58,34 @@ impl Drop for Deadline {
     #[inline]
     fn drop(&mut self) {
         self.disarm();
+    }
+}
+
+impl Session {
+    /// Call when requests have arrived, before they run: on a replica they wait for the writer's word
+    /// (R10). False if a cancel or the timeout ended that wait. The message at hand is to run all the
+    /// same, as it may be a `ROLLBACK` that needs no such word, and the next is to wait again.
+    #[inline]
+    pub async fn admit_requests(&mut self) -> bool {
+        self.backend().client.engine().is_writer() || Box::pin(self.wait_for_writer()).await
+    }
+
+    async fn wait_for_writer(&mut self) -> bool {
+        let backend = self.backend();
+        if !self.is_active && self.wait_ended_by != Some(Interrupt::Cancel) {
+            backend.forget_cancel();
+        }
+        let wait = backend.interruptible(backend.client.admit_requests());
+        let outcome = match self.statement_timeout() {
+            Some(limit) => timeout(limit, wait).await,
+            None => Ok(wait.await),
+        };
+        self.wait_ended_by = match outcome {
+            Ok(Ok(())) => None,
+            Ok(Err(_)) => Some(Interrupt::Cancel),
+            Err(_) => Some(Interrupt::Timeout),
+        };
+        self.wait_ended_by.is_none()
     }
 }
 
