@@ -122,6 +122,8 @@ pub struct Engine {
     pub(crate) moved: Notify,
     /// Notified when `fresh_as_of` or the role changes.
     pub(crate) refreshed: Notify,
+    /// A writer that has handed over, until its last reads are settled.
+    pub(crate) retired: parking_lot::Mutex<Option<Arc<crate::commit::Writer>>>,
 }
 
 impl Engine {
@@ -153,6 +155,7 @@ impl Engine {
             terms: AtomicU64::new(0),
             moved: Notify::new(),
             refreshed: Notify::new(),
+            retired: Default::default(),
             host,
             config,
             pages,

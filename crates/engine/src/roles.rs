@@ -88,17 +88,25 @@ impl Compute for Engine {
 
     fn retire(&self) -> Option<ReadPoint> {
         let drained = match &self.views.current().state {
-            State::Writer(writer) => writer.drained(),
+            State::Writer(writer) => writer.drained().map(|base| (writer.clone(), base)),
             _ => None,
         };
-        let Some(base) = drained else {
+        let Some((writer, base)) = drained else {
             self.depose();
             return None;
         };
+        writer.progress.spare_last_reads(self.host.now());
+        *self.retired.lock() = Some(writer);
         self.end_term();
         let point = base.point.clone();
         self.publish_replica(&self.views.current(), base, true);
         Some(point)
+    }
+
+    fn settle_last_reads(&self, is_confirmed: bool) {
+        if let Some(writer) = self.retired.lock().take() {
+            writer.progress.settle_last_reads(is_confirmed);
+        }
     }
 
     fn depose(&self) {

@@ -150,8 +150,11 @@ pub trait Compute: Send + Sync {
     /// Refuses new commits from now on. Resolves once all ordered ones are durable.
     fn drain(&self) -> BoxFuture<'static, ()>;
     /// Ends the epoch like `depose`. But if all that was ordered is durable, the engine stays at the
-    /// last batch as a replica, with its cache, and returns that read point.
+    /// last batch as a replica, with its cache, and returns that read point. The reads that it has
+    /// made then wait for `settle_last_reads`, which must come before any `lead`.
     fn retire(&self) -> Option<ReadPoint>;
+    /// Says whether the epoch was confirmed by a round that began after `retire`.
+    fn settle_last_reads(&self, is_confirmed: bool);
     /// The epoch is over, and its lease with it. Commits that are not durable have an unknown
     /// outcome, and no cached page can be trusted.
     fn depose(&self);

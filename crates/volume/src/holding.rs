@@ -33,7 +33,7 @@ use tokio::sync::mpsc;
 
 use self::gauges::Gauges;
 pub use self::handover::DRAIN_TIMEOUT;
-use self::handover::{HandOver, HandOverReply};
+use self::handover::{HandOver, HandOverReply, Retirement};
 use self::news::News;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
@@ -159,6 +159,7 @@ struct Holding<'a> {
     /// For how long, not counting our own pauses, nobody has said that the epoch is still ours.
     unconfirmed_for: Duration,
     hand_over: Option<HandOver>,
+    retirement: Option<Retirement>,
     restoration: Restoration,
     gauges: Gauges,
     news: News,
@@ -209,6 +210,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
         hand_over: None,
+        retirement: None,
         restoration: Restoration::NotNeeded,
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
@@ -240,6 +242,7 @@ impl Holding<'_> {
         let mut timer = host.runtime.sleep_until(next_tick);
         loop {
             self.act()?;
+            self.end_if_retired()?;
             tokio::select! {
                 biased;
                 Some((batch, flight)) = appended.recv() => self.append(batch, flight),
@@ -324,8 +327,8 @@ impl Holding<'_> {
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
             Input::Drained => {
-                self.release();
-                return Flow::Break("it handed over");
+                self.retire();
+                self.end_if_retired()?;
             }
         }
         Flow::Continue(())
@@ -554,6 +557,9 @@ impl Holding<'_> {
         *self.node.desk.lock() = Desk::Following;
         if self.publisher.is_some() {
             self.replica.compute.depose();
+        }
+        if let Some(retirement) = &self.retirement {
+            self.release(retirement);
         }
         self.replica.retention.handle_disks(false);
         self.gauges.clear();

@@ -97,11 +97,12 @@ impl Replica {
     }
 
     /// Takes the read point back from a writer that has drained, so that its cache stays good.
-    pub fn retire(&mut self) {
-        if let Some(point) = self.compute.retire() {
-            self.freshness.handle_applied(self.node.host.now(), point.lsn());
-            self.point = Some(point);
-        }
+    /// False if it had not drained.
+    pub fn retire(&mut self) -> bool {
+        let Some(point) = self.compute.retire() else { return false };
+        self.freshness.handle_applied(self.node.host.now(), point.lsn());
+        self.point = Some(point);
+        true
     }
 
     pub fn refresh(&mut self) {

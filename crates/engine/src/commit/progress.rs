@@ -49,6 +49,16 @@ pub(super) struct Shipped {
     pub weight: u64,
 }
 
+/// What becomes of the reads that were unconfirmed when their term ended.
+#[derive(Clone, Copy, Default)]
+enum LastReads {
+    #[default]
+    Fail,
+    /// The writer retired at this time, and one more confirmation is being asked for.
+    Wait(Instant),
+    Pass(Instant),
+}
+
 /// A waiter is woken by dropping its sender.
 type WaitList = Mutex<Vec<(Seen, oneshot::Sender<()>)>>;
 
@@ -60,6 +70,7 @@ pub(crate) struct Progress {
     applied_commit: AtomicU64,
     lease_end: AtomicU64,
     deposed: AtomicBool,
+    last_reads: Mutex<LastReads>,
     shipped: Padded<Mutex<VecDeque<Shipped>>>,
     /// The last commit of each recent batch, and when it became durable. Oldest first.
     durable_times: Mutex<VecDeque<(u64, Instant)>>,
@@ -175,6 +186,31 @@ impl Progress {
     pub fn set_lease(&self, end: Instant) {
         self.lease_end.store(end.as_nanos(), Release);
         self.changed.notify_waiters();
+    }
+
+    /// Comes before the term ends. The reads made until `now` then wait for `settle_last_reads`.
+    pub fn spare_last_reads(&self, now: Instant) {
+        *self.last_reads.lock() = LastReads::Wait(now);
+    }
+
+    pub fn settle_last_reads(&self, is_confirmed: bool) {
+        let mut last_reads = self.last_reads.lock();
+        *last_reads = match *last_reads {
+            LastReads::Wait(retired) if is_confirmed => LastReads::Pass(retired),
+            _ => LastReads::Fail,
+        };
+        drop(last_reads);
+        self.changed.notify_waiters();
+    }
+
+    /// Whether a read of a term that is over may be answered. `None` until that is known.
+    #[cold]
+    pub fn is_last_read_confirmed(&self, read_at: Instant) -> Option<bool> {
+        match *self.last_reads.lock() {
+            LastReads::Wait(retired) if read_at <= retired => None,
+            LastReads::Pass(retired) => Some(read_at <= retired),
+            LastReads::Wait(_) | LastReads::Fail => Some(false),
+        }
     }
 
     pub(super) fn set_deposed(&self) {

@@ -31,7 +31,11 @@ impl Ticket {
         let Some(writer) = &self.writer else { return Some(Ok(())) };
         // Read first: a term that is over makes no more progress.
         let deposed = writer.progress.is_deposed();
-        let is_confirmed = self.read_at.is_none_or(|read_at| confirm(writer, read_at));
+        let is_confirmed = match self.read_at {
+            None => true,
+            Some(read_at) if deposed => writer.progress.is_last_read_confirmed(read_at)?,
+            Some(read_at) => confirm(writer, read_at),
+        };
         if is_confirmed && writer.progress.is_durable(self.seen) {
             return Some(Ok(()));
         }

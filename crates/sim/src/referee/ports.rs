@@ -237,6 +237,10 @@ impl Compute for WatchedCompute {
         Some(point)
     }
 
+    fn settle_last_reads(&self, is_confirmed: bool) {
+        self.inner.settle_last_reads(is_confirmed);
+    }
+
     fn depose(&self) {
         self.world.referee().leases.remove(&self.machine.id());
         self.state.lock().point = None;

@@ -173,6 +173,8 @@ impl Compute for PageClient {
         None
     }
 
+    fn settle_last_reads(&self, _: bool) {}
+
     fn depose(&self) {
         *self.state.lock() = State::default();
     }

@@ -4,8 +4,9 @@ use std::slice;
 
 use ledgerline_engine::Error;
 use ledgerline_sim::cluster::Node;
+use ledgerline_sim::events::Moment;
 
-use crate::client::{get, idle_engines, put};
+use crate::client::{engine, get, idle_engines, put};
 use crate::stage::{MILLISECOND, SECOND, Stage, play};
 
 /// Has `node` sleep through a change of the fare from 1 to 2, and wake cut off from everyone.
@@ -62,4 +63,38 @@ fn a_read_waits_for_a_round_trip_and_not_for_a_heartbeat() {
             }
         });
     }
+}
+
+#[test]
+fn a_hand_over_answers_the_reads_that_wait_for_their_confirmation() {
+    play(idle_engines, async |stage| {
+        put(&stage.writer().unwrap(), "fare", "1").await.unwrap();
+        for _ in 0..5 {
+            stage.wait(SECOND).await;
+            let writer = stage.writer().unwrap();
+            let (engine, volume) = (engine(&writer), writer.database().unwrap().volume);
+            let read_on = async {
+                while engine.is_writer() {
+                    assert_eq!(get(&writer, "fare").await.as_deref(), Ok("1"));
+                }
+            };
+            futures::join!(volume.hand_over(None), read_on).0.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_hand_over_answers_no_read_that_it_cannot_confirm() {
+    play(idle_engines, async |stage| {
+        let writer = stage.writer().unwrap();
+        put(&writer, "fare", "1").await.unwrap();
+        stage.wait(SECOND).await;
+        let database = writer.database().unwrap();
+        database.host.spawn(async move { _ = database.volume.hand_over(None).await });
+        stage.events.next(Moment::Claims).await.unwrap();
+        for zone in 0..2 {
+            stage.power_off(&stage.storage_in(zone));
+        }
+        assert_eq!(get(&writer, "fare").await, Err(Error::Deposed));
+    });
 }

@@ -9,15 +9,19 @@ use std::time::Duration;
 use ledgerline_host::{Instant, Link};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Notice, Probe};
+use ledgerline_protocol::lease::LEASE;
 use tokio::sync::oneshot;
 
-use super::{Holding, Input};
-use crate::{HandOverError, publisher};
+use super::{Flow, Holding, Input};
+use crate::HandOverError;
+use crate::publisher::{self, Publisher};
 
 /// Long enough for the metadata store to choose a leader of its own.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a handover waits for the commits under way; the outcome of the rest is unknown.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it then waits for its last reads to be confirmed.
+const LAST_ROUND_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub type HandOverReply = oneshot::Sender<Result<String, HandOverError>>;
 
@@ -38,6 +42,13 @@ enum Step {
     Offered { until: Instant },
     /// The next epoch has been claimed, and there is no way back.
     Draining,
+}
+
+/// From when the engine stops being the writer until the successor is told so.
+pub struct Retirement {
+    publisher: Publisher,
+    at: Instant,
+    give_up: Instant,
 }
 
 impl HandOver {
@@ -137,11 +148,35 @@ impl Holding<'_> {
         });
     }
 
-    pub(super) fn release(&mut self) {
-        let reader = self.hand_over.as_ref().expect("only a hand-over drains").reader;
+    /// The engine stops being the writer. The reads that it has made need one more confirmation
+    /// (R11), or their connections would end.
+    pub(super) fn retire(&mut self) {
         let publisher = self.publisher.take().expect("only a writer drains");
-        // R11: the lease is given up before the successor is told that it need not wait.
-        self.replica.retire();
-        publisher.send(publisher::Input::HandOver { reader, epoch: self.holder.state().epoch });
+        let is_drained = self.replica.retire();
+        let at = self.node.host.now();
+        self.node.reader.demand().raise(at);
+        let give_up = if is_drained { at + LAST_ROUND_TIMEOUT } else { at };
+        self.retirement = Some(Retirement { publisher, at, give_up });
+    }
+
+    pub(super) fn end_if_retired(&self) -> Flow {
+        match &self.retirement {
+            Some(it) if self.has_confirmed(it) || self.node.host.now() >= it.give_up => {
+                Flow::Break("it handed over")
+            }
+            _ => Flow::Continue(()),
+        }
+    }
+
+    fn has_confirmed(&self, retirement: &Retirement) -> bool {
+        self.lease_end > retirement.at + LEASE
+    }
+
+    /// R11: the lease has been given up before the successor is told that it need not wait.
+    pub(super) fn release(&self, retirement: &Retirement) {
+        let reader = self.hand_over.as_ref().expect("only a hand-over drains").reader;
+        self.replica.compute.settle_last_reads(self.has_confirmed(retirement));
+        let epoch = self.holder.state().epoch;
+        retirement.publisher.send(publisher::Input::HandOver { reader, epoch });
     }
 }
