@@ -6,6 +6,8 @@ row. Five seconds later the old writer woke, and answered with the old row. So d
 it promises to refuse when it is a second behind. The answer can be of any age. The window lasted half a second after the writer
 woke, and a second after the replica did, or until either heard from another node.
 
+W91 had the same cause. A replica that was cut off, and whose clock ran 8% slow, answered reads that lacked commits of 1.036 s before.
+
 ## Cause
 The writer's lease and the replica's second were measured on the node's own clock. A guest cannot tell such a pause from none, so
 nothing that it knew before a request arrived shows that it is still current.
@@ -40,11 +42,14 @@ nodes and the `quick` profile. The machine had 32 cores and a load of about 100,
 
 - Requests that are sent together share the wait. Each `SELECT` of an open transaction has its own, and holds its locks meanwhile.
 - A replica used to answer for a second after it lost the writer. It now holds requests for that second, and answers them if a writer
-  is heard in time. A cancel does not end that wait. A replica that lags makes each request wait for that lag.
-- A read that is waiting when its writer steps down fails with a retryable error.
+  is heard in time. A replica that lags makes each request wait for that lag.
+- A storage node echoes a round between its fsyncs, so slow disks on three nodes of a group can now slow reads on every node.
+- A read that is waiting when its writer is deposed fails with a retryable error, which ends its connection.
+- The fix brought [W170](W170-short-timeout-ends-a-reader.md), [W171](W171-hand-over-ends-readers.md),
+  [W172](W172-cancel-lost-on-a-replica.md) and [W173](W173-answers-pushed-out.md) with it, which are mended.
 - `Probe` has one new field. A writer that ignores it answers with its next heartbeat.
 
 ## Test
 `crates/sim/tests/scenarios/clocks.rs` has both cases, and shows that a read waits for no heartbeat. Random seeds have the fault
 `pause_with_clock`, and now demand of every read on a replica all that was acknowledged before it arrived. Planted bug 27 restores
-the writer's old rule.
+the writer's old rule. The outside scenario `drifting-clocks` showed W91, and passes.
