@@ -159,9 +159,9 @@ impl Recovery {
     }
 
     /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
-    pub fn awaited_witnesses(&self) -> Vec<&str> {
+    pub fn awaited_witnesses(&self, roster: &Roster) -> Vec<&str> {
         match &self.step {
-            Step::Fencing { reports, .. } => awaited(self.evidence.as_ref(), reports),
+            Step::Fencing { reports, .. } => awaited(self.evidence.as_ref(), reports, roster),
             _ => Vec::new(),
         }
     }
@@ -208,7 +208,7 @@ impl Recovery {
                     facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
-                    || !awaited(self.evidence.as_ref(), reports).is_empty()
+                    || !awaited(self.evidence.as_ref(), reports, facts.roster).is_empty()
                     || self.is_layout_in_doubt && !unconfirmed(reports, facts).is_empty()
                 {
                     *enough_since = None;
@@ -432,8 +432,10 @@ fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bo
     })
 }
 
-fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports) -> Vec<&'a str> {
-    evidence.map_or(Vec::new(), |it| it.awaited(|node| reports.contains_key(&node)))
+fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roster) -> Vec<&'a str> {
+    let Some(evidence) = evidence else { return Vec::new() };
+    let doubtful = reports.iter().filter(|&(&node, it)| roster.is_doubtful(node, it.boot.number));
+    evidence.awaited(|node| reports.contains_key(&node), doubtful.count())
 }
 
 /// The groups with just three replies, unless a seal or an operator vouches for them.

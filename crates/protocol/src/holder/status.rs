@@ -182,7 +182,7 @@ impl Holder {
                 cut.of(group)
             });
         }
-        let awaited = recovery.awaited_witnesses();
+        let awaited = recovery.awaited_witnesses(&self.roster);
         if !awaited.is_empty() {
             return Some(Blockage {
                 reason: Reason::WitnessesMissing,

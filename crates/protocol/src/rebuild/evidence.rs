@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::most_seats;
 use crate::NodeId;
+use crate::doubt::OLD_DISKS;
 use crate::layout::WRITE_QUORUM;
 use crate::message::AssignmentId;
 
@@ -49,13 +50,14 @@ impl Evidence {
         !is_admitted && self.accounts.get(&disk).is_some_and(differs)
     }
 
-    /// The nodes that have not reported, unless recovery can do without them all.
-    pub fn awaited(&self, has_reported: impl Fn(NodeId) -> bool) -> Vec<&str> {
+    /// The nodes that have not reported, unless recovery can do without them all. `doubtful` of those
+    /// that have reported have nobody's word for their disks.
+    pub fn awaited(&self, has_reported: impl Fn(NodeId) -> bool, doubtful: usize) -> Vec<&str> {
         let silent = self.accounts.iter().filter(|(id, _)| !has_reported(**id));
         let silent = silent.map(|(_, account)| (&*account.name, &*account.zone));
         let lost = self.lost.iter().map(|(name, zone)| (&**name, &**zone));
-        // No mark vouches for those that have reported, so one of them may be an old disk (R9).
-        if most_seats(silent.clone().chain(lost)) + 1 >= WRITE_QUORUM {
+        // No mark vouches for those that have reported, so some of them may be old disks (R9).
+        if most_seats(silent.clone().chain(lost)) + doubtful.clamp(1, OLD_DISKS) >= WRITE_QUORUM {
             silent.map(|(name, _)| name).collect()
         } else {
             Vec::new()

@@ -170,3 +170,36 @@ fn a_false_word_that_the_disks_suffice_opens_no_half_of_a_batch() {
         });
     }
 }
+
+#[test]
+fn two_old_disks_and_a_former_voter_do_not_outvote_two_late_witnesses_after_a_rebuild() {
+    play(spare_nodes, async |stage| {
+        let storage = stage.of_kind(Kind::Storage);
+        stage.power_off(&storage);
+        let early = witnesses(stage).await;
+        stage.restart(&storage);
+        let (voters, heir) = seat_a_newcomer_unheard(stage).await;
+        let old = [&voters[0], &voters[3]].map(|node| (node, node.drive().image()));
+        stage.power_off(&[&voters[2..3], &voters[4..]].concat());
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+
+        // The heir's account is from before it had a seat, so five that lack the commit can answer.
+        old.iter().for_each(|(node, image)| node.drive().restore(image));
+        let is_heir = |it: &Witness| it.description.name == heir.name();
+        let mut accounts = witnesses(stage).await;
+        accounts.retain(|it| !is_heir(it));
+        accounts.extend(early.into_iter().filter(is_heir));
+        rebuild_from(stage, &accounts, &[]).await;
+        let late = [voters[1].clone(), heir];
+        let others = stage.all().into_iter().filter(|it| !late.contains(it) && !it.is_running());
+        stage.restart(&Vec::from_iter(others));
+        stage.always("nothing opens", 20 * SECOND, || stage.writer().is_none()).await;
+        assert_eq!(stage.blockage().unwrap().reason, Reason::WitnessesMissing);
+
+        stage.power_off(&stage.all());
+        rebuild_from(stage, &witnesses(stage).await, &[]).await;
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
