@@ -13,13 +13,14 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::background::{flush, merge, predecessors, registration, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
 use crate::load::{Loaded, load};
-use crate::local_mark::{Keeper, Remembered};
+use crate::local_mark::{Beginning, Keeper};
 use crate::namesake::Whereabouts;
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
@@ -203,17 +204,18 @@ impl Process {
             Some(sound) => sound,
             None => self.format(cluster, NodeId(host.random()), here, volume.as_ref()).await?,
         };
-        let remembered = Remembered::read(&**disk, &identity);
-        let (last_admitted, last_here) = (loaded.orders.admitted.number, remembered.last);
-        // A number tells the disk's frames and marks from those of its other boots (R9).
-        let number = |highest: u64| match is_new {
-            true => highest + 1,
-            false => LocalMark::next_boot(last_here, highest.max(last_admitted), host.random()),
-        };
-        let boot = self.register(&key, identity.id, number, volume.as_ref()).await?;
-        // At once: a boot that dies before it has left a mark makes the next one doubtful.
         let found = loaded.orders.reach(loaded.replayed.ring.position());
-        let local_mark = Keeper::new(remembered, boot, found);
+        let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
+        let last_admitted = loaded.orders.admitted.number;
+        // A number tells the disk's frames and marks from those of its other boots (R9).
+        let number = |highest: u64| {
+            beginning.lock().number(highest, |last_here| match is_new {
+                true => highest + 1,
+                false => LocalMark::next_boot(last_here, highest.max(last_admitted), host.random()),
+            })
+        };
+        self.register(&key, identity.id, number, volume.as_ref()).await?;
+        let local_mark = beginning.into_inner().registered();
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
@@ -345,14 +347,14 @@ impl Process {
         }
     }
 
-    /// Returns the number of this boot, which `number` makes from the highest that the metadata knows.
+    /// `number` gives that of this boot, from the highest that the metadata knows.
     async fn register(
         &self,
         key: &str,
         id: NodeId,
         number: impl Fn(u64) -> u64 + Sync,
         volume: Option<&VolumeState>,
-    ) -> Result<u64, StartError> {
+    ) -> Result<(), StartError> {
         // A registration that the writer put back may have missed the last start.
         let marked_boot = volume.and_then(|it| it.marks.get(&id)).map_or(0, |mark| mark.boot);
         let next = |old: Option<Registration>| {
@@ -367,8 +369,8 @@ impl Process {
                 ..first
             })
         };
-        let written = self.ask(|| meta::update(&*self.meta, key, next)).await?;
-        Ok(written.expect("the change never declines").value.boot)
+        self.ask(|| meta::update(&*self.meta, key, next)).await?;
+        Ok(())
     }
 
     async fn format(

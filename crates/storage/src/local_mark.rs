@@ -12,18 +12,47 @@ pub struct Keeper {
     mark: LocalMark,
 }
 
-/// What the last boot on this machine left, before this one has its number.
-pub struct Remembered {
+/// The machine's memory while a boot is being numbered.
+pub struct Beginning {
     memo: Option<Box<dyn Memo>>,
-    pub last: Option<LocalMark>,
+    last: Option<LocalMark>,
+    /// This boot has written `last`.
+    is_marked: bool,
+    /// What the disk holds.
+    found: Reach,
 }
 
-impl Remembered {
-    pub fn read(disk: &dyn Disk, identity: &Identity) -> Self {
+impl Beginning {
+    pub fn read(disk: &dyn Disk, identity: &Identity, found: Reach) -> Self {
         let name = format!("{:016x}-{:016x}", identity.cluster, identity.id.0);
         let memo = disk.memo(&name).inspect_err(warn).ok();
         let last = memo.as_ref().and_then(|memo| codec::decode(&memo.read()?).ok());
-        Self { memo, last }
+        Self { memo, last, is_marked: false, found }
+    }
+
+    /// A number above `highest`, which is marked before it is registered. A registration without its
+    /// mark would look like a boot elsewhere, if the process died or the store's answer was lost.
+    pub fn number(&mut self, highest: u64, draw: impl FnOnce(Option<LocalMark>) -> u64) -> u64 {
+        if let Some(mark) = self.last.filter(|mark| self.is_marked && mark.boot > highest) {
+            return mark.boot;
+        }
+        let mark = LocalMark::at_start(self.last, draw(self.last), self.found);
+        if mark.continuity == (Continuity { boots: 0, began_old: true }) {
+            tracing::warn!(
+                "the disk lacks something that it had synced on this machine; it has no vote in a \
+                 recovery until a writer has checked it"
+            );
+        }
+        // Nothing has been promised yet, and the next boot will see that this one left no mark.
+        self.memo.take_if(|memo| memo.write(&codec::encode(&mark)).inspect_err(warn).is_err());
+        (self.last, self.is_marked) = (Some(mark), true);
+        mark.boot
+    }
+
+    /// The last number that was given out has been registered.
+    pub fn registered(self) -> Keeper {
+        let mark = self.last.filter(|_| self.is_marked).expect("the boot has a number");
+        Keeper { memo: self.memo, mark }
     }
 }
 
@@ -32,20 +61,6 @@ fn warn(error: &std::io::Error) {
 }
 
 impl Keeper {
-    /// `found` is what the disk holds at the start of this boot.
-    pub fn new(Remembered { memo, last }: Remembered, boot: u64, found: Reach) -> Self {
-        let mark = LocalMark::at_start(last, boot, found);
-        if mark.continuity == (Continuity { boots: 0, began_old: true }) {
-            tracing::warn!(
-                "the disk lacks something that it had synced on this machine; it has no vote in a \
-                 recovery until a writer has checked it"
-            );
-        }
-        // Nothing has been promised yet, and the next boot will see that this one left no mark.
-        let memo = memo.filter(|memo| memo.write(&codec::encode(&mark)).inspect_err(warn).is_ok());
-        Self { memo, mark }
-    }
-
     pub fn boot(&self) -> u64 {
         self.mark.boot
     }

@@ -4,7 +4,7 @@ use ledgerline_log::Lsn;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{SECOND, Stage, play, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, six_nodes};
 
 /// A kill leaves the machine's local mark, and a power cut does not.
 type Stop = fn(&Node);
@@ -117,6 +117,31 @@ fn killing_every_process_needs_no_operator_though_a_zone_stays_away() {
             stage.demand_all_data().await;
         },
     );
+}
+
+#[test]
+fn killing_processes_while_they_register_needs_no_operator_though_a_zone_stays_away() {
+    for victims in ["a1 a2 c1 c2", "meta"] {
+        play(six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            stage.all().iter().for_each(KILL);
+            let (starting, meta) = (stage.nodes("a1 a2 c1 c2"), stage.nodes("meta"));
+            stage.restart(&meta);
+            for step in 0..100 {
+                stage.wait(SECOND).await;
+                stage.restart(&starting);
+                stage.wait(step * MILLISECOND / 2).await;
+                stage.nodes(victims).iter().for_each(KILL);
+                if victims == "meta" {
+                    stage.restart(&meta);
+                    stage.wait(10 * SECOND).await;
+                }
+            }
+            stage.restart(&[starting, stage.of_kind(Kind::Database)].concat());
+            stage.await_writer().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
 }
 
 #[test]
