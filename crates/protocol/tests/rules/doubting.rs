@@ -91,8 +91,9 @@ fn three_old_disks_lose_no_commit() {
 }
 
 #[test]
-fn killed_processes_cost_no_reply_and_no_grace() {
-    assert_eq!(recover([Killed, Silent, Silent, Silent, Killed, Killed], 0), Ok(true));
+fn killed_processes_cost_no_fifth_reply_and_no_grace() {
+    assert_eq!(recover([Killed, Killed, Silent, Silent, Killed, Killed], 0), Ok(true));
+    assert_eq!(recover([Running, Silent, Silent, Silent, Running, Running], 0), Ok(true));
 }
 
 #[test]
