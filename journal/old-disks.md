@@ -19,7 +19,7 @@ journal's position with the boot that wrote that frame, and the generation of it
 
 | It finds | The disk is | Because |
 |---|---|---|
-| The mark of the boot just before, and the disk at it, or beyond it in frames of those boots | As good as it was in that boot | Nothing was acknowledged above the mark. |
+| The mark of the boot just before, and the disk at it, or beyond it in frames of those boots | As good as it was in that boot, among four replies | Nothing was acknowledged above the mark. |
 | The disk below the mark | Old. It has no vote, and is not counted in *d*. | It has lost something that it synced. |
 | No mark, a gap in the boots' numbers, or another copy's frames | Doubtful | It may have acknowledged more elsewhere. |
 
@@ -61,9 +61,6 @@ kills a disk is an ordinary fault, so *k* stays 2.
 
 ## What still stands
 - **Three old disks on rebooted machines,** as above. Four cannot be noticed by any rule, except by local marks.
-- **A stay on another machine that old metadata forgets.** If the disk and the metadata both go back to before the move, and the first machine has stayed up, its mark fits and
-  the gap is gone. That disk is believed, where it would have been doubtful without local marks. A node that saw the new address refuses the metadata (R13).
-- **A virtual machine that is put back with its memory** takes its mark back with it (V3). It is now believed even if its process then restarts.
+- **Two old disks, if one fits its local mark.** That takes a stay on another machine that old metadata forgets, or a virtual machine that is put back with its memory. One such
+  disk is allowed for, as disks that are cleared only by their marks need four replies ([W150](bugs/W150-one-old-disk-that-fits-its-local-mark.md)).
 - **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), when every other copy of the later commits is gone too.
-- A kill in the instant between a node's registration and its first mark leaves a gap, and so a doubt.
-- After a rebuild, the wait for silent nodes whose accounts may be out of date still allows for one old disk among the others, not two.

@@ -26,6 +26,9 @@ pub fn replies_needed(doubtful: usize) -> usize {
 pub enum Trust {
     /// It has all that it acknowledged and that still matters, or an operator has said so.
     Whole,
+    /// It restarted unseen, and its machine says that it has lost nothing. That is false if the machine
+    /// was put back too, or old metadata hides a stay elsewhere. So one such disk of a group may be old.
+    Restarted,
     /// It restarted unseen, and may have lost what it acknowledged after its last recorded mark.
     Doubtful,
     /// Its machine remembers more of it than it has. It has no vote until a cut is made without it.

@@ -334,12 +334,13 @@ impl Recovery {
             if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
                 continue;
             }
-            let needed = replies_needed(tally.doubtful);
+            let needed = tally.needed();
             worst = worst.max(Some((needed - tally.votes(), needed)));
             for (node, trust) in repliers(seats, reports, facts.roster) {
                 let name = || facts.layout.nodes[&node].name.clone();
                 match trust {
-                    Trust::Whole => {}
+                    Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
+                    Trust::Whole | Trust::Restarted => {}
                     Trust::Doubtful => _ = doubtful.insert(name()),
                     Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
                     // A word for the doubtful ones is enough, and may be true.
@@ -367,6 +368,7 @@ impl Step {
 #[derive(Default)]
 struct Tally {
     whole: usize,
+    restarted: usize,
     doubtful: usize,
     old: usize,
 }
@@ -377,6 +379,7 @@ impl Tally {
         for (_, trust) in repliers(seats, reports, roster) {
             match trust {
                 Trust::Whole => tally.whole += 1,
+                Trust::Restarted => tally.restarted += 1,
                 Trust::Doubtful => tally.doubtful += 1,
                 Trust::Old => tally.old += 1,
             }
@@ -385,11 +388,15 @@ impl Tally {
     }
 
     fn votes(&self) -> usize {
-        self.whole + self.doubtful
+        self.whole + self.restarted + self.doubtful
+    }
+
+    fn needed(&self) -> usize {
+        replies_needed(self.doubtful.max(self.restarted.min(1)))
     }
 
     fn shortfall(&self) -> Option<Shortfall> {
-        if self.votes() >= replies_needed(self.doubtful) {
+        if self.votes() >= self.needed() {
             None
         } else if self.votes() + self.old < READ_QUORUM {
             Some(Shortfall::Unreachable)
@@ -419,7 +426,7 @@ fn repliers<'a>(
     let is_settled = roster.is_settled_by_seal(voters.filter(|node| !reports.contains_key(node)));
     replies.map(move |(&node, report)| {
         match roster.trust(node, report.boot.number, report.continuity) {
-            Trust::Doubtful if is_settled => (node, Trust::Whole),
+            Trust::Restarted | Trust::Doubtful if is_settled => (node, Trust::Whole),
             trust => (node, trust),
         }
     })

@@ -222,12 +222,13 @@ impl Roster {
         })
     }
 
-    /// `continuity` is what that boot says. A disk that has lost nothing since a checked boot is as
-    /// good as checked.
+    /// `continuity` is what that boot says.
     pub fn trust(&self, node: NodeId, boot: u64, continuity: Continuity) -> Trust {
         let checked = self.get(node).and_then(|contact| contact.mark.latest_checked());
-        if !self.is_doubtful(node, boot) || checked.is_some_and(|it| continuity.spans(it, boot)) {
+        if !self.is_doubtful(node, boot) {
             Trust::Whole
+        } else if checked.is_some_and(|it| continuity.spans(it, boot)) {
+            Trust::Restarted
         } else if continuity.began_old {
             Trust::Old
         } else {

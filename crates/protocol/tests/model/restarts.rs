@@ -18,6 +18,7 @@ const NOW: Instant = Instant::from_nanos(0);
 const NODE: NodeId = NodeId(0);
 const FRAMES: u8 = 2;
 const SAFE: &str = "a whole disk has all that it owes";
+const MARKED: &str = "a disk that fits its local mark has all that it owes";
 
 #[derive(Clone, Copy)]
 struct Scope {
@@ -62,7 +63,7 @@ struct World {
     owed: u8,
     written: u8,
     starts_left: u8,
-    /// Nothing has happened to the node but kills of a process that had left its mark.
+    /// Nothing has happened to the node but kills, on a machine that keeps marks.
     only_killed: bool,
     /// What a recovering holder has just concluded.
     trust: Option<Trust>,
@@ -71,7 +72,9 @@ struct World {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Start { machine: usize },
-    DieAfterRegistering,
+    DieBeforeRegistering { machine: usize },
+    DieAfterRegistering { machine: usize },
+    DieWithoutAMark,
     Kill,
     CutPower { machine: usize },
     Sync,
@@ -94,14 +97,18 @@ impl Disk {
 }
 
 impl World {
-    fn register(&mut self, machine: usize) -> Option<u64> {
+    /// Numbers a boot and leaves its first mark, which comes before its registration.
+    fn begin(&mut self, machine: usize) -> Option<LocalMark> {
         self.starts_left = self.starts_left.checked_sub(1).filter(|_| self.process.is_none())?;
-        let Metadata { boot, mark } = &mut self.metadata;
-        let highest = (*boot).max(mark.boot).max(self.disk.admitted.number);
+        let Metadata { boot, mark } = self.metadata;
+        let highest = boot.max(mark.boot).max(self.disk.admitted.number);
         // No two draws are alike, and a later one may be the higher or the lower.
         let random = [100, 10, 1000][usize::from(self.starts_left)];
-        *boot = LocalMark::next_boot(self.memories[machine], highest, random);
-        Some(*boot)
+        let last = self.memories[machine];
+        let number = LocalMark::next_boot(last, highest, random);
+        self.memories[machine] = Some(LocalMark::at_start(last, number, self.disk.reach()));
+        self.only_killed &= machine == 0;
+        self.memories[machine]
     }
 
     /// `None` if the holder does not believe the reply, which then changes nothing that matters here.
@@ -127,14 +134,19 @@ impl World {
         self.trust = None;
         match step {
             Step::Start { machine } => {
-                let (number, found) = (self.register(machine)?, self.disk.reach());
-                let mark = LocalMark::at_start(self.memories[machine], number, found);
-                let boot = Boot { number, position: found.position, author: found.author };
-                self.memories[machine] = Some(mark);
+                let (mark, found) = (self.begin(machine)?, self.disk.reach());
+                let boot =
+                    Boot { number: mark.boot, position: found.position, author: found.author };
+                self.metadata.boot = mark.boot;
                 self.process = Some(Process { machine, boot, mark, admitted: false });
-                self.only_killed &= machine == 0;
             }
-            Step::DieAfterRegistering => self.only_killed = self.register(0).map(|_| false)?,
+            Step::DieBeforeRegistering { machine } => _ = self.begin(machine)?,
+            Step::DieAfterRegistering { machine } => self.metadata.boot = self.begin(machine)?.boot,
+            Step::DieWithoutAMark => {
+                let memories = self.memories;
+                self.metadata.boot = self.begin(0)?.boot;
+                (self.memories, self.only_killed) = (memories, false);
+            }
             Step::Kill => self.process = None,
             Step::CutPower { machine } => {
                 self.process = self.process.filter(|it| it.machine != machine);
@@ -204,11 +216,12 @@ impl Model for Scope {
 
     fn actions(&self, _: &World, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([DieAfterRegistering, Kill, Sync, RaiseMark, Reply, CopyDisk, SwapDisks]);
+        steps.extend([DieWithoutAMark, Kill, Sync, RaiseMark, Reply, CopyDisk, SwapDisks]);
         steps.extend([Record, Claim, Cut]);
-        steps.extend(
-            (0..self.machines).flat_map(|machine| [Start { machine }, CutPower { machine }]),
-        );
+        steps.extend((0..self.machines).flat_map(|machine| {
+            let dies = [DieBeforeRegistering { machine }, DieAfterRegistering { machine }];
+            [Start { machine }, CutPower { machine }].into_iter().chain(dies)
+        }));
         steps.extend([CopyMetadata, RestoreMetadata].into_iter().filter(|_| self.old_metadata));
     }
 
@@ -222,14 +235,21 @@ impl Model for Scope {
             Property::always(SAFE, |_, world: &World| {
                 world.trust != Some(Trust::Whole) || world.owed & !world.disk.frames == 0
             }),
+            // With the disk and the metadata both put back, nothing shows a stay elsewhere.
+            Property::always(MARKED, |scope: &Self, world: &World| {
+                world.trust != Some(Trust::Restarted)
+                    || world.owed & !world.disk.frames == 0
+                    || scope.machines > 1 && scope.old_metadata
+            }),
             Property::always("kills alone cause no doubt", |_, world: &World| {
-                world.trust.is_none_or(|it| it == Trust::Whole) || !world.only_killed
+                world.trust.is_none_or(|it| matches!(it, Trust::Whole | Trust::Restarted))
+                    || !world.only_killed
             }),
             Property::sometimes("an old disk is noticed", |_, world: &World| {
                 world.trust == Some(Trust::Old)
             }),
-            Property::sometimes("a disk is whole after every start", |_, world: &World| {
-                world.trust == Some(Trust::Whole) && world.only_killed && world.starts_left == 0
+            Property::sometimes("a disk fits its mark after every start", |_, world: &World| {
+                world.trust == Some(Trust::Restarted) && world.only_killed && world.starts_left == 0
             }),
         ]
     }
@@ -239,6 +259,7 @@ fn check(scope: Scope) {
     let checker = scope.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} distinct states", checker.unique_state_count());
     checker.assert_no_discovery(SAFE);
+    checker.assert_no_discovery(MARKED);
     checker.assert_properties();
 }
 
@@ -258,9 +279,7 @@ fn a_disk_that_is_taken_for_whole_is_so_under_old_metadata_through_three_starts(
     check(Scope { machines: 1, old_metadata: true, starts: 3 });
 }
 
-/// A known limit: with the disk and the metadata both put back, nothing shows the stay elsewhere.
 #[test]
-#[should_panic(expected = "a whole disk has all that it owes")]
 fn a_disk_that_is_taken_for_whole_is_so_after_a_move_that_old_metadata_forgets() {
     check(Scope { machines: 2, old_metadata: true, starts: 2 });
 }

@@ -23,6 +23,8 @@ enum Fate {
     /// On a copy from before the commit.
     KilledAndPutBack,
     RebootedAndPutBack,
+    /// Its local mark is as old as the copy: the machine was put back too, or the disk ran elsewhere.
+    KilledAndPutBackToItsMark,
 }
 
 use Fate::*;
@@ -38,14 +40,14 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
         let (number, boots, began_old) = match fate {
             Silent => continue,
             Running => (1, 0, false),
-            Killed => (2, 1, false),
+            Killed | KilledAndPutBackToItsMark => (2, 1, false),
             KilledAndPutBack => (2, 0, true),
             Rebooted | RebootedAndPutBack => (2, 0, false),
         };
         let boot = Boot { number, ..Boot::default() };
         roster.check(at(0), seat.voter.node, boot, 0);
         let continuity = Continuity { boots, began_old };
-        let has_it = index < 4 && !matches!(fate, KilledAndPutBack | RebootedAndPutBack);
+        let has_it = index < 4 && matches!(fate, Running | Killed | Rebooted);
         let header = BatchHeader { lsn: commit, previous: Lsn::ZERO, groups: 1 };
         let (above, batches) = (has_it.then_some(commit), Vec::from_iter(has_it.then_some(header)));
         let (segment, above) = (seat.voter.id, Vec::from_iter(above));
@@ -88,6 +90,27 @@ fn two_old_disks_lose_no_commit() {
 #[should_panic(expected = "the commit is lost")]
 fn three_old_disks_lose_no_commit() {
     no_cut_loses_the_commit(3);
+}
+
+#[test]
+fn one_old_disk_that_fits_its_local_mark_loses_no_commit() {
+    for behind in [Running, Killed] {
+        let fates = [KilledAndPutBackToItsMark, Silent, Silent, Silent, behind, behind];
+        let doubt = recover(fates, 60_000).unwrap_err().unwrap();
+        assert_eq!((doubt.replies, doubt.needed), (3, 4));
+        assert_eq!(doubt.doubtful.len(), if behind == Killed { 3 } else { 1 });
+        let fates = [KilledAndPutBackToItsMark, Killed, Silent, Silent, behind, behind];
+        assert_eq!(recover(fates, 0), Ok(true));
+    }
+}
+
+/// A known limit: these replies are just those of processes that were killed while a zone is away.
+#[test]
+#[should_panic(expected = "the commit is lost")]
+fn two_old_disks_that_fit_their_local_marks_lose_no_commit() {
+    let old = KilledAndPutBackToItsMark;
+    let fates = [old, old, Silent, Silent, Killed, Killed];
+    assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost");
 }
 
 #[test]

@@ -266,6 +266,30 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_old_disks() {
     });
 }
 
+/// A known limit: recovery hears just what it would after a power cut during the sealed stall.
+#[test]
+#[should_panic(expected = "the volume opens without an acknowledged commit")]
+fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_rest_are_lost() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let lost = stall(stage).await;
+        let old = stage.nodes("meta a1");
+        let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+        stage.power_off(&stage.nodes("a2 b2"));
+        stage.restart(&lost);
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+        stage.wipe(&lost);
+        old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().forget_metadata();
+        // The assertion below is to speak first.
+        stage.referee().lose_commits_after(Lsn(acknowledged.0 - 1));
+        stage.restart(&stage.all());
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without an acknowledged commit");
+    });
+}
+
 /// A known limit: the same three replies would follow if one of those disks had been put back, and the
 /// last commit had been on it and on the three that are lost.
 #[test]

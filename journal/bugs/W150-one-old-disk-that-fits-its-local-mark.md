@@ -1,0 +1,24 @@
+# W150: one old disk that fitted its local mark could lose a commit
+
+## How it showed
+In the model of restarts, and in the rules' tests. A disk ran on another machine for a while, and was then put back, with the metadata, on the first machine, which had
+stayed up. Or a virtual machine was put back with its memory, and its process then restarted. Either way the local mark was as old as the disk. With two nodes that had missed a
+commit, that disk made a cut without it. Before there were local marks, any restart had called for a fourth reply.
+
+## Cause
+A disk that fitted its local mark counted as one that a writer had checked. But the mark speaks only of one machine's memory, and only the metadata shows a stay elsewhere.
+
+## Fix
+Such a disk is now `Trust::Restarted`. A group with any of them needs four replies, as it did before local marks, so one of them may be old. They still do not add up to a fifth, which is what local
+marks are for. A seal or `vouch` clears them as it does doubtful disks.
+
+Two old disks, of which one or both fit their marks, can still lose a commit, as any two could before. Every machine that answers, and the metadata, then holds just what it would if all processes
+had been killed while a zone was away. The machine that the disk stayed on cannot tell the first one, whose process is not running. To wait in the one case is to need an operator in the other.
+
+## Cost
+If a group has only three copies, the writer is lost, and one of the three processes restarts before a stall has been sealed, recovery waits for a fourth copy or for `vouch`. That gives back a part
+of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).
+
+## Test
+`one_old_disk_that_fits_its_local_mark_loses_no_commit` in `protocol/tests/rules/doubting.rs`, and `a_disk_that_is_taken_for_whole_is_so_after_a_move_that_old_metadata_forgets` in
+`protocol/tests/model/restarts.rs`. `two_old_disks_that_fit_their_local_marks_lose_no_commit` shows what remains, and is expected to fail.
