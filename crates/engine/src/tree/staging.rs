@@ -199,6 +199,8 @@ pub(crate) struct Stager<'r> {
     shares: Shares,
     /// Whether storage could take a copy of every leaf.
     has_room: bool,
+    /// The bytes of the records that were kept for want of that room. Other leaves do not pay for them.
+    removal_bytes: usize,
     /// The rows that are still to be looked at.
     rest: Range<usize>,
     /// Rows that are in grafts, in order. A leaf that any of them goes to is left to the applier.
@@ -223,6 +225,7 @@ impl<'r> Stager<'r> {
             sorted,
             shares,
             has_room,
+            removal_bytes: 0,
             rest: 0..sorted.positions.len(),
             grafted,
             unlogged: VecDeque::new(),
@@ -331,11 +334,13 @@ impl<'r> Stager<'r> {
             let Staged { records, leaves, watch, .. } = &mut self.staged;
             let start = records.len();
             write_in_place(page, &edits, &mut Change(records));
+            let share = self.shares.staged_records() * (leaves.len() + 1) / watch.0.len();
             let allowed = match avoids_copy {
                 true => self.shares.staged_removals(),
-                false => self.shares.staged_records() * (leaves.len() + 1) / watch.0.len(),
+                false => self.removal_bytes + share,
             };
             if records.len() <= allowed {
+                self.removal_bytes += if avoids_copy { records.len() - start } else { 0 };
                 // The leaf may not be cached at the commit, and then no page would test the record.
                 page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;
                 let summary = (changes_keys(&edits) || used > page.used())

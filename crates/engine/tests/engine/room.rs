@@ -124,6 +124,31 @@ async fn leaves_that_only_lose_rows_are_not_copied_while_room_is_short() {
     assert_eq!(delete_half(2 << 20).await, Ok(()));
 }
 
+#[tokio::test]
+async fn removals_in_place_do_not_cause_the_other_leaves_of_their_commit_to_be_copied() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let (queue, accounts) = (tree_with(&writer, &[]).await, tree_with(&writer, &[]).await);
+    commit(filling(&writer, queue, 200_000, 8).await).await;
+    commit(filling(&writer, accounts, 10_000, 1500).await).await;
+    volume.set_room(above_reserve(8 * MB));
+    volume.set_batch_bytes(2 << 20);
+
+    let mut transaction = begin(&writer);
+    for row in (0..200_000u32).step_by(2) {
+        transaction.delete(queue, &row.to_be_bytes()).await.unwrap();
+    }
+    for row in (0..10_000u32).step_by(5) {
+        transaction.put(accounts, &row.to_be_bytes(), b"paid").await.unwrap();
+    }
+    transaction.commit().await.unwrap().wait().await.unwrap();
+
+    let mut reader = begin(&volume.replica());
+    assert_eq!(all_rows(&mut reader, queue).await.unwrap().len(), 100_000);
+    let rows = all_rows(&mut reader, accounts).await.unwrap();
+    assert_eq!(rows.iter().filter(|(_, value)| value == b"paid").count(), 2_000);
+}
+
 /// A known limit (W131): one batch publishes a commit, so what does not fit it must be copied ahead.
 #[tokio::test]
 #[should_panic(expected = "the deletion is refused")]
