@@ -14,6 +14,8 @@ cell only when all regions are marked, so a successor that comes sooner begins a
 
 ## Cost
 Once for each older volume, a record of two bytes for each free page, and for up to 32,768 that were never used. Storage may then rewrite its segments once.
+The bitmap of the first unused region is written too, so the volume's groups must reach the next multiple of 256 MB. Groups of the usual size do.
+A volume of four groups of 1 MB grew to 276 groups, and its commits waited six seconds for that.
 
 ## Test
 `what_a_build_without_marks_left_unerased_is_erased_wherever_the_writer_is_lost`, in `crates/engine/tests/engine/erasing.rs`.
