@@ -13,8 +13,8 @@ A mark now names its frame's *author*, the boot that wrote it. A boot writes no 
 moment. So the orders keep that boot's number, the position that it found and the author of the frame there, which says who wrote the
 last frame. The frames themselves are unchanged. Each already names the generation of the orders that it rests on.
 
-A disk passes if it has reached the mark's position, and its last frame was written by the mark's author, or by the boot that first
-acknowledged the marked frame or a later one ([W111](W111-right-disk-condemned-after-an-old-copy.md)). Such a boot wrote only after a holder had held it against this mark or a newer one. Any other author wrote on a
+A disk passes if it has reached the mark's position, and its last frame was written by the mark's author, or by the boot that was first
+counted on for the marked frame or a later one ([W111](W111-right-disk-condemned-after-an-old-copy.md)). Such a boot wrote only after a holder had held it against this mark or a newer one. Any other author wrote on a
 different copy of the disk. The node applies the rule at start and the holder to each new boot (`Mark::is_reached`).
 
 A boot's number is now also above that of the disk's last admitted boot, so old metadata cannot make one disk use a number twice.

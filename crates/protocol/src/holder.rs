@@ -170,6 +170,9 @@ impl Holder {
         };
         holder.roster.set_sealed(holder.state.sealed);
         holder.adopt_layout();
+        if !holder.state.history.cuts().is_empty() {
+            holder.roster.start_looking();
+        }
         holder.tick(now);
         holder
     }
@@ -421,6 +424,7 @@ impl Holder {
         recovery
             .advance(now, Facts { layout, history, roster: &self.roster, quorum: &self.quorum });
         if recovery.cut().map(|cut| cut.lsn) != last_cut {
+            self.roster.start_counting();
             self.changes.abandon(&mut self.quorum);
             self.recent.clear();
             self.due.review = now;

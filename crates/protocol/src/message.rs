@@ -382,6 +382,8 @@ pub struct Description {
     pub history: History,
     /// The last one stored.
     pub assignment: Option<Assign>,
+    /// Its segments' complete points, if a running node was asked.
+    pub segments: Vec<Progress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -85,7 +85,7 @@ pub struct Mark {
     /// The boot that wrote the frame at `position`: `boot`, or an earlier one.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub author: u64,
-    /// The first boot to acknowledge that frame, if its author did not.
+    /// The first boot that was counted on for that frame, if its author was not.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub found_by: u64,
     /// If `boot` is not checked, the last one that was.
@@ -101,7 +101,7 @@ impl Mark {
     /// Whether a disk whose journal ends at `position`, in a frame that `author` wrote, has the marked
     /// frame. Two copies of one disk count their frames alike, so the position alone cannot say.
     ///
-    /// A boot writes only once a holder has admitted it. So each boot since the frame was first acknowledged
+    /// A boot writes only once a holder has admitted it. So each boot since the frame was first counted on
     /// has been held against it or a later one, and any other author may have written on another copy.
     pub fn is_reached(self, author: u64, position: u64) -> bool {
         let is_same_life = author == self.author || author >= self.author.max(self.found_by);

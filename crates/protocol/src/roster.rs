@@ -30,6 +30,8 @@ pub struct Contact {
     inherited: u64,
     /// The highest position in an acknowledgment. None of those had a round above `round`.
     acknowledged: u64,
+    /// Nothing has yet rested on what the node has said in this epoch.
+    is_uncounted: bool,
     pub heard: Option<Instant>,
     pub round: u64,
     pub assignment: Option<AssignmentId>,
@@ -77,13 +79,49 @@ pub struct Roster {
     vouching: bool,
     /// The marks that the claim read cover every commit.
     sealed: bool,
+    /// Recovery has found no cut yet, so the disks that answer may still be exchanged for newer copies.
+    is_looking: bool,
+}
+
+impl Contact {
+    /// From now on, a disk that has gone on from the marked frame in an earlier boot is another copy.
+    fn count(&mut self) {
+        if std::mem::take(&mut self.is_uncounted) && self.mark.author != self.mark.boot {
+            self.mark.found_by = self.mark.boot;
+        }
+    }
 }
 
 impl Roster {
     pub fn new(now: Instant, marks: &BTreeMap<NodeId, Mark>) -> Self {
         let contact = |mark: Mark| Contact { mark, inherited: mark.position, ..Contact::default() };
         let contacts = marks.iter().map(|(&node, &mark)| (node, contact(mark)));
-        Self { contacts: contacts.collect(), attentive_since: now, vouching: false, sealed: false }
+        Self {
+            contacts: contacts.collect(),
+            attentive_since: now,
+            vouching: false,
+            sealed: false,
+            is_looking: false,
+        }
+    }
+
+    /// Until [`Self::start_counting`], a disk's frames raise its mark, but say nothing against a copy
+    /// that has gone on from them. The caller must meanwhile admit no new boot, and rely on none.
+    pub fn start_looking(&mut self) {
+        self.is_looking = true;
+        self.contacts.values_mut().for_each(|contact| contact.is_uncounted = true);
+    }
+
+    /// Recovery has found a cut, and will count on the disks that answer.
+    pub fn start_counting(&mut self) {
+        if std::mem::take(&mut self.is_looking) {
+            self.contacts.values_mut().filter(|it| it.heard.is_some()).for_each(Contact::count);
+        }
+    }
+
+    /// Whether the node's boot must wait to be admitted, so that it adds no frame to what may be an old copy.
+    pub fn is_kept_waiting(&self, node: NodeId) -> bool {
+        self.is_looking && self.get(node).is_some_and(|contact| contact.assignment.is_none())
     }
 
     pub fn set_layout(&mut self, layout: &Layout) {
@@ -136,13 +174,16 @@ impl Roster {
             let last_checked = contact.mark.latest_checked().filter(|_| !checked);
             // A boot that finds the marked frame says nothing against a copy that has gone on from it.
             let is_same = (position, author) == (contact.mark.position, contact.mark.author);
-            let found_by = if is_same { contact.mark.found_by } else { number };
+            let found_by = if is_same || self.is_looking { contact.mark.found_by } else { number };
             contact.mark = Mark { position, boot: number, checked, author, found_by, last_checked };
             contact.assignment = None;
         }
         if position > contact.mark.position {
             let author = boot.author_at(position);
             contact.mark = Mark { position, author, found_by: 0, ..contact.mark };
+        }
+        if !self.is_looking {
+            contact.count();
         }
         contact.heard = Some(now);
         Verdict::Sound

@@ -26,6 +26,7 @@ use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
+use crate::second_opinion::Holdings;
 use crate::store::{Known, Store, WRITE_RETRY};
 use crate::{Config, Limits, metrics, quarantine, read, second_opinion};
 
@@ -156,6 +157,7 @@ impl Process {
         };
         let mut condemned = None;
         let mut sound = None;
+        let mut holdings = Holdings::default();
         if let Some(identity) = identity {
             let id = identity.id;
             let judged = if accused == Some(id) {
@@ -169,7 +171,12 @@ impl Process {
             };
             match judged {
                 Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
-                Verdict::Condemned(reason) => condemned = Some((id, reason)),
+                Verdict::Condemned(reason) => {
+                    if !known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged) {
+                        holdings = self.holdings(&identity, volume.as_ref()).await;
+                    }
+                    condemned = Some((id, reason));
+                }
                 Verdict::Contradicted(lost) => {
                     let unregistered = self.first_registration(id, volume.as_ref());
                     quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
@@ -191,7 +198,14 @@ impl Process {
             if accused == Some(id) && may_sentence {
                 self.sentence(&key, id).await?;
             }
-            second_opinion::wait(host, &*self.meta, id, reason).await;
+            if let Err(lost) = second_opinion::wait(host, &*self.meta, id, &holdings, reason).await
+            {
+                let unregistered = self.first_registration(id, volume.as_ref());
+                quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
+                second_opinion::wait(host, &*self.meta, id, &Holdings::default(), reason)
+                    .await
+                    .ok();
+            }
             // That may have taken hours, and have ended because the original's cluster started.
             known.refuse_namesake(host, cluster, false).await?;
             if may_sentence {
@@ -228,6 +242,13 @@ impl Process {
             store.metrics.condemned.inc();
         }
         Ok((store, node))
+    }
+
+    /// Those of a condemned disk, if it can be read.
+    async fn holdings(&self, identity: &Identity, volume: Option<&VolumeState>) -> Holdings {
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = load(&*self.disk, identity, &history).await;
+        loaded.map(|it| Holdings::of(&it)).unwrap_or_default()
     }
 
     /// Records that the disk is condemned for good.

@@ -112,7 +112,7 @@ impl Inspection {
     /// What the node would answer to `Describe`.
     pub fn description(&self) -> Description {
         let Self { cluster, name, zone, history, assignment, .. } = self.clone();
-        Description { cluster, name, zone, history, assignment }
+        Description { cluster, name, zone, history, assignment, segments: Vec::new() }
     }
 }
 

@@ -3,51 +3,93 @@
 //! The verdict is for good, and is right for one bad disk. But if many disks fail their check at
 //! once, the fault is more likely in the check: a wrong build, say. With fewer than three other
 //! copies nothing can be recovered anyway (P5), so waiting costs nothing and keeps what is left.
+//! The others may also be old copies that pass old marks, so they must have what the disk knows to be durable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::{BadFrames, Host, Inbox, Link, jitter};
+use ledgerline_log::{GroupId, Lsn};
 use ledgerline_meta as meta;
-use ledgerline_protocol::layout::{READ_QUORUM, Seats};
-use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
+use ledgerline_protocol::layout::READ_QUORUM;
+use ledgerline_protocol::message::{Answer, Ask, Progress, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
-use ledgerline_protocol::{NodeId, codec};
+use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::{History, Layout, NodeId, codec};
 use parking_lot::Mutex;
+
+use crate::load::Loaded;
 
 /// The pause between two rounds of questions doubles between these.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 /// Each round lists the whole fleet, and all of the fleet may be doing so.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 
-/// Returns once each group in which `disk` votes has three other voters that have passed their own
-/// checks, which they show by listening.
-pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &str) {
-    let sound = Arc::<Mutex<BTreeSet<NodeId>>>::default();
-    let heard = sound.clone();
+/// The complete points of the disks that have passed their own checks, which they show by listening.
+type Answers = BTreeMap<NodeId, Vec<Progress>>;
+
+/// What a disk holds and knows to be durable. The default is for one that cannot be read.
+#[derive(Default)]
+pub struct Holdings {
+    history: History,
+    durable: Lsn,
+    /// The last such slice of each group.
+    tails: BTreeMap<GroupId, Lsn>,
+}
+
+impl Holdings {
+    pub fn of(loaded: &Loaded) -> Self {
+        let segments = loaded.segments.iter();
+        let tails =
+            segments.map(|it| (it.group, it.contents.lock().tail.last_upto(loaded.durable)));
+        let history = loaded.own_history.clone();
+        Self { history, durable: loaded.told_durable, tails: tails.collect() }
+    }
+}
+
+/// Returns once each group in which `disk` votes has three other sound voters, and one of them has the
+/// disk's `holdings`. Fails if the volume has gone on without those.
+pub async fn wait(
+    host: &Host,
+    store: &dyn meta::Store,
+    disk: NodeId,
+    holdings: &Holdings,
+    reason: &str,
+) -> Result<(), LostCommits> {
+    let answers = Arc::<Mutex<Answers>>::default();
+    let heard = answers.clone();
     let bad_frames = BadFrames::new(host);
     let inbox: Inbox = Arc::new(move |_, frame| {
         let reply = bad_frames.check(codec::decode(&frame));
-        if let Some(Reply { from, body: Answer::Description(_), .. }) = reply {
-            heard.lock().insert(from);
+        if let Some(Reply { from, body: Answer::Description(description), .. }) = reply {
+            heard.lock().insert(from, description.segments);
         }
     });
     let (mut links, mut pause) = (BTreeMap::<String, Link>::new(), PAUSES[0]);
     let mut fleet_pause = Duration::ZERO;
     loop {
+        // Taken first, so that the history has any cut by which a complete point has leapt over ours.
+        let mut sound = answers.lock().clone();
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await;
         let registrations = meta::read_all::<Registration>(store, STORAGE_PREFIX).await;
         if let (Ok(volume), Ok(registrations)) = (volume, registrations) {
             fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
-            let groups = volume.map(|it| it.value.layout.groups).unwrap_or_default();
+            let Some(VolumeState { layout, history, .. }) = volume.map(|it| it.value) else {
+                return Ok(());
+            };
+            if let Some(lost) =
+                LostCommits::find(disk, holdings.durable, &holdings.history, &history)
+            {
+                return Err(lost);
+            }
             // One that is condemned may still answer, but is about to go too.
             for id in registrations.iter().flat_map(|(_, entry)| &entry.value.condemned) {
-                sound.lock().remove(id);
+                sound.remove(id);
             }
-            let wanted = unheard_voters(&groups, disk, &sound.lock());
+            let wanted = voters_to_ask(&layout, disk, holdings, &sound);
             if wanted.is_empty() {
-                return;
+                return Ok(());
             }
             let entries = registrations.into_iter().map(|(_, entry)| entry.value);
             for Registration { id, address, .. } in entries.filter(|it| wanted.contains(&it.id)) {
@@ -60,7 +102,8 @@ pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &s
         if pause < PAUSES[1] && pause * 2 >= PAUSES[1] {
             tracing::error!(
                 "the disk fails its check, as {reason}; it is left as it is until three other \
-                 copies of each of its groups answer. If many nodes say this, suspect the build"
+                 copies of each of its groups answer, and have its commits. If many nodes say this, \
+                 suspect the build, or that old copies have run in place of these disks"
             );
         }
         pause = PAUSES[1].min(pause * 2);
@@ -68,10 +111,29 @@ pub async fn wait(host: &Host, store: &dyn meta::Store, disk: NodeId, reason: &s
 }
 
 /// Those of the groups that cannot yet do without `disk`. It is among them if there are any.
-fn unheard_voters(groups: &[Seats], disk: NodeId, sound: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let voters = groups.iter().map(|seats| seats.map(|seat| seat.voter.node));
-    let ours = voters.filter(|voters| voters.contains(&disk));
-    let short =
-        ours.filter(|voters| voters.iter().filter(|it| sound.contains(it)).count() < READ_QUORUM);
-    short.flatten().filter(|voter| !sound.contains(voter)).collect()
+fn voters_to_ask(
+    layout: &Layout,
+    disk: NodeId,
+    holdings: &Holdings,
+    sound: &Answers,
+) -> BTreeSet<NodeId> {
+    let mut wanted = BTreeSet::new();
+    for (group, seats) in layout.iter() {
+        let voters = seats.map(|seat| seat.voter);
+        if voters.iter().all(|voter| voter.node != disk) {
+            continue;
+        }
+        let ours = holdings.tails.get(&group).copied().unwrap_or_default();
+        let answering = voters.iter().filter_map(|voter| {
+            let progress = sound.get(&voter.node)?.iter().find(|it| it.segment == voter.id);
+            Some(progress.map_or(Lsn::ZERO, |it| it.complete))
+        });
+        let complete = Vec::from_iter(answering);
+        let is_unmatched = complete.iter().all(|&theirs| theirs < ours);
+        if is_unmatched || complete.len() < READ_QUORUM {
+            let nodes = voters.iter().map(|voter| voter.node);
+            wanted.extend(nodes.filter(|node| is_unmatched || !sound.contains_key(node)));
+        }
+    }
+    wanted
 }

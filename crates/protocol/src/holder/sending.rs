@@ -157,8 +157,8 @@ impl Holder {
             return;
         }
         let mut asks = Vec::new();
-        for &node in self.state.layout.nodes.keys().filter(|&&node| self.roster.answers(now, node))
-        {
+        let is_ready = |node| self.roster.answers(now, node) && !self.roster.is_kept_waiting(node);
+        for &node in self.state.layout.nodes.keys().filter(|&&node| is_ready(node)) {
             let assign = self
                 .roster
                 .get(node)

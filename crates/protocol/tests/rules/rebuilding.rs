@@ -35,6 +35,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
         addresses,
     };
     let description = Description {
+        segments: Vec::new(),
         cluster: 1,
         name: layout.nodes[&id].name.clone(),
         zone: layout.nodes[&id].zone.clone(),

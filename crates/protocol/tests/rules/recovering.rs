@@ -372,3 +372,30 @@ fn a_copy_that_had_nothing_beyond_the_mark_does_not_condemn_the_disk_that_went_o
         assert_eq!(roster.check(at(1), node, returned, 400), verdict);
     }
 }
+
+/// Boot 3 finds a copy that is beyond its mark, and boot 2 ran on the disk that now returns.
+#[test]
+fn a_copy_condemns_the_disk_that_went_on_from_it_only_once_recovery_has_counted_on_it() {
+    let (copy, node) = (Boot { number: 3, position: 11, author: 1 }, NodeId(0));
+    let returned = Boot { number: 4, position: 400, author: 2 };
+    let claim = |marks| {
+        let mut roster = Roster::new(at(0), &marks);
+        roster.start_looking();
+        roster
+    };
+    let mut first = claim(Script::new().roster.marks());
+    first.check(at(0), node, copy, 11);
+    assert!(first.is_kept_waiting(node));
+    assert_eq!(first.clone().check(at(1), node, returned, 400), Verdict::Sound);
+
+    let mut second = claim(first.marks());
+    second.start_counting();
+    assert_eq!(second.clone().check(at(1), node, returned, 400), Verdict::Sound);
+    // The copy is heard before the cut is found, or after.
+    first.start_counting();
+    second.check(at(1), node, copy, 11);
+    for roster in [first, second] {
+        assert!(!roster.is_kept_waiting(node));
+        assert_eq!(claim(roster.marks()).check(at(2), node, returned, 400), Verdict::Condemned);
+    }
+}

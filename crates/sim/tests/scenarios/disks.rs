@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use ledgerline_log::Lsn;
 use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Above, Kind};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
@@ -376,9 +377,8 @@ fn the_right_disks_are_taken_back_after_recovery_has_waited_on_old_copies() {
     put_the_right_disks_back(false);
 }
 
-/// W111. The copies raise the marks under a later boot than any that the right disks have seen.
+/// The copies raise the marks under a later boot than any that the right disks have seen.
 #[test]
-#[should_panic(expected = "never happened: there is a writer")]
 fn the_right_disks_are_taken_back_after_copies_that_were_newer_than_the_metadata() {
     put_the_right_disks_back(true);
 }
@@ -427,4 +427,48 @@ fn put_the_right_disks_back(are_copies_past_their_marks: bool) {
         stage.await_writer().await;
         assert!(stage.last_cut() >= acknowledged);
     });
+}
+
+/// The first right disk is back while the other old copies still run, and has the only copy of a commit.
+#[test]
+fn a_condemned_disk_is_kept_while_no_other_copy_has_its_commits() {
+    for does_the_volume_open in [false, true] {
+        play(six_nodes, async |stage| {
+            let (old, right) = (stage.nodes("a1 a2 b1 b2"), stage.named("a1"));
+            let (meta, databases) = (stage.named("meta"), stage.of_kind(Kind::Database));
+            let (disk, unaware) = (stage.disk_of(&right), stage.nodes("c1 c2"));
+            let kept = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            stage.power_off(&unaware);
+            let copies = Vec::from_iter(old.iter().chain([&meta]).map(|it| it.drive().image()));
+            stage.commit().await;
+            stage.wait(3 * SECOND).await;
+
+            let down = [&old[..], std::slice::from_ref(&meta), &databases].concat();
+            stage.power_off(&down);
+            let newest = right.drive().image();
+            down.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+            stage.referee().forget_metadata();
+            stage.referee().lose_commits_after(kept);
+            stage.stop_steering();
+            stage.restart(&[&down[1..=old.len()], &unaware].concat());
+            stage.wait(SECOND).await;
+            // The copy shares the disk's id, and so any verdict.
+            let (store, key) = (&stage.bystander, format!("{STORAGE_PREFIX}a1"));
+            let sentence = |entry: Option<Registration>| {
+                Some(Registration { condemned: vec![disk], ..entry? })
+            };
+            ledgerline_meta::update(&**store, &key, sentence).await.unwrap();
+            right.drive().restore(&newest);
+            stage.restart(std::slice::from_ref(&right));
+            if does_the_volume_open {
+                stage.restart(&databases);
+            }
+            stage.wait(20 * SECOND).await;
+            let entry = ledgerline_meta::read::<Registration>(&**store, &key).await;
+            let entry = entry.unwrap().unwrap().value;
+            assert_eq!(entry.id, disk, "the disk was given up");
+            assert_eq!(entry.lost_commits.is_some(), does_the_volume_open);
+        });
+    }
 }

@@ -12,6 +12,7 @@ use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 
+use crate::second_opinion::Holdings;
 use crate::store::Store;
 use crate::{files, second_opinion};
 
@@ -44,7 +45,11 @@ async fn remove(store: &Store, meta: &dyn meta::Store) -> Option<()> {
             );
             continue;
         }
-        second_opinion::wait(&store.host, meta, disk, "it was condemned before").await;
+        // Its commits were looked for before it was given up.
+        let holdings = Holdings::default();
+        second_opinion::wait(&store.host, meta, disk, &holdings, "it was condemned before")
+            .await
+            .ok()?;
         for name in store.disk.list().await.ok()? {
             if files::owner(&name) == Some(disk) {
                 store.disk.remove(&name).await.ok()?;

@@ -8,7 +8,9 @@ use std::time::Duration;
 use ledgerline_host::Link;
 use ledgerline_log::{Epoch, Lsn, Slices};
 use ledgerline_protocol::failover::STALL_NOTICE_LIFE;
-use ledgerline_protocol::message::{Answer, Append, Ask, Assign, CatchUp, Description, Request};
+use ledgerline_protocol::message::{
+    Answer, Append, Ask, Assign, CatchUp, Description, Progress, Request,
+};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::{DurablePoint, History};
 
@@ -285,12 +287,16 @@ impl Node {
 
     fn describe(&self, link: &Link) {
         let identity = &self.store.identity;
+        let segments = self.store.segments();
+        let progress =
+            segments.values().map(|it| Progress { segment: it.id, complete: it.complete() });
         let description = Description {
             cluster: identity.cluster,
             name: identity.name.clone(),
             zone: identity.zone.clone(),
             history: self.orders.history.clone(),
             assignment: self.orders.assignment.clone(),
+            segments: progress.collect(),
         };
         self.store.reply(link, Answer::Description(Box::new(description)));
     }
