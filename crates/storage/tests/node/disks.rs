@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_log::PageId;
-use ledgerline_protocol::SegmentId;
+use ledgerline_log::{GroupId, PageId};
 use ledgerline_protocol::layout::{Node, Seat, Segment};
 use ledgerline_protocol::message::Ask;
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
@@ -11,7 +10,7 @@ use ledgerline_simhost::FailedSync;
 use ledgerline_storage::{Limits, StartError, inspect};
 
 use crate::fleet::{Fleet, META, serve_metadata, simulate, start_as};
-use crate::holder::node_name;
+use crate::holder::{node_name, segment_of};
 use crate::model::{PAGES, group_of};
 
 /// Starts node 0, and says whether it gave its disk up.
@@ -174,7 +173,7 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
     simulate(15, 6, async |fleet| {
         fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
         let seats = std::array::from_fn(|node| Seat {
-            voter: Segment { id: SegmentId(node as u32), node: fleet.id(node) },
+            voter: Segment { id: segment_of(node, GroupId(0)), node: fleet.id(node) },
             newcomer: None,
         });
         let describe = |node: usize| Node {
@@ -186,7 +185,7 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
         let seat_all = |state: Option<VolumeState>| {
             let mut state = state?;
             state.layout.groups = vec![seats];
-            state.layout.next_segment = SegmentId(6);
+            state.layout.next_segment = segment_of(6, GroupId(0));
             state.layout.nodes = (0..6).map(|it| (fleet.id(it), describe(it))).collect();
             Some(state)
         };
