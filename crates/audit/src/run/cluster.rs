@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ const PORTS_PER_NODE: u16 = 4;
 /// Where the data folders are mounted, for power cuts.
 const CACHED: &str = "cached";
 const DAMAGED_PLACES_PER_FILE: usize = 20;
+const LAST_LINES: usize = 60;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -155,8 +156,7 @@ impl Cluster {
             command.args(["--advertise-client-urls", &url(port + 3)]);
         }
         self.nodes[at].write_cache.iter().try_for_each(Mounted::power_on)?;
-        let log = self.dir.join(format!("logs/{name}.log"));
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = File::options().create(true).append(true).open(log_of(&self.dir, name))?;
         // In a group of its own, so that Ctrl-C reaches only the audit.
         let process = command.stdout(Stdio::null()).stderr(log).process_group(0).spawn()?;
         process.id().inspect(|&id| self.network.started(at, id));
@@ -182,12 +182,15 @@ impl Cluster {
         Ok(())
     }
 
-    /// The nodes that have ended by themselves since the last call.
+    /// The nodes that have ended by themselves since the last call. Prints how their logs end.
     pub fn crashed(&mut self) -> Vec<String> {
         let ended = |node: &mut Node| {
             let status = node.process.as_mut()?.try_wait().ok()??;
             node.process = None;
             node.write_cache.as_ref().map(Mounted::cut_power);
+            let log = std::fs::read(log_of(&self.dir, &node.name)).unwrap_or_default();
+            let last_words = last_words(&String::from_utf8_lossy(&log));
+            eprintln!("{} has ended ({status}). From its log:\n{last_words}", node.name);
             Some(format!("{} ({status})", node.name))
         };
         self.nodes.iter_mut().filter_map(ended).collect()
@@ -232,6 +235,21 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+fn log_of(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("logs/{name}.log"))
+}
+
+/// The end of a log. etcd may follow the cause of its crash with thousands of lines of stacks, so
+/// those are cut short.
+fn last_words(log: &str) -> String {
+    let lines = Vec::from_iter(log.lines());
+    let is_cause =
+        |line: &&str| ["panic: ", "fatal error: ", "SIG"].iter().any(|it| line.starts_with(it));
+    let cause = lines.iter().rposition(is_cause);
+    let end = cause.map_or(lines.len(), |at| lines.len().min(at + LAST_LINES / 2));
+    lines[end.saturating_sub(LAST_LINES)..end].join("\n")
 }
 
 async fn succeed(command: &mut Command) -> io::Result<()> {
