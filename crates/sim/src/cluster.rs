@@ -274,8 +274,11 @@ impl World {
         self.metrics.lock().push(process.host().metrics);
         match node.kind() {
             Kind::Bystander => {}
-            Kind::Meta => embedded::serve(&process.host(), process.disk(), META_ADDRESS)
-                .expect("the address is free"),
+            Kind::Meta => {
+                self.referee().watches.handle_store_start();
+                embedded::serve(&process.host(), process.disk(), META_ADDRESS)
+                    .expect("the address is free");
+            }
             Kind::Storage => self.boot_storage(node, &process),
             Kind::Database => self.boot_database(node, &process),
         }
@@ -335,6 +338,7 @@ impl World {
     }
 
     fn boot_database(self: &Arc<Self>, node: &Node, process: &Process) {
+        self.referee().watches.handle_database_start(node.id());
         let Plan { groups, group_bytes, fan_out, repair, .. } = self.plan;
         let config = ledgerline_volume::Config {
             name: node.configured_name(),

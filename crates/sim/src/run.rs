@@ -221,13 +221,18 @@ pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
     let is_eager = world.sim.rng().chance(0.3);
     let is_asked = || {
-        let blockage = world.holder().and_then(|holder| holder.status()?.fleet?.blockage);
-        blockage.is_some_and(|blockage| {
-            matches!(
-                blockage.reason,
-                Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted
-            )
-        })
+        let Some(holder) = world.holder() else { return false };
+        let Some(status) = holder.status() else { return false };
+        let reason = status.fleet.and_then(|fleet| Some(fleet.blockage?.reason));
+        if reason == Some(Reason::StoreRestarted) {
+            world.events.count("checked: doubts of a restarted store");
+            ensure!(
+                world.referee().watches.may_doubt(holder.id(), status.epoch),
+                NoFalseAlarm,
+                "{holder:?} asks for an operator, but the store has not restarted unwatched"
+            );
+        }
+        matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted))
     };
     loop {
         let was_asked = is_asked();

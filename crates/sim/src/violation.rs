@@ -40,7 +40,8 @@ pub enum Check {
     BoundsHold,
     /// R15: a number is the sum of just those increments that a snapshot has.
     IncrementsAddUp,
-    /// R13: no node reports lost commits or old metadata unless a script has brought that about.
+    /// R13: no node reports lost commits or old metadata unless a script has brought that about,
+    /// or asks for an operator over a store that has not restarted unwatched.
     NoFalseAlarm,
     /// Once enough is healed, commits and reads go on.
     Progress,

@@ -6,6 +6,7 @@ pub mod disks;
 mod log;
 pub mod metadata;
 pub mod ports;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,11 +21,13 @@ use ledgerline_simhost::{MachineId, Process};
 
 pub use self::copies::Copies;
 pub use self::log::LogModel;
+pub use self::watches::Watches;
 
 #[derive(Default)]
 pub struct Referee {
     pub log: LogModel,
     pub copies: Copies,
+    pub watches: Watches,
     /// Machines on which bits have been flipped, so that their disks may lack what they once synced.
     pub damaged: BTreeSet<MachineId>,
     /// Machines whose clocks have stood still. What they reckon by them, of leases and of freshness,
