@@ -61,4 +61,4 @@ The volume can still open on old metadata that no answering node contradicts, in
 - The restore leaves the incarnation as it was: only keys are written back, the store's machine is put back with its memory, or an etcd
   is restored with the same id and comes to the same term.
 - The copy is from before any writer of this build confirmed the store, or was made under a seal or a `vouch` for the same three nodes.
-- The nodes are cut off and replaced, and the store is restored, all within ten seconds.
+- The nodes are cut off and replaced, and the store is restored, all within ten seconds by some database node's clock ([W192](W190-a-watch-that-had-seen-nothing.md)).

@@ -216,8 +216,8 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         news: News::default(),
     };
     if is_unconfirmed {
-        // Recovery makes up for the watch, which begins again with the first lease.
-        node.bulletin.lock().watch = Watch::default();
+        // Recovery makes up for the watch, which counts again from the first lease.
+        node.bulletin.lock().watch = Watch::in_doubt(node.host.now());
         holding.holder.doubt_layout();
     }
     if let Some(applied) = holding.replica.applied() {

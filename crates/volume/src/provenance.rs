@@ -9,62 +9,74 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_meta::{self as meta, Store};
-use ledgerline_protocol::metadata::CONFIRMED_KEY;
+use ledgerline_protocol::metadata::{CONFIRMED_KEY, VOLUME_KEY};
 
 use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
 
-/// The last time up to which this node would have noticed the store going back.
 #[derive(Clone, Copy, Default)]
-pub struct Watch(Option<Instant>);
+pub struct Watch {
+    /// The last time up to which this node would have noticed the store going back.
+    until: Option<Instant>,
+    /// It began on a store that may have been an old copy already. So it shows nothing, but can lapse.
+    began_in_doubt: bool,
+}
 
 impl Watch {
+    /// For a claimant whose recovery has yet to show that the metadata is current.
+    pub fn in_doubt(now: Instant) -> Self {
+        Self { until: Some(now), began_in_doubt: true }
+    }
+
     /// The metadata was current at that time: storage confirmed a writer's epoch, or the store had not
     /// restarted unseen.
     pub fn renew(&mut self, at: Instant) {
-        self.0 = self.0.max(Some(at));
+        let known = self.until.filter(|_| !self.began_in_doubt);
+        *self = Self { until: known.max(Some(at)), began_in_doubt: false };
     }
 
     /// The volume's value has been read, and held against what this node knows.
     pub fn handle_look(&mut self, now: Instant) {
-        if self.is_unbroken(now) {
-            self.renew(now);
+        if self.is_kept(now) {
+            self.until = self.until.max(Some(now));
         }
     }
 
     /// Whether a watch was kept, but no longer is.
     pub fn has_lapsed(self, now: Instant) -> bool {
-        self.0.is_some() && !self.is_unbroken(now)
+        self.until.is_some() && !self.is_kept(now)
     }
 
     pub fn is_unbroken(self, now: Instant) -> bool {
-        self.0.is_some_and(|last| now.since(last) < LONGEST_GAP)
+        self.is_kept(now) && !self.began_in_doubt
+    }
+
+    fn is_kept(self, now: Instant) -> bool {
+        self.until.is_some_and(|last| now.since(last) < LONGEST_GAP)
     }
 }
 
-/// Whether the store may be an old copy, for all that this node knows. If not, its watch begins again.
+/// Whether the store may be an old copy, for all that this node knows. If it is known not to be, the
+/// node's watch begins again.
 pub async fn is_in_doubt(node: &Node) -> Result<bool, meta::Error> {
-    let now = node.host.now();
+    let (store, now) = (&*node.meta, node.host.now());
     if node.bulletin.lock().watch.is_unbroken(now) {
         return Ok(false);
     }
-    let is_in_doubt = has_restarted_unseen(&*node.meta).await?;
-    if !is_in_doubt {
-        node.bulletin.lock().watch.renew(now);
+    match meta::read::<u64>(store, CONFIRMED_KEY).await? {
+        Some(confirmed) if confirmed.value != store.incarnation().await? => return Ok(true),
+        // An empty store shows nothing to hold the next one against, and may be about to be restored.
+        None if store.get(VOLUME_KEY).await?.is_none() => return Ok(false),
+        // A store that was rebuilt, or that only an older build has used, has no confirmation.
+        Some(_) | None => node.bulletin.lock().watch.renew(now),
     }
-    Ok(is_in_doubt)
+    Ok(false)
 }
 
 /// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value current.
 pub async fn confirm(store: &dyn Store, incarnation: u64) -> Result<(), meta::Error> {
     let change = |stored| (stored != Some(incarnation)).then_some(incarnation);
     meta::update(store, CONFIRMED_KEY, change).await.map(drop)
-}
-
-/// A store that was rebuilt or emptied, or that only an older build has used, has no confirmation.
-async fn has_restarted_unseen(store: &dyn Store) -> Result<bool, meta::Error> {
-    let Some(confirmed) = meta::read::<u64>(store, CONFIRMED_KEY).await? else { return Ok(false) };
-    Ok(confirmed.value != store.incarnation().await?)
 }

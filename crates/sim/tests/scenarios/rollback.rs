@@ -1,10 +1,16 @@
 //! Old copies of the metadata, alone and together with old disks (R13).
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::join;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
+use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
@@ -347,6 +353,116 @@ fn old_metadata_is_refused_by_a_writer_that_was_cut_off_with_the_replaced_nodes(
             assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
         });
     }
+}
+
+/// `deposed` is cut off with three nodes, which its successor replaces before it commits. Then all who
+/// know of that are switched off. Gives the store's disk from before.
+async fn replace_the_nodes_cut_off_with(stage: &Stage, deposed: &Node, kept: Lsn) -> DiskImage {
+    let (old_image, replaced) = (stage.named("meta").drive().image(), stage.nodes(REPLACED));
+    let old_history = stored_volume(stage).await.history;
+    let side = [&replaced[..], std::slice::from_ref(deposed)].concat();
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    stage.set_partition(&side, true);
+    let inside = Vec::from_iter(side.iter().map(|node| node.id()));
+    stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+    let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+    stage.until("they are replaced", is_repaired).await;
+    stage.commit().await;
+    stage.wait(10 * SECOND).await;
+
+    let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
+    others.retain(|node| node != deposed);
+    stage.power_off(&[&others[..], &added, &stage.nodes("meta")].concat());
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_cuts_after(&old_history);
+    stage.set_partition(&side, false);
+    stage.stop_steering();
+    old_image
+}
+
+/// Whichever database node is paused wakes to the old copy.
+async fn restore_and_expect_refusal(stage: &Stage, old_image: &DiskImage) {
+    let meta = stage.named("meta");
+    meta.power_off();
+    meta.drive().restore(old_image);
+    stage.boot(&meta);
+    stage.of_kind(Kind::Database).iter().filter(|it| it.is_paused()).for_each(|it| it.resume());
+    let fourth = stage.add(Kind::Storage, 0);
+    stage.wait(60 * SECOND).await;
+    let (layout, disk) = (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
+    let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
+    assert!(!is_seated, "the volume goes on without acknowledged commits");
+    assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+}
+
+/// A store that has lost its disk comes up empty, until an operator restores it.
+#[test]
+fn old_metadata_is_refused_by_a_node_that_has_just_seen_the_store_empty() {
+    for is_new_process in [true, false] {
+        play(six_nodes, async |stage| {
+            let (meta, kept) = (stage.named("meta"), stage.commit().await);
+            stage.wait(2 * SECOND).await;
+            let deposed = stage.writer().unwrap();
+            let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+            meta.drive().wipe();
+            stage.boot(&meta);
+            if is_new_process {
+                stage.boot(&deposed);
+            }
+            stage.wait(3 * SECOND).await;
+            restore_and_expect_refusal(stage, &old_image).await;
+        });
+    }
+}
+
+/// It doubted the store when it claimed, and wakes to replies that would then have settled the doubt.
+#[test]
+fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
+    play(six_nodes, async |stage| {
+        let (kept, databases) = (stage.commit().await, stage.of_kind(Kind::Database));
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&databases);
+        stage.restart(&stage.nodes("meta"));
+        let (claimant, reports) = (&databases[0], Arc::new(AtomicUsize::new(0)));
+        let counted = reports.clone();
+        stage.steer(move |sent| match sent.answer() {
+            Some(Answer::Report(_)) => {
+                counted.fetch_add(1, Relaxed);
+                Fate::Delay(SECOND / 5)
+            }
+            _ => Fate::Pass,
+        });
+        stage.boot(claimant);
+        stage.until("all six report", || reports.load(Relaxed) >= 6).await;
+        claimant.pause();
+        stage.wait(SECOND).await;
+        stage.restart(&databases[1..]);
+        let vouch = async {
+            let reason = || Some(stage.holder()?.status()?.fleet?.blockage?.reason);
+            stage.until("its successor asks", || reason() == Some(Reason::StoreRestarted)).await;
+            for node in stage.nodes(STAYED) {
+                admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+            }
+        };
+        let (old_image, ()) =
+            join(replace_the_nodes_cut_off_with(stage, claimant, kept), vouch).await;
+        restore_and_expect_refusal(stage, &old_image).await;
+    });
+}
+
+/// A known limit: only its clock tells a node that it has not been watching.
+#[test]
+#[should_panic(expected = "the volume goes on without acknowledged commits")]
+fn old_metadata_is_refused_by_a_writer_whose_clock_stood_still_while_it_was_deposed() {
+    play(six_nodes, async |stage| {
+        let kept = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let deposed = stage.writer().unwrap();
+        stage.referee().stopped_clocks.insert(deposed.id());
+        deposed.pause_with_clock();
+        let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+        restore_and_expect_refusal(stage, &old_image).await;
+    });
 }
 
 /// The writer dies with a zone and a node, and the metadata store is off for so long.
