@@ -24,3 +24,4 @@ A registration gains an optional field, and a blockage a reason. The warning is 
 ## Test
 `folders_from_different_moments_open_only_on_an_operators_word_and_say_so_for_good` in `crates/ledgerline/tests/cluster/rollback.rs`, and
 `a_torn_point_is_cut_from_only_if_it_is_the_accepted_one_and_every_disk_has_reported` in `crates/protocol/tests/rules/recovering.rs`.
+`a_node_that_registers_again_keeps_an_accepted_tear` in `crates/sim/tests/scenarios/rollback.rs` shows that a node does not drop the word from its entry.

@@ -710,3 +710,20 @@ fn a_node_whose_start_the_store_has_forgotten_registers_again() {
         });
     }
 }
+
+#[test]
+fn a_node_that_registers_again_keeps_an_accepted_tear() {
+    play(six_nodes, async |stage| {
+        let (store, node) = (&*stage.bystander, stage.named("a1"));
+        let (at, boot) = (stage.commit().await, registration(stage, &node).await.boot);
+        admin::accept_tear(store, at).await.unwrap();
+        // So that only the node writes its entry.
+        stage.stop_steering();
+        stage.power_off(&stage.of_kind(Kind::Database));
+        let forget = |entry: Option<_>| Some(Registration { boot: boot - 1, ..entry? });
+        meta::update(store, &format!("{STORAGE_PREFIX}a1"), forget).await.unwrap();
+        stage.wait(60 * SECOND).await;
+        let entry = registration(stage, &node).await;
+        assert_eq!((entry.boot, entry.accepted_tear), (boot, Some(at)));
+    });
+}
