@@ -23,7 +23,8 @@ What counts is now the first boot that was *counted on* for the marked frame.
 
 ## What remains
 Once recovery has counted on a copy, the right disk is condemned, as V4 requires. It is then kept as above, and `rebuild-metadata` can use it.
-A disk cannot speak for a commit that it was never told is durable, or for any if it is too damaged to load.
+A disk cannot speak for a commit that it was never told is durable, or for any if it is too damaged to load
+([W220](W220-condemned-disk-that-cannot-speak-for-its-commits.md)).
 
 ## Cost
 A mark gains a number, and a node's description its complete points. A restarted node gets its assignment when the cut is found, and not
@@ -32,5 +33,7 @@ during fencing, so it begins to fill its holes one exchange and one fsync later.
 ## Test
 In `crates/sim/tests/scenarios/disks.rs`: `the_right_disks_are_taken_back_after_recovery_has_waited_on_old_copies`,
 `the_right_disks_are_taken_back_after_copies_that_were_newer_than_the_metadata` and `a_condemned_disk_is_kept_while_no_other_copy_has_its_commits`.
+There too, `a_disk_is_kept_for_its_commits_after_recovery_has_counted_on_an_old_copy_of_it`, and
+`a_condemned_disk_is_given_up_when_recovery_needs_its_successor`, which shows that the wait does not hold up a recovery on three copies.
 In `crates/protocol/tests/rules/recovering.rs`: `a_copy_that_had_nothing_beyond_the_mark_does_not_condemn_the_disk_that_went_on_from_it` and
 `a_copy_condemns_the_disk_that_went_on_from_it_only_once_recovery_has_counted_on_it`.

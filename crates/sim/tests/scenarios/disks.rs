@@ -1,11 +1,12 @@
 //! Disks that are empty, old, torn, damaged, full or failing (P6, R9).
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use ledgerline_log::Lsn;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
-use ledgerline_sim::cluster::{Above, Kind};
+use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
 use ledgerline_sim::rebuilding::lost_node;
@@ -469,6 +470,91 @@ fn a_condemned_disk_is_kept_while_no_other_copy_has_its_commits() {
             let entry = entry.unwrap().unwrap().value;
             assert_eq!(entry.id, disk, "the disk was given up");
             assert_eq!(entry.lost_commits.is_some(), does_the_volume_open);
+        });
+    }
+}
+
+/// W220. The disk synced the commit, and stopped before it had written down that this was durable.
+#[test]
+#[should_panic(expected = "the only copy of a commit was given up")]
+fn a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable() {
+    return_the_only_copy(Duration::ZERO, |_| {});
+}
+
+/// W220. The journal and the pages are whole.
+#[test]
+#[should_panic(expected = "the only copy of a commit was given up")]
+fn a_damaged_disk_is_kept_while_no_other_copy_has_its_commits() {
+    return_the_only_copy(3 * SECOND, |node| node.drive().flip_bit("identity", 8, 0));
+}
+
+#[test]
+fn a_disk_is_kept_for_its_commits_after_recovery_has_counted_on_an_old_copy_of_it() {
+    return_the_only_copy(3 * SECOND, |_| {});
+}
+
+/// The volume opens on old copies of the metadata and of all four disks that had a commit. One right
+/// disk then returns. It ran for `lived` after that commit.
+fn return_the_only_copy(lived: Duration, harm: fn(&Node)) {
+    play(six_nodes, async |stage| {
+        let (right, unaware) = (stage.named("a1"), stage.nodes("c1 c2"));
+        let (old, disk) = (stage.nodes("a1 a2 b1 b2 meta"), stage.disk_of(&right));
+        let kept = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&unaware);
+        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+        stage.commit().await;
+        stage.wait(lived).await;
+
+        stage.power_off(&stage.all());
+        let newest = right.drive().image();
+        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().forget_metadata();
+        stage.referee().lose_commits_after(kept);
+        stage.restart(&stage.all());
+        stage.await_writer().await;
+        stage.commit().await;
+        stage.wait(3 * SECOND).await;
+
+        right.power_off();
+        right.drive().restore(&newest);
+        harm(&right);
+        stage.restart(std::slice::from_ref(&right));
+        stage.wait(20 * SECOND).await;
+        let key = format!("{STORAGE_PREFIX}a1");
+        let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
+        let entry = entry.unwrap().unwrap().value;
+        assert_eq!(entry.id, disk, "the only copy of a commit was given up");
+        assert!(entry.lost_commits.is_some());
+    });
+}
+
+/// Recovery has three copies, and the fourth can only be made on the condemned disk's node.
+#[test]
+fn a_condemned_disk_is_given_up_when_recovery_needs_its_successor() {
+    for (behind, away) in [("c1 c2", "a2 b1"), ("b1 b2", "a2 c1"), ("a2 c2", "b1 b2")] {
+        play(six_nodes, async |stage| {
+            let (node, databases) = (stage.named("a1"), stage.of_kind(Kind::Database));
+            let (disk, behind) = (stage.disk_of(&node), stage.nodes(behind));
+            stage.power_off(&behind);
+            let acknowledged = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            stage.stop_steering();
+            stage.power_off(&[stage.nodes(away), databases.clone(), vec![node.clone()]].concat());
+            let sentence = |entry: Option<Registration>| {
+                Some(Registration { condemned: vec![disk], ..entry? })
+            };
+            let (store, key) = (&*stage.bystander, format!("{STORAGE_PREFIX}a1"));
+            ledgerline_meta::update(store, &key, sentence).await.unwrap();
+            stage.restart(&behind);
+            stage.wait(SECOND).await;
+            for node in &behind {
+                admin::vouch(store, node.name()).await.unwrap();
+            }
+            stage.restart(&[databases, vec![node.clone()]].concat());
+            stage.await_writer().await;
+            assert!(stage.last_cut() >= acknowledged);
+            assert_ne!(stage.disk_of(&node), disk);
         });
     }
 }
