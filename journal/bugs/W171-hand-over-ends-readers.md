@@ -14,7 +14,8 @@ confirmation, answers them if that comes, and only then tells the successor to t
 reply that is made after the engine stepped down, since its session may have lost its locks.
 
 ## Cost
-A switchover takes one more round trip to storage.
+A switchover takes one more round trip to storage. It can still end a reader's connection, though seldom: with three clients reading in a
+loop on each node, 42 switchovers ended six with `40001`.
 
 ## Test
 `a_hand_over_answers_the_reads_that_wait_for_their_confirmation` and `a_hand_over_answers_no_read_that_it_cannot_confirm`, in
