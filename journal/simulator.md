@@ -35,6 +35,41 @@ until three had failed; those already under way finished, hence counts above thr
 slow good copies, all together. That conjunction is now one fault, `hide_the_last_commits`. Others
 as deep may be missing, and even now the rarest planted bugs fail only about one seed in a hundred.
 
+**Hunted again** (2027-01-02, at 30f4dac), because the rules of recovery and of reads had changed. All 26 were caught,
+each by a named check. Two jobs took seeds from 0, twenty at a time, until one had failed; the other job finished its
+twenty or failed too. With no bug planted, seeds 0 to 399 pass, so each failure is the planted bug's. The audit's hunt was not repeated.
+
+| Bug | Seeds run | Caught by (seed) |
+|---|---|---|
+| 01-acknowledge-at-three | 2 | FourCopies (0), FourCopies (20) |
+| 02-skip-fsync | 2 | AcknowledgedIsSynced (0), AcknowledgedIsSynced (20) |
+| 03-skip-epoch-check | 19 | OneLease (7), CutKeepsCommits (30) |
+| 04-read-tails-before-fencing | 51 | CutKeepsCommits (50) |
+| 05-record-cut-before-copying | 2 | CopiedBeforeRecorded (0), CopiedBeforeRecorded (20) |
+| 06-let-an-empty-disk-vote | 355 | CutKeepsCommits (334) |
+| 07-count-a-newcomer-early | 8 | NewcomerCaughtUp (5), NewcomerCaughtUp (21) |
+| 08-reply-before-durability | 14 | RepliesStayTrue (7), ReplicaFeed (25) |
+| 09-apply-half-a-batch | 5 | Freshness (3), Freshness (20) |
+| 10-skip-staleness-check | 9 | Freshness (3), RepliesStayTrue (24) |
+| 11-open-within-the-old-lease | 22 | OneLease (21) |
+| 12-trust-a-restarted-disk | 8 | CutKeepsCommits (4), CutKeepsCommits (22) |
+| 13-take-a-lost-slice-for-an-idle-group | 59 | CopiedBeforeRecorded (58) |
+| 14-keep-annulled-slices | 42 | Progress (14), Progress (46) |
+| 15-read-without-a-lease | 29 | Freshness (8) |
+| 16-trust-what-is-in-the-pages | 28 | Freshness (7) |
+| 17-leave-a-blind-key-out-of-the-summary | 7 | RepliesStayTrue (5), SummariesHold (20) |
+| 18-take-no-room-for-a-blind-write | 7 | PageBytes (5), SummariesHold (20) |
+| 19-read-a-leaf-without-its-records-in-flight | 19 | PageBytes (5), PageBytes (32) |
+| 20-trust-an-early-proof-of-absence | 26 | RepliesStayTrue (5) |
+| 21-keep-a-summary-of-a-cached-leaf | 18 | PageBytes (4), PageBytes (32) |
+| 22-admit-an-increment-as-if-alone | 28 | BoundsHold (27) |
+| 23-settle-an-increment-on-an-old-value | 12 | IncrementsAddUp (3), IncrementsAddUp (27) |
+| 25-end-without-waiting-for-early-results | 32 | Freshness (31) |
+| 26-show-an-own-write-at-once | 14 | Freshness (7), Freshness (25) |
+| 27-trust-the-writers-clock | 57 | Freshness (56) |
+
+Bug 06 is by far the hardest to catch: one seed of 355, where four of 301 failed before.
+
 **Runs**, on a busy 32-core machine.
 
 | Code | Seeds | Failed | Failovers | Simulated |
