@@ -84,8 +84,14 @@ impl Group {
         {
             return Err(Unsafe::TooManyLost(id));
         }
+        // If the disks suffice and a voter shows that there was nothing to copy, a newcomer has it all.
+        let has_nothing_to_copy = grounds == Grounds::OperatorsWord
+            && self.is_empty()
+            && self.held.values().any(|held| held.voting);
         let claim = |node: &NodeId| match self.held.get(node) {
-            Some(&Held { covers, voting, .. }) if voting || covers > Lsn::ZERO => {
+            Some(&Held { covers, voting, .. })
+                if voting || covers > Lsn::ZERO || has_nothing_to_copy =>
+            {
                 Claim::Holds { covers, voting }
             }
             _ if lost.contains(node) => Claim::Lost,

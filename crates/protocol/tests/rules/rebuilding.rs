@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_log::{Epoch, GroupId};
+use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{
     Grounds, LostNode, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
@@ -218,9 +218,8 @@ fn rebuild_as_told(
     }
 }
 
-/// No disk that is left has heard that the emptied disks gave up their seats, so it takes an operator.
-#[test]
-fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
+/// The configured fleet, and the disks that are left of it, each complete up to `complete`.
+fn just_after_a_repair(complete: Lsn) -> (Layout, [Witness; 3]) {
     // Nodes 1 and 4 have started on empty folders, and their new disks have caught up.
     let configured = layout(6, 1);
     let (mut layout, new_disks) = (configured.clone(), [NodeId(11), NodeId(14)]);
@@ -237,12 +236,19 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
         let assign = witness.description.assignment.as_mut().unwrap();
         assign.addresses = peers.iter().map(|it| (*it, layout.nodes[it].address.clone())).collect();
         assign.segments = vec![Assigned { group: GroupId(0), segment, voting, peers }];
-        witness.complete.insert(segment, lsn("1/100"));
+        witness.complete.insert(segment, complete);
         witness
     };
 
     // They are seated, and before any disk is told, zone 2 and node 4 are lost.
     let witnesses = [NodeId(0), NodeId(3), new_disks[0]].map(account);
+    (configured, witnesses)
+}
+
+/// No disk that is left has heard that the emptied disks gave up their seats, so it takes an operator.
+#[test]
+fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
+    let (configured, witnesses) = just_after_a_repair(lsn("1/100"));
     let unproven = rebuild_as_told(Grounds::Accounts, &configured, &witnesses);
     assert_eq!(unproven, Err(Unsafe::TooManyLost(GroupId(0))));
     let voters = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses).unwrap();
@@ -250,6 +256,22 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
 
     let too_few = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses[..2]);
     assert_eq!(too_few, Err(Unsafe::TooFewLeft(GroupId(0))));
+}
+
+#[test]
+fn an_operators_word_seats_the_newcomers_of_an_empty_group() {
+    let (configured, mut witnesses) = just_after_a_repair(Lsn::ZERO);
+    let voters = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses).unwrap();
+    assert!(witnesses.iter().all(|witness| voters.contains(&witness.id)));
+
+    // An empty newcomer is no copy of a group that has slices, or of which no voter is left.
+    let (too_few, mut unvoted) = (Err(Unsafe::TooFewLeft(GroupId(0))), witnesses.clone());
+    witnesses[0].complete.values_mut().for_each(|it| *it = lsn("1/100"));
+    assert_eq!(rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses), too_few);
+    for witness in &mut unvoted {
+        witness.description.assignment.as_mut().unwrap().segments[0].voting = false;
+    }
+    assert_eq!(rebuild_as_told(Grounds::OperatorsWord, &configured, &unvoted), too_few);
 }
 
 /// A disk without an assignment may stand in for one that is not mounted, so its
