@@ -30,6 +30,9 @@ const TLS_REQUEST: i32 = 80877103;
 const GSS_REQUEST: i32 = 80877104;
 /// The first byte of a TLS handshake, which no startup message can begin with.
 const TLS_HANDSHAKE: u8 = 0x16;
+/// PostgreSQL sends no larger record, and libpq relies on that: it makes room for this much, reads,
+/// and waits on the socket, while the rest of a larger record would lie in OpenSSL's buffer.
+const MAX_TLS_RECORD_BYTES: usize = 8192;
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
@@ -67,7 +70,11 @@ impl Door {
         if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
             tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
         }
-        let tls = tls.map(|tls| TlsAcceptor::from(tls.server.clone()));
+        let tls = tls.map(|tls| {
+            let mut server = rustls::ServerConfig::clone(&tls.server);
+            server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
+            TlsAcceptor::from(Arc::new(server))
+        });
         Door { tls, scram, decoy_key: RandomState::new(), last_warning: Mutex::default() }
     }
 

@@ -9,6 +9,8 @@ use ledgerline_host::real::crypto_provider;
 use ledgerline_server::Tls;
 use postgres_protocol::message::frontend;
 use rustls::pki_types::PrivateKeyDer;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::node::{Node, code, connect, psql, until};
 use crate::raw::Raw;
@@ -98,6 +100,53 @@ async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
             .await,
         "closed"
     );
+}
+
+/// Relays one connection, and returns the length of each TLS record that the server sent.
+async fn record_lengths(relay: TcpListener, server: TcpStream) -> Vec<u16> {
+    let (mut from_client, mut to_client) = relay.accept().await.unwrap().0.into_split();
+    let (mut from_server, mut to_server) = server.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+    assert_eq!(from_server.read_u8().await.unwrap(), b'S');
+    to_client.write_u8(b'S').await.unwrap();
+    let (mut lengths, mut header) = (Vec::new(), [0; 5]);
+    while from_server.read_exact(&mut header).await.is_ok() {
+        let length = u16::from_be_bytes([header[3], header[4]]);
+        lengths.push(length);
+        let mut record = (&header[..]).chain((&mut from_server).take(length.into()));
+        if tokio::io::copy(&mut record, &mut to_client).await.is_err() {
+            break;
+        }
+    }
+    lengths
+}
+
+#[tokio::test]
+async fn no_tls_record_holds_more_than_libpq_makes_room_for() {
+    /// What TLS 1.3 adds to the plain text: the content's type and the tag.
+    const OVERHEAD: u16 = 1 + 16;
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
+    let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![made.cert.der().clone()], key)
+        .unwrap();
+    let tls =
+        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let node = Node::writer_with(|config| config.tls = Some(tls));
+
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = relay.local_addr().unwrap().port();
+    let server = TcpStream::connect(node.server.local_addr()).await.unwrap();
+    let lengths = tokio::spawn(record_lengths(relay, server));
+    let dsn = format!("{} port={port} sslmode=require", node.dsn());
+    let sql = "SELECT repeat('x', 999) FROM generate_series(1, 500)";
+    let output = psql(&dsn).args(["-tc", sql]).output().await.unwrap();
+    assert_eq!(output.stdout.len(), 500_000, "{}", String::from_utf8_lossy(&output.stderr));
+    let longest = lengths.await.unwrap().into_iter().max().unwrap() - OVERHEAD;
+    assert!(longest <= 8192, "a record held {longest} bytes");
 }
 
 #[tokio::test]
