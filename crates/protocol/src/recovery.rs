@@ -392,7 +392,9 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
-        replies_needed(self.doubtful.max(self.restarted.min(1)))
+        // With all six in hand no fourth vote can come, and only four old disks could hide a commit.
+        let restarted = if self.votes() + self.old == COPIES { 0 } else { self.restarted.min(1) };
+        replies_needed(self.doubtful.max(restarted))
     }
 
     fn shortfall(&self) -> Option<Shortfall> {

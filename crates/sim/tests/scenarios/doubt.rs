@@ -78,6 +78,27 @@ fn three_old_disks_lose_no_commit_on_machines_that_stayed_up() {
     play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, KILL).await);
 }
 
+#[test]
+fn three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old() {
+    for old in ["a1 a2 b1", "meta a1 a2 b1"] {
+        play(six_nodes, async |stage| {
+            stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            KILL(&stage.named("meta"));
+            let old = stage.nodes(old);
+            let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+            stage.commit().await;
+            let acknowledged = stage.commit().await;
+            stage.wait(SECOND).await;
+            stage.all().iter().for_each(KILL);
+            old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+            stage.restart(&stage.all());
+            stage.await_writer().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
 /// A known limit: recovery hears just what it would after a power cut and one dead disk.
 #[test]
 #[should_panic(expected = "the volume opens without an acknowledged commit")]
