@@ -270,7 +270,10 @@ impl fmt::Display for Blockage {
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
-                write!(f, "; if too few can return, and no disk was put back to a copy, ")?;
+                write!(
+                    f,
+                    "; if too few can return, and none of the following disks was put back to a copy, "
+                )?;
             } else {
                 let old = abridge(old.iter().cloned());
                 write!(
