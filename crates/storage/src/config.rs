@@ -54,6 +54,8 @@ pub struct Limits {
     pub least_scrub_bytes_per_second: u64,
     /// The rest between two passes of the scrubber.
     pub scrub_pause: Duration,
+    /// How many copies and repairs run at once, unless they are urgent.
+    pub copies: usize,
     /// Threads that serve page reads.
     pub readers: usize,
     /// For recent records of the pages that are read, and for layers' indexes. Those also get a
@@ -85,6 +87,7 @@ impl Default for Limits {
             scrub_period: Duration::from_secs(24 * 60 * 60),
             least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(10),
+            copies: 8,
             readers: 4,
             cache_bytes: 256 << 20,
             kernel_cache: KernelCache::Use,
@@ -115,6 +118,7 @@ impl Limits {
             scrub_period: Duration::from_secs(60),
             least_scrub_bytes_per_second: MIB,
             scrub_pause: Duration::from_secs(2),
+            copies: 8,
             readers: 1,
             cache_bytes: 128 << 10,
             kernel_cache: KernelCache::Use,

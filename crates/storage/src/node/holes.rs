@@ -28,7 +28,6 @@ const REPAIR_RETRY: Duration = Duration::from_millis(500);
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Peers flush at different moments, so the next one may still have the slices in memory.
 const PEERS_BEFORE_COPY: u32 = 3;
-const MAX_COPIES: usize = 8;
 const MAX_URGENT_COPIES: usize = 24;
 
 pub struct Holes {
@@ -66,6 +65,9 @@ struct Hole {
 
 struct Repair {
     tries: u32,
+    /// Since when it may start. Only a start moves this, so it keeps its turn while places are taken.
+    ready: Instant,
+    /// When to look for a free place again.
     due: Instant,
 }
 
@@ -160,7 +162,7 @@ impl Holes {
             );
             self.store.metrics.bad_layers.inc();
             let due = self.store.host.now();
-            self.repairs.insert(group, Repair { tries: 0, due });
+            self.repairs.insert(group, Repair { tries: 0, ready: due, due });
             self.wake_at(due);
         }
     }
@@ -307,18 +309,27 @@ impl Holes {
         asked
     }
 
+    /// Whichever repair is due, free places go to those that have waited longest. Otherwise a few
+    /// layers that no peer can give would take them every time.
     fn repair(&mut self, now: Instant) {
-        for (group, mut repair) in std::mem::take(&mut self.repairs) {
+        let mut repairs = Vec::from_iter(std::mem::take(&mut self.repairs));
+        let any_due = repairs.iter().any(|(_, repair)| repair.due <= now);
+        repairs.sort_by_key(|(_, repair)| repair.ready);
+        for (group, mut repair) in repairs {
             let Some(segment) = self.store.segment(group) else { continue };
             let Some(range) = segment.stack().damaged().map(|it| (it.info.after, it.info.upto))
             else {
                 tracing::info!("the bad layer of group {} has been replaced", group.0);
                 continue;
             };
-            if repair.due <= now {
-                if let Some(source) = self.choose(group, &[], repair.tries, now) {
-                    repair.tries += u32::from(self.start_copy(&segment, source, Some(range)));
-                }
+            if any_due
+                && repair.ready <= now
+                && let Some(source) = self.choose(group, &[], repair.tries, now)
+                && self.start_copy(&segment, source, Some(range))
+            {
+                let next = now + REPAIR_RETRY;
+                repair = Repair { tries: repair.tries + 1, ready: next, due: next };
+            } else if repair.due <= now {
                 repair.due = now + REPAIR_RETRY;
             }
             self.wake_at(repair.due);
@@ -332,7 +343,8 @@ impl Holes {
         source: NodeId,
         damaged: Option<(Lsn, Lsn)>,
     ) -> bool {
-        let places = if segment.urgent.load(Relaxed) { MAX_URGENT_COPIES } else { MAX_COPIES };
+        let urgent = segment.urgent.load(Relaxed);
+        let places = if urgent { MAX_URGENT_COPIES } else { self.store.limits.copies };
         if self.copying.len() >= places || self.copying.contains(&segment.group) {
             return false;
         }

@@ -152,6 +152,43 @@ fn damage_that_parity_cannot_mend_is_repaired_by_a_peer_at_no_cost_of_a_vote() {
 }
 
 #[test]
+fn layers_that_no_peer_can_give_do_not_hold_up_the_repair_of_other_groups() {
+    for seed in 0..4 {
+        simulate(seed, 3, async |fleet| {
+            fleet.limits.copies = 2;
+            fleet.machines[0].kill();
+            fleet.start_and_admit(0).await;
+            fill(fleet, &[0, 1]).await;
+            // The first groups are left with node 2 as their only peer, which holds nothing.
+            let strand = async |fleet: &mut Fleet, groups: usize| {
+                let mut assign = fleet.assignment(0);
+                assign.segments[..groups].iter_mut().for_each(|it| it.peers = vec![fleet.id(2)]);
+                fleet.impose(0, assign).await;
+            };
+            let damaged = async |fleet: &Fleet| {
+                let disk = fleet.machines[0].process().unwrap().disk();
+                let segments = inspect(&*disk, true).await.unwrap().segments;
+                segments.iter().map(|it| it.bad_layers > 0).collect::<Vec<_>>()
+            };
+            strand(fleet, 4).await;
+            spoil(fleet, "layers", u64::MAX, 64);
+            until_scrubbed(fleet).await;
+            assert_eq!(damaged(fleet).await, [true; 4]);
+            // After a pause, all the repairs fall due together.
+            fleet.machines[0].pause();
+            fleet.sim.sleep(Duration::from_secs(1)).await;
+            fleet.machines[0].resume();
+            fleet.sim.sleep(Duration::from_secs(2)).await;
+
+            strand(fleet, 2).await;
+            let repaired = || (fleet.metric(0, "storage_holes") == 2).then_some(());
+            fleet.until("the repair of the later groups", || {}, repaired).await;
+            assert_eq!(damaged(fleet).await, [true, true, false, false]);
+        });
+    }
+}
+
+#[test]
 fn a_node_that_keeps_restarting_still_scrubs_all_that_it_holds() {
     simulate(3, 1, async |fleet| {
         fill(fleet, &[0]).await;
