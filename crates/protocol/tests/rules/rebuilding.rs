@@ -258,6 +258,15 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
     assert_eq!(too_few, Err(Unsafe::TooFewLeft(GroupId(0))));
 }
 
+/// A known limit: no account shows that the lost disks had given their seats up.
+#[test]
+#[should_panic(expected = "the rebuild needs an operator's word")]
+fn a_zone_and_a_node_that_are_lost_just_after_a_repair_need_no_operators_word() {
+    let (configured, witnesses) = just_after_a_repair(lsn("1/100"));
+    let rebuilt = rebuild_as_told(Grounds::Accounts, &configured, &witnesses);
+    assert!(rebuilt.is_ok(), "the rebuild needs an operator's word");
+}
+
 #[test]
 fn an_operators_word_seats_the_newcomers_of_an_empty_group() {
     let (configured, mut witnesses) = just_after_a_repair(Lsn::ZERO);
