@@ -40,6 +40,7 @@ pub use config::{Config, Limits};
 pub use files::LoadError;
 pub use inspect::{Inspection, SegmentInspection, inspect};
 pub use layer::StripeShape;
+pub use metrics::damaged_segments;
 
 /// What a node stores and says to its peers, for the tests that pin those formats.
 pub mod formats {

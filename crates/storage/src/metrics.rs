@@ -40,6 +40,7 @@ pub struct Metrics {
     pub torn_tails: Counter,
     pub segments: Gauge,
     pub holes: Gauge,
+    pub damaged_segments: Gauge,
     pub layers: Gauge,
     pub layer_file_bytes: Gauge,
     pub live_bytes: Gauge,
@@ -101,6 +102,7 @@ impl Metrics {
             condemned: all.counter("storage_condemned", "Disks given up as old or damaged"),
             torn_tails: all.counter("storage_torn_tails", "Starts that dropped a torn frame"),
             segments: all.gauge("storage_segments", "Segments held"),
+            damaged_segments: damaged_segments(all),
             holes: all.gauge("storage_holes", "Segments that are behind or being repaired"),
             layers: all.gauge("storage_layers", "Layers of all segments"),
             layer_file_bytes: all.gauge("storage_layer_file_bytes", "Size of the layer files"),
@@ -115,4 +117,9 @@ impl Metrics {
 /// Apart from [`Metrics`], because a node in quarantine has no store.
 pub fn quarantined(all: &ledgerline_host::Metrics) -> Gauge {
     all.gauge("storage_quarantined", "1 while the disk holds commits that the volume has lost")
+}
+
+/// The node's process reads this too, for its answer to `status`.
+pub fn damaged_segments(all: &ledgerline_host::Metrics) -> Gauge {
+    all.gauge("storage_damaged_segments", "Segments with a layer that only a peer can replace")
 }

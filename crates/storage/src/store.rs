@@ -382,6 +382,12 @@ impl Store {
         }
     }
 
+    pub fn count_damaged_segments(&self) {
+        let segments = self.segments();
+        let damaged = segments.values().filter(|it| it.stack().damaged().is_some());
+        self.metrics.damaged_segments.set(damaged.count() as i64);
+    }
+
     /// Starts a task that does not outlive this boot.
     pub fn spawn(
         &self,

@@ -12,7 +12,7 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 use ledgerline_host::real::{self, Folder};
-use ledgerline_host::{BoxFuture, Host, Metrics};
+use ledgerline_host::{BoxFuture, Gauge, Host, Metrics};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
@@ -54,6 +54,8 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
 struct Controls {
     name: String,
     recent: Recent,
+    /// Set on a storage node.
+    damaged_groups: Option<Gauge>,
     db: OnceLock<Arc<Db>>,
     stop: Notify,
 }
@@ -61,13 +63,15 @@ struct Controls {
 async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     let mut signals = Signals::watch()?;
     let recent = logging::start(&node.name).context("cannot start the log")?;
+    let mut host = real::host(cluster.node_tls()?);
     let controls = Arc::new(Controls {
         name: node.name.clone(),
         recent,
+        damaged_groups: (node.role == Role::Storage)
+            .then(|| ledgerline_storage::damaged_segments(&host.metrics)),
         db: OnceLock::new(),
         stop: Notify::new(),
     });
-    let mut host = real::host(cluster.node_tls()?);
     let handler = controls.clone();
     host.network = Arc::new(Controlled {
         bad_frames: Arc::new(ledgerline_host::BadFrames::new(&host)),
@@ -194,6 +198,7 @@ impl Controls {
                 home: Home::of_this_process(),
                 events: if history { self.recent.events() } else { Vec::new() },
                 db: db.map(|db| db.report(history)),
+                damaged_groups: self.damaged_groups.as_ref().map_or(0, |it| it.get() as usize),
             })),
             (Call::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
                 Ok(successor) => Answer::HandedTo(successor),

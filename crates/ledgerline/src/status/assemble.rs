@@ -96,6 +96,8 @@ pub(super) fn status(
     let is_local = !seen.is_empty() && seen.iter().all(|it| it.is_local);
     let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
+    let reports = seen.iter().filter_map(|it| it.report.as_ref());
+    status.problems.extend(diagnose::damaged_layers(reports));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
@@ -394,7 +396,14 @@ mod tests {
         let registered = serde_json::json!({
             "id": id, "zone": "a", "address": "", "boot": boot, "condemned": [], "draining": false
         });
-        let report = Report { name: name.clone(), pid: 1, home: None, events: vec![], db: None };
+        let report = Report {
+            name: name.clone(),
+            pid: 1,
+            home: None,
+            events: vec![],
+            db: None,
+            damaged_groups: 0,
+        };
         let role = Role::Storage;
         let member = Member { name, role, zone: None, address, sql: None, http: None, data: None };
         let seen =

@@ -11,7 +11,7 @@ use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, 
 
 use super::observer::Records;
 use super::render::count;
-use super::{DbReport, NodeRole, NodeView, Problem, Status, Trouble};
+use super::{DbReport, NodeRole, NodeView, Problem, Report, Status, Trouble};
 use crate::config::Cluster;
 
 const NAMED_NODES: usize = 5;
@@ -163,6 +163,16 @@ pub(super) fn namesakes(disks: &[StorageStatus]) -> Option<Problem> {
         pairs.map(|it| format!("{} at {} and {}", it[0].name, it[0].address, it[1].address));
     let remedy = "The later one is given no segments. Stop one, and restart the other.";
     Some(problem(format!("Two nodes run under one name: {}.", name_some(pairs.collect())?), remedy))
+}
+
+/// Such copies still vote, so they count among the six, but they cannot give every page.
+pub(super) fn damaged_layers<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Problem> {
+    let nodes = reports.filter(|it| it.damaged_groups > 0);
+    let nodes = nodes.map(|it| format!("{} on {}", count(it.damaged_groups, "group"), it.name));
+    Some(problem(
+        format!("Damaged copies await repair: {}.", name_some(nodes.collect())?),
+        "They are fetched from other nodes, which may hold the only sound ones. Stop or replace no other node yet.",
+    ))
 }
 
 /// The first few, unless there are none.

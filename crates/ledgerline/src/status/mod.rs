@@ -35,6 +35,9 @@ pub struct Report {
     pub home: Option<Home>,
     pub events: Vec<Event>,
     pub db: Option<DbReport>,
+    /// On a storage node: groups with a layer that its own parity cannot mend.
+    #[serde(default, skip_serializing_if = "ledgerline_protocol::codec::is_default")]
+    pub damaged_groups: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

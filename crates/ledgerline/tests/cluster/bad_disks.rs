@@ -96,6 +96,30 @@ async fn a_layer_that_parity_cannot_mend_is_replaced_under_a_running_node() {
     damage_is_repaired_under_a_running_node(&[0, ROW, 2 * ROW], "has been replaced").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn status_tells_of_damaged_layers_until_they_are_replaced() {
+    const PEERS: [&str; 5] = ["store-a2", "store-b1", "store-b2", "store-c1", "store-c2"];
+    let cluster = Cluster::up(&format!("{SIX_NODES} --journal-mb 8")).await;
+    let sql = "CREATE TABLE t AS SELECT g, sha512(g::text::bytea) FROM generate_series(1, 50000) g";
+    succeed(cluster.psql().args(["-c", sql])).await;
+    let has_layers = async || (victims(&cluster, "storage_layers").await >= 40.0).then_some(());
+    until("the victim has layers", has_layers).await;
+    cluster.kill(&[VICTIM]).await;
+    // So the repair cannot end before `status` has been asked.
+    cluster.kill(&PEERS).await;
+    for file in cluster.files(VICTIM, "layers") {
+        std::fs::write(file, []).unwrap();
+    }
+    cluster.start(&[VICTIM]).await;
+    until("the damage is found", async || cluster.log(VICTIM).find("cannot be mended")).await;
+    let complaints = cluster.until_status("it answers", |it| it.node(VICTIM).up).await.complaints();
+    assert!(complaints.contains("Damaged copies await repair"), "{complaints}");
+
+    cluster.start(&PEERS).await;
+    cluster.until_healthy().await;
+    assert_eq!(victims(&cluster, "storage_damaged_segments").await, 0.0);
+}
+
 /// Flips a bit at each of `distances` before the middle of the victim's largest layer file.
 async fn damage_is_repaired_under_a_running_node(distances: &[u64], logged_repair: &str) {
     let cluster = Cluster::up(&format!("{SIX_NODES} --journal-mb 8")).await;

@@ -95,6 +95,8 @@ impl Hole {
 impl Holes {
     /// Peers' replies go to `inbox`.
     pub fn new(store: Arc<Store>, inbox: Inbox) -> Self {
+        // Before the node answers anyone: the start may have found files that are cut short.
+        store.count_damaged_segments();
         let (peers, contacts, holes, repairs, copying) = Default::default();
         Self { store, inbox, peers, contacts, holes, repairs, copying, due: None }
     }
@@ -161,6 +163,7 @@ impl Holes {
                 group.0
             );
             self.store.metrics.bad_layers.inc();
+            self.store.count_damaged_segments();
             let due = self.store.host.now();
             self.repairs.insert(group, Repair { tries: 0, ready: due, due });
             self.wake_at(due);
@@ -281,6 +284,9 @@ impl Holes {
             if let Some(peer) = self.peer(id) {
                 peer.ask(&self.store, &PeerAsk::Pull(groups));
             }
+        }
+        if self.store.metrics.damaged_segments.get() != self.repairs.len() as i64 {
+            self.store.count_damaged_segments();
         }
         self.store.metrics.holes.set((self.holes.len() + self.repairs.len()) as i64);
     }
