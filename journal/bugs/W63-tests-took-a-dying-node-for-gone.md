@@ -9,7 +9,9 @@ The harness called a process gone when none of its tasks listed an open file. Th
 closes the sockets afterwards. This is by reading: the failure was seen only once.
 
 ## Fix
-The harness waits until every task has ended or is a zombie, which comes after its files are closed.
+The harness first waited until every listed task had ended or was a zombie, and the same test failed once more. A listing of threads
+that are ending can miss some, which is the likely reason but was not shown. The harness now waits until the process is a zombie with a count
+of one thread. That test also waits until it can listen on the port, whatever held it.
 
 ## Cost
 None.

@@ -359,7 +359,9 @@ async fn tools_do_not_give_the_password_to_an_impostor() {
         let address = format!("127.0.0.1:{}", cluster.site.first_port);
         let record = format!("audit record --out {}", cluster.site.path("record").display());
         let (visits, mut heard) = tokio::sync::mpsc::unbounded_channel();
-        let impostor = tokio::spawn(impersonate(real::bind(&address).unwrap(), visits));
+        let door =
+            crate::harness::until("the port is free", async || real::bind(&address).ok()).await;
+        let impostor = tokio::spawn(impersonate(door, visits));
         for tool in ["bench --riders 100", &record, "verify"] {
             let mut tool = cluster.command(tool);
             // Each complains of the impostor, which would look like a failure in the run's output.

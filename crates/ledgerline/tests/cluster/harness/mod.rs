@@ -252,13 +252,11 @@ impl Cluster {
     }
 
     pub async fn until_gone(&self, name: &str) {
-        let tasks = format!("/proc/{}/task", self.pid(name).as_raw_nonzero());
-        // An orphan may stay a zombie. A dying task lists no files a moment before it has closed them.
-        let is_alive = |task: std::fs::DirEntry| {
-            let stat = std::fs::read_to_string(task.path().join("stat")).unwrap_or_default();
-            stat.rsplit_once(") ").is_some_and(|(_, fields)| !fields.starts_with(['Z', 'X']))
-        };
-        let gone = || !std::fs::read_dir(&tasks).is_ok_and(|tasks| tasks.flatten().any(is_alive));
+        let status = format!("/proc/{}/status", self.pid(name).as_raw_nonzero());
+        // An orphan may stay a zombie. Its files are open until its last thread has ended, and a listing
+        // of threads that are ending can miss some, so they are counted.
+        let is_alive = |it: String| !(it.contains("State:\tZ") && it.contains("Threads:\t1\n"));
+        let gone = || !std::fs::read_to_string(&status).is_ok_and(is_alive);
         until("the process is gone", async || gone().then_some(())).await;
     }
 
