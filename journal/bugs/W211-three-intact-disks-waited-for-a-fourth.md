@@ -9,11 +9,13 @@ The old disks' local marks gave them away, so they had no vote. Since [W150](W15
 only their local marks to speak for them need a fourth vote, and none was left.
 
 ## Fix
-No fourth vote is asked for on that ground once all six have replied. A commit is on four disks, so it could then be missed only if four
-were old, which no rule can notice.
+None. Asking for no fourth vote once all six have replied mended the scenario, and was undone. Under old metadata the three that seem
+intact can be nodes that have been replaced, and the volume then opened without later commits (W231). A wait is the lesser harm. The
+advice of `status` now holds for this case: `vouch` for the three intact disks.
 
 ## Cost
 None.
 
 ## Test
-`three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old`, in `crates/sim/tests/scenarios/doubt.rs`.
+`three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old`, in `crates/sim/tests/scenarios/doubt.rs`, is expected to fail.
+So is the outside scenario `old-metadata-three`.

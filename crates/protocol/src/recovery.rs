@@ -392,9 +392,7 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
-        // With all six in hand no fourth vote can come, and only four old disks could hide a commit.
-        let restarted = if self.votes() + self.old == COPIES { 0 } else { self.restarted.min(1) };
-        replies_needed(self.doubtful.max(restarted))
+        replies_needed(self.doubtful.max(self.restarted.min(1)))
     }
 
     fn shortfall(&self) -> Option<Shortfall> {
