@@ -16,6 +16,7 @@ Repairs still look for places only on their timers, and not whenever a copy ends
 The number of places became `Limits::copies`, still eight, so that a test with four groups can fill them.
 
 ## Cost
+Segments now become whole later: after 50 s, 49 of 639 damaged ones were, against 366 of 656 before. All were after about 100 s, as before.
 The pending repairs are sorted each time they are looked over. No format or message changes.
 
 ## Test

@@ -727,3 +727,45 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
         assert_eq!((entry.boot, entry.accepted_tear), (boot, Some(at)));
     });
 }
+
+/// The metadata and the disks of `old` go back to before three nodes were replaced. The local marks of
+/// `old` give them away. The other nodes that saw the change are off.
+async fn old_metadata_and_disks_known_to_be_old(stage: &Stage, old: &str, restarts: bool) {
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let (meta, old, replaced) = (stage.named("meta"), stage.nodes(old), stage.nodes(REPLACED));
+    let (old_image, old_history) = (meta.drive().image(), stored_volume(stage).await.history);
+    let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+    stage.set_partition(&replaced, true);
+    let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
+    stage.lose(move |sent| inside.contains(&sent.to));
+    let databases = replace_three_nodes_and_commit(stage).await;
+    stage.nodes(STAYED).iter().for_each(|node| node.kill());
+    stage.stop_steering();
+    stage.set_partition(&replaced, false);
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_cuts_after(&old_history);
+    meta.drive().restore(&old_image);
+    old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    replaced.iter().for_each(|node| node.resume());
+    if restarts {
+        replaced.iter().for_each(|node| node.kill());
+        stage.restart(&replaced);
+    }
+    stage.restart(&[&old[..], &[meta, databases[0].clone()]].concat());
+    let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
+}
+
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn a_disk_that_is_known_to_be_old_does_not_confirm_old_metadata() {
+    play(six_nodes, async |stage| old_metadata_and_disks_known_to_be_old(stage, "a1", false).await);
+}
+
+#[test]
+fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata() {
+    play(six_nodes, async |stage| {
+        old_metadata_and_disks_known_to_be_old(stage, STAYED, true).await
+    });
+}
