@@ -23,7 +23,7 @@ What counts is now the first boot that was *counted on* for the marked frame.
 
 ## What remains
 Once recovery has counted on a copy, the right disk is condemned, as V4 requires. It is then kept as above, and `rebuild-metadata` can use it.
-A disk cannot speak for a commit that it was never told is durable, or for any if it is too damaged to load
+A disk that was never told that its last commit is durable, or is too damaged to load, needed a further fix
 ([W220](W220-condemned-disk-that-cannot-speak-for-its-commits.md)).
 
 ## Cost

@@ -1,4 +1,4 @@
-# W220: a condemned disk that cannot speak for its commits is erased (open)
+# W220: a condemned disk that cannot speak for its commits was erased
 
 ## How it showed
 In the simulator, four disks and the metadata were put back to copies from before a commit, and the other two disks had never had it.
@@ -6,17 +6,34 @@ The volume opened without the commit, which is V9. One right disk was then put b
 It was given up with no alarm if it had stopped just after the commit, or if one bit of its identity file was wrong.
 
 ## Cause
-A condemned disk is kept only for the slices that it [knows to be durable](W111-right-disk-condemned-after-an-old-copy.md).
-It learns that after the client does, and writes it down later still. A disk that cannot be loaded is taken to hold nothing.
+A condemned disk was kept only for the slices that it [knew to be durable](W111-right-disk-condemned-after-an-old-copy.md).
+It learns that after the client does, and writes it down later still. A disk that could not be loaded was taken to hold nothing.
 
 ## Fix
-There is none yet. In the first case the disk holds just what any disk holds after a failover has annulled a batch that was never
-acknowledged, so an alarm would often be false. In the second, the parts that are whole could be read for their durable point, or a
-damaged disk could be kept until an operator lets it go, which would end repair without one. Neither has been tried.
+**What is whole is read.** Each copy of the orders, the manifest and every frame of the journal has its own checksum, so each is read
+apart from the rest (`storage/src/holdings.rs`). A damaged disk thus waits for the other copies, or reports lost commits, as a whole one does.
+
+**Erasing needs proof.** The files go only once the epoch has a cut, the volume's history annuls none of the disk's slices, and another voter
+of each of its groups has the last of them. Otherwise they are set aside, with the disk's identity, and `status` says so in the node's line. So
+they are if the disk's own history cannot be read, as an epoch's number may have been used twice, or if neither manifest nor journal can.
+
+That raises no alarm, and the node starts afresh as before. A power cut that damages a disk often leaves it with a batch that nobody was told of, and
+the bytes are the same as if somebody had been. So repair must not wait, and the cluster counts as healthy.
+
+**Repair gets its room.** Layers hold only what the disk knew to be durable. So they are removed once the new disk has less room to spare
+than they take, if the other copies have that much. The journal, which has everything later, stays.
+
+## What remains
+- With both copies of the orders bad, the layers are judged by positions alone when their room is needed. That misses an epoch whose number was used twice.
+- With both the manifest and the journal unreadable the layers stay, so on a disk that was over half full repair waits until someone deletes them.
+- A disk that passes its check is not condemned, and drops a batch that a cut annuls, as after any failover. If it was never told that the batch was durable, that is V9's silent case.
 
 ## Cost
-Nothing has changed.
+A condemned disk's whole journal file is read twice, and not only the part in use. A disk that is set aside takes `journal_mb` at least until an operator deletes it.
+A damaged disk now also waits until one of the three other copies has what it knew to be durable.
 
 ## Test
-`a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable` and `a_damaged_disk_is_kept_while_no_other_copy_has_its_commits`
-in `crates/sim/tests/scenarios/disks.rs` are expected to fail. The same story passes with a whole disk that ran for three seconds longer.
+In `crates/sim/tests/scenarios/disks.rs`: `a_damaged_disk_is_kept_while_no_other_copy_has_its_commits`,
+`a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable`, `only_the_layers_of_a_disk_that_is_set_aside_make_room` and
+`a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_all`.
+`status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`.

@@ -167,6 +167,11 @@ impl World {
         self.metrics.lock().iter().map(|metrics| metrics.counter(name, "").get()).sum()
     }
 
+    /// Summed over every process that there has been.
+    pub fn gauge(&self, name: &'static str) -> i64 {
+        self.metrics.lock().iter().map(|metrics| metrics.gauge(name, "").get()).sum()
+    }
+
     pub fn recorded(&self) -> Option<Arc<VolumeState>> {
         self.referee().recorded().cloned()
     }

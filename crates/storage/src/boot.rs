@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::background::{flush, merge, predecessors, registration, room, scrub};
 use crate::door::Door;
 use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
+use crate::holdings::{Holdings, Prefix};
 use crate::load::{Loaded, load};
 use crate::local_mark::{Beginning, Keeper};
 use crate::namesake::Whereabouts;
@@ -26,7 +27,6 @@ use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
 use crate::relay::Relay;
-use crate::second_opinion::Holdings;
 use crate::store::{Known, Store, WRITE_RETRY};
 use crate::{Config, Limits, metrics, quarantine, read, second_opinion};
 
@@ -157,7 +157,7 @@ impl Process {
         };
         let mut condemned = None;
         let mut sound = None;
-        let mut holdings = Holdings::default();
+        let mut is_loss_accepted = false;
         if let Some(identity) = identity {
             let id = identity.id;
             let judged = if accused == Some(id) {
@@ -171,40 +171,40 @@ impl Process {
             };
             match judged {
                 Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
-                Verdict::Condemned(reason) => {
-                    if !known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged) {
-                        holdings = self.holdings(&identity, volume.as_ref()).await;
-                    }
-                    condemned = Some((id, reason));
-                }
+                Verdict::Condemned(reason) => condemned = Some((identity, reason)),
                 Verdict::Contradicted(lost) => {
                     let unregistered = self.first_registration(id, volume.as_ref());
                     quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
                     let reason = "an operator has accepted the loss of commits that it held";
-                    condemned = Some((id, reason.to_owned()));
+                    (condemned, is_loss_accepted) = (Some((identity, reason.to_owned())), true);
                 }
             }
         } else if let Some(id) = registered.as_ref().map(|it| it.id) {
             let names = disk.list().await.map_err(LoadError::Io)?;
             let has_files = names.iter().any(|name| files::owner(name) == Some(id));
-            condemned = has_files.then(|| (id, "its identity is missing or damaged".to_owned()));
+            let reason = "its identity is missing or damaged";
+            condemned = has_files.then(|| (self.identity_for(cluster, id), reason.to_owned()));
         }
 
         // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
         // is registered only once it exists, or a new volume could be laid out on one that never will.
-        if let Some((id, ref reason)) = condemned {
+        if let Some((former, reason)) = &condemned {
+            let id = former.id;
+            is_loss_accepted |= known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged);
             // A disk that has moved may be a copy, and the verdict would fall on the original too.
             let may_sentence = self.moved.get() != Some(&id);
             if accused == Some(id) && may_sentence {
                 self.sentence(&key, id).await?;
             }
-            if let Err(lost) = second_opinion::wait(host, &*self.meta, id, &holdings, reason).await
-            {
+            let durable = match is_loss_accepted {
+                true => Prefix::default(),
+                false => Holdings::read(&**disk, former, volume.as_ref()).await.durable,
+            };
+            if let Err(lost) = second_opinion::wait(host, &*self.meta, id, &durable, reason).await {
                 let unregistered = self.first_registration(id, volume.as_ref());
                 quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
-                second_opinion::wait(host, &*self.meta, id, &Holdings::default(), reason)
-                    .await
-                    .ok();
+                is_loss_accepted = true;
+                second_opinion::wait(host, &*self.meta, id, &Prefix::default(), reason).await.ok();
             }
             // That may have taken hours, and have ended because the original's cluster started.
             known.refuse_namesake(host, cluster, false).await?;
@@ -212,12 +212,16 @@ impl Process {
                 self.sentence(&key, id).await?;
             }
         }
-        let here = condemned.as_ref().map(|it| it.0).filter(|id| self.moved.get() == Some(id));
+        let former = condemned.as_ref().map(|it| &it.0);
         let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
-            None => self.format(cluster, NodeId(host.random()), here, volume.as_ref()).await?,
+            None => self.format(cluster, former, volume.as_ref()).await?,
         };
+        if let Some(former) = former.filter(|_| is_loss_accepted) {
+            // What an error leaves is set aside.
+            files::remove_all(&**disk, former.id).await.ok();
+        }
         let found = loaded.orders.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
         let last_admitted = loaded.orders.admitted.number;
@@ -234,7 +238,7 @@ impl Process {
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
         node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
-        if let Some((id, reason)) = condemned {
+        if let Some((Identity { id, .. }, reason)) = condemned {
             tracing::warn!(
                 "starting as a new, empty node: disk {:x} is condemned, as {reason}",
                 id.0
@@ -242,13 +246,6 @@ impl Process {
             store.metrics.condemned.inc();
         }
         Ok((store, node))
-    }
-
-    /// Those of a condemned disk, if it can be read.
-    async fn holdings(&self, identity: &Identity, volume: Option<&VolumeState>) -> Holdings {
-        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
-        let loaded = load(&*self.disk, identity, &history).await;
-        loaded.map(|it| Holdings::of(&it)).unwrap_or_default()
     }
 
     /// Records that the disk is condemned for good.
@@ -394,28 +391,28 @@ impl Process {
         Ok(())
     }
 
+    /// As the configuration would have it.
+    fn identity_for(&self, cluster: u64, id: NodeId) -> Identity {
+        let Config { name, zone, limits, .. } = self.config.clone();
+        let Limits { journal_bytes, journal_block, stripe, .. } = limits;
+        let condemned_here = None;
+        Identity { cluster, name, zone, id, journal_bytes, journal_block, stripe, condemned_here }
+    }
+
+    /// Makes a new disk, beside the files of the `former` one.
     async fn format(
         &self,
         cluster: u64,
-        id: NodeId,
-        condemned_here: Option<NodeId>,
+        former: Option<&Identity>,
         volume: Option<&VolumeState>,
     ) -> Result<(Identity, Loaded), StartError> {
-        let Config { name, zone, limits, .. } = self.config.clone();
-        let Limits { journal_bytes, journal_block, stripe, .. } = limits;
         let identity = Identity {
-            cluster,
-            name,
-            zone,
-            id,
-            journal_bytes,
-            journal_block,
-            stripe,
-            condemned_here,
+            condemned_here: former.map(|it| it.id).filter(|id| self.moved.get() == Some(id)),
+            ..self.identity_for(cluster, NodeId(self.host.random()))
         };
         assert!(identity.is_sane(), "the journal must be a whole number of blocks");
         let mut warned = false;
-        while let Err(error) = self.write_empty_files(&identity).await {
+        while let Err(error) = self.write_empty_files(&identity, former).await {
             if !std::mem::replace(&mut warned, true) {
                 tracing::warn!("cannot format the data folder, and will keep trying: {error}");
             }
@@ -426,8 +423,15 @@ impl Process {
         Ok((identity, loaded))
     }
 
-    async fn write_empty_files(&self, identity: &Identity) -> io::Result<()> {
+    async fn write_empty_files(
+        &self,
+        identity: &Identity,
+        former: Option<&Identity>,
+    ) -> io::Result<()> {
         let (host, disk) = (&self.host, &*self.disk);
+        if let Some(former) = former {
+            replace_small(host, disk, &former.former_file(), former).await?;
+        }
         files::synced(host, disk.create(&identity.journal_file()).await?.sync().await).await;
         OrdersFiles::create(host, disk, identity).await?;
         replace_small(host, disk, &identity.manifest_file(), &Manifest::default()).await?;

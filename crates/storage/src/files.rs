@@ -82,6 +82,11 @@ impl Identity {
         format!("{:016x}-orders-{turn}", self.id.0)
     }
 
+    /// Where this identity is kept once another disk has taken the folder.
+    pub fn former_file(&self) -> String {
+        format!("{:016x}-{IDENTITY}", self.id.0)
+    }
+
     pub fn manifest_file(&self) -> String {
         format!("{:016x}-manifest", self.id.0)
     }
@@ -124,8 +129,19 @@ impl Identity {
 /// The disk that a file belongs to, if it is a storage node's file at all.
 pub fn owner(name: &str) -> Option<NodeId> {
     let (owner, rest) = split_name(name)?;
-    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "copy-", "scrub"];
+    let kinds = ["orders", "manifest", "journal", "layers-", "parity-", "copy-", "scrub", IDENTITY];
     kinds.iter().any(|kind| rest.starts_with(kind)).then_some(owner)
+}
+
+/// Removes the files of a former disk. The small ones go last: they say that the rest may go.
+pub async fn remove_all(folder: &dyn Disk, disk: NodeId) -> io::Result<()> {
+    let mut names = folder.list().await?;
+    names.retain(|name| owner(name) == Some(disk));
+    names.sort_by_key(|name| (name.contains("-orders"), name.contains("-manifest")));
+    for name in names {
+        folder.remove(&name).await?;
+    }
+    Ok(())
 }
 
 fn split_name(name: &str) -> Option<(NodeId, &str)> {

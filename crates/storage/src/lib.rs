@@ -11,6 +11,7 @@ mod claims;
 mod config;
 mod door;
 mod files;
+mod holdings;
 mod inspect;
 mod journal;
 mod layer;
@@ -40,7 +41,7 @@ pub use config::{Config, Limits};
 pub use files::LoadError;
 pub use inspect::{Inspection, SegmentInspection, inspect};
 pub use layer::StripeShape;
-pub use metrics::damaged_segments;
+pub use metrics::{damaged_segments, set_aside_disks};
 
 /// What a node stores and says to its peers, for the tests that pin those formats.
 pub mod formats {

@@ -41,6 +41,7 @@ pub struct Metrics {
     pub segments: Gauge,
     pub holes: Gauge,
     pub damaged_segments: Gauge,
+    pub set_aside_disks: Gauge,
     pub layers: Gauge,
     pub layer_file_bytes: Gauge,
     pub live_bytes: Gauge,
@@ -103,6 +104,7 @@ impl Metrics {
             torn_tails: all.counter("storage_torn_tails", "Starts that dropped a torn frame"),
             segments: all.gauge("storage_segments", "Segments held"),
             damaged_segments: damaged_segments(all),
+            set_aside_disks: set_aside_disks(all),
             holes: all.gauge("storage_holes", "Segments that are behind or being repaired"),
             layers: all.gauge("storage_layers", "Layers of all segments"),
             layer_file_bytes: all.gauge("storage_layer_file_bytes", "Size of the layer files"),
@@ -122,4 +124,9 @@ pub fn quarantined(all: &ledgerline_host::Metrics) -> Gauge {
 /// The node's process reads this too, for its answer to `status`.
 pub fn damaged_segments(all: &ledgerline_host::Metrics) -> Gauge {
     all.gauge("storage_damaged_segments", "Segments with a layer that only a peer can replace")
+}
+
+/// As is this.
+pub fn set_aside_disks(all: &ledgerline_host::Metrics) -> Gauge {
+    all.gauge("storage_set_aside_disks", "Former disks whose files may hold what the volume lacks")
 }

@@ -10,16 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::{BadFrames, Host, Inbox, Link, jitter};
-use ledgerline_log::{GroupId, Lsn};
+use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::message::{Answer, Ask, Progress, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::LostCommits;
-use ledgerline_protocol::{History, Layout, NodeId, codec};
+use ledgerline_protocol::{Layout, NodeId, codec};
 use parking_lot::Mutex;
 
-use crate::load::Loaded;
+use crate::holdings::Prefix;
 
 /// The pause between two rounds of questions doubles between these.
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
@@ -29,32 +29,13 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 /// The complete points of the disks that have passed their own checks, which they show by listening.
 type Answers = BTreeMap<NodeId, Vec<Progress>>;
 
-/// What a disk holds and knows to be durable. The default is for one that cannot be read.
-#[derive(Default)]
-pub struct Holdings {
-    history: History,
-    durable: Lsn,
-    /// The last such slice of each group.
-    tails: BTreeMap<GroupId, Lsn>,
-}
-
-impl Holdings {
-    pub fn of(loaded: &Loaded) -> Self {
-        let segments = loaded.segments.iter();
-        let tails =
-            segments.map(|it| (it.group, it.contents.lock().tail.last_upto(loaded.durable)));
-        let history = loaded.own_history.clone();
-        Self { history, durable: loaded.told_durable, tails: tails.collect() }
-    }
-}
-
 /// Returns once each group in which `disk` votes has three other sound voters, and one of them has the
-/// disk's `holdings`. Fails if the volume has gone on without those.
+/// disk's `log`. Fails if the volume has gone on without those.
 pub async fn wait(
     host: &Host,
     store: &dyn meta::Store,
     disk: NodeId,
-    holdings: &Holdings,
+    log: &Prefix,
     reason: &str,
 ) -> Result<(), LostCommits> {
     let answers = Arc::<Mutex<Answers>>::default();
@@ -78,16 +59,14 @@ pub async fn wait(
             let Some(VolumeState { layout, history, .. }) = volume.map(|it| it.value) else {
                 return Ok(());
             };
-            if let Some(lost) =
-                LostCommits::find(disk, holdings.durable, &holdings.history, &history)
-            {
+            if let Some(lost) = LostCommits::find(disk, log.end, &log.history, &history) {
                 return Err(lost);
             }
             // One that is condemned may still answer, but is about to go too.
             for id in registrations.iter().flat_map(|(_, entry)| &entry.value.condemned) {
                 sound.remove(id);
             }
-            let wanted = voters_to_ask(&layout, disk, holdings, &sound);
+            let wanted = voters_to_ask(&layout, disk, log, &sound);
             if wanted.is_empty() {
                 return Ok(());
             }
@@ -111,19 +90,14 @@ pub async fn wait(
 }
 
 /// Those of the groups that cannot yet do without `disk`. It is among them if there are any.
-fn voters_to_ask(
-    layout: &Layout,
-    disk: NodeId,
-    holdings: &Holdings,
-    sound: &Answers,
-) -> BTreeSet<NodeId> {
+fn voters_to_ask(layout: &Layout, disk: NodeId, log: &Prefix, sound: &Answers) -> BTreeSet<NodeId> {
     let mut wanted = BTreeSet::new();
     for (group, seats) in layout.iter() {
         let voters = seats.map(|seat| seat.voter);
         if voters.iter().all(|voter| voter.node != disk) {
             continue;
         }
-        let ours = holdings.tails.get(&group).copied().unwrap_or_default();
+        let ours = log.tails.get(&group).copied().unwrap_or_default();
         let answering = voters.iter().filter_map(|voter| {
             let progress = sound.get(&voter.node)?.iter().find(|it| it.segment == voter.id);
             Some(progress.map_or(Lsn::ZERO, |it| it.complete))

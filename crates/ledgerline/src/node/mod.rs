@@ -54,8 +54,9 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
 struct Controls {
     name: String,
     recent: Recent,
-    /// Set on a storage node.
+    /// These two are set on a storage node.
     damaged_groups: Option<Gauge>,
+    set_aside_disks: Option<Gauge>,
     db: OnceLock<Arc<Db>>,
     stop: Notify,
 }
@@ -69,6 +70,8 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         recent,
         damaged_groups: (node.role == Role::Storage)
             .then(|| ledgerline_storage::damaged_segments(&host.metrics)),
+        set_aside_disks: (node.role == Role::Storage)
+            .then(|| ledgerline_storage::set_aside_disks(&host.metrics)),
         db: OnceLock::new(),
         stop: Notify::new(),
     });
@@ -199,6 +202,7 @@ impl Controls {
                 events: if history { self.recent.events() } else { Vec::new() },
                 db: db.map(|db| db.report(history)),
                 damaged_groups: self.damaged_groups.as_ref().map_or(0, |it| it.get() as usize),
+                set_aside_disks: self.set_aside_disks.as_ref().map_or(0, |it| it.get() as usize),
             })),
             (Call::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
                 Ok(successor) => Answer::HandedTo(successor),

@@ -134,6 +134,11 @@ fn views(
         if let Some(disks) = disks.get(&*view.name) {
             view.describe_storage(disks, records.and_then(|it| it.storage.get(&view.name)));
         }
+        // No trouble: a crash that damages a disk can leave one, and nothing waits for its removal.
+        if let Some(report) = it.report.as_ref().filter(|report| report.set_aside_disks > 0) {
+            view.summary +=
+                &format!(", {} set aside", count(report.set_aside_disks, "former disk"));
+        }
         view
     };
     seen.iter().map(view).collect()
@@ -403,6 +408,7 @@ mod tests {
             events: vec![],
             db: None,
             damaged_groups: 0,
+            set_aside_disks: 0,
         };
         let role = Role::Storage;
         let member = Member { name, role, zone: None, address, sql: None, http: None, data: None };

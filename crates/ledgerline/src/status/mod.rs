@@ -38,6 +38,9 @@ pub struct Report {
     /// On a storage node: groups with a layer that its own parity cannot mend.
     #[serde(default, skip_serializing_if = "ledgerline_protocol::codec::is_default")]
     pub damaged_groups: usize,
+    /// On a storage node: former disks whose files may hold something that the volume lacks.
+    #[serde(default, skip_serializing_if = "ledgerline_protocol::codec::is_default")]
+    pub set_aside_disks: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

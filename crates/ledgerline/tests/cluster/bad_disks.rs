@@ -85,6 +85,21 @@ async fn a_journal_corrupt_in_the_middle_is_not_taken_for_a_torn_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy() {
+    let cluster = Cluster::up(SIX_NODES).await;
+    succeed(cluster.psql().args(["-c", "CREATE TABLE t AS SELECT 1"])).await;
+    cluster.until_healthy().await;
+    cluster.kill(&[VICTIM]).await;
+    let unreadable = [cluster.files(VICTIM, "manifest"), cluster.files(VICTIM, "journal")].concat();
+    unreadable.iter().for_each(|file| std::fs::write(file, "other").unwrap());
+
+    cluster.start(&[VICTIM]).await;
+    until("it says so", async || cluster.run("status").await.find("1 former disk set aside")).await;
+    cluster.until_healthy().await;
+    assert!(unreadable.iter().all(|file| file.exists()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_scrubber_mends_a_bit_that_flips_under_a_running_node() {
     damage_is_repaired_under_a_running_node(&[0], "block was mended").await;
 }

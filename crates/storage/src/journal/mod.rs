@@ -6,6 +6,7 @@
 
 mod frame;
 mod replay;
+mod salvage;
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,6 +17,7 @@ use frame::{HEADER_BYTES, Header};
 use ledgerline_host::File;
 use ledgerline_log::Lsn;
 pub use replay::{Replayed, replay};
+pub use salvage::salvage;
 use serde::{Deserialize, Serialize};
 
 use crate::files::synced;

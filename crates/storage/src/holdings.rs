@@ -1,0 +1,118 @@
+//! How far a condemned disk's log goes, by whatever parts of it are whole (R9).
+//!
+//! The orders, the manifest and each frame of the journal have checksums of their own. So each part
+//! that can be read is true, whatever has become of the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_host::Disk;
+use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::{History, SegmentId};
+
+use crate::files::{Identity, LoadError, Manifest, read_small};
+use crate::journal;
+use crate::orders::Orders;
+
+/// Some of a disk's log, from the beginning. The default is none of it.
+#[derive(Default)]
+pub struct Prefix {
+    /// The disk's own.
+    pub history: History,
+    pub end: Lsn,
+    /// The last slice of each group.
+    pub tails: BTreeMap<GroupId, Lsn>,
+}
+
+pub struct Holdings {
+    /// What the disk knows to be durable.
+    pub durable: Prefix,
+    /// With the batches after that. A client may have been told of them before the disk was.
+    pub all: Prefix,
+    /// The manifest or the journal says how far the layers go.
+    pub bounds_layers: bool,
+    /// Nothing that could be read later has been overlooked, and the history covers every slice. An
+    /// epoch's number alone may have been used twice (R13).
+    pub is_certain: bool,
+}
+
+/// One segment's slices, which may be found in any order.
+#[derive(Default)]
+struct Slices {
+    last_durable: Lsn,
+    above: BTreeSet<Lsn>,
+}
+
+impl Slices {
+    fn settle(&mut self, durable: Lsn) {
+        while let Some(&first) = self.above.first().filter(|&&first| first <= durable) {
+            self.last_durable = self.last_durable.max(first);
+            self.above.pop_first();
+        }
+    }
+}
+
+impl Holdings {
+    pub async fn read(disk: &dyn Disk, identity: &Identity, volume: Option<&VolumeState>) -> Self {
+        let mut has_failed = false;
+        let mut note = |error| has_failed |= !matches!(error, LoadError::Damaged(_));
+        let mut orders = Orders::default();
+        for turn in 0..2 {
+            match read_small::<Orders>(disk, &identity.orders_file(turn)).await {
+                Ok(read) if read.generation >= orders.generation => orders = read,
+                Ok(_) => {}
+                Err(error) => note(error),
+            }
+        }
+        let manifest = read_small::<Manifest>(disk, &identity.manifest_file()).await;
+        let manifest = manifest.map_err(&mut note).ok();
+        let history = orders.history;
+        let mut told = history.last_cut().max(manifest.as_ref().map_or(Lsn::ZERO, |it| it.durable));
+
+        let mut segments = BTreeMap::<SegmentId, Slices>::new();
+        for (segment, layers) in manifest.iter().flat_map(|it| &it.segments) {
+            let upto = layers.iter().map(|layer| layer.info.upto).max();
+            segments.entry(*segment).or_default().last_durable = upto.unwrap_or_default();
+        }
+        let (name, mut highest) = (identity.journal_file(), Lsn::ZERO);
+        let visit = |segment, lsn: Lsn, durable: Lsn| {
+            if history.is_annulled(lsn) {
+                return;
+            }
+            highest = highest.max(lsn);
+            if volume.is_none_or(|volume| !volume.history.is_annulled(lsn)) {
+                let slices = segments.entry(segment).or_default();
+                slices.above.insert(lsn);
+                slices.settle(durable);
+            }
+        };
+        let journaled = match disk.open(&name).await {
+            Ok(file) => journal::salvage(&*file, identity.id, identity.journal_block, visit).await,
+            Err(error) => Err(error),
+        };
+        let journaled = journaled.map_err(|error| note(LoadError::of_file(&name, error)));
+        let journaled = journaled.ok().flatten();
+        told = told.max(journaled.unwrap_or_default());
+        let end = told.max(highest);
+
+        let groups: Vec<(SegmentId, GroupId)> = match &orders.assignment {
+            Some(assign) => assign.segments.iter().map(|it| (it.segment, it.group)).collect(),
+            None => (volume.iter().flat_map(|volume| volume.layout.iter()))
+                .flat_map(|(group, seats)| seats.map(|seat| (seat.voter.id, group)))
+                .collect(),
+        };
+        let mut durable = Prefix { history: history.clone(), end: told, tails: BTreeMap::new() };
+        let mut all = Prefix { history, end, tails: BTreeMap::new() };
+        for (segment, group) in groups {
+            let Some(slices) = segments.get_mut(&segment) else { continue };
+            slices.settle(told.max(volume.map_or(Lsn::ZERO, |it| it.history.last_cut())));
+            durable.tails.insert(group, slices.last_durable);
+            let last = slices.above.last().copied().unwrap_or_default();
+            all.tails.insert(group, last.max(slices.last_durable));
+        }
+        let bounds_layers = !has_failed && (manifest.is_some() || journaled.is_some());
+        let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
+        let is_certain = bounds_layers && end.epoch() <= known_epoch;
+        Self { durable, all, bounds_layers, is_certain }
+    }
+}
