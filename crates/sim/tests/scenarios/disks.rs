@@ -4,13 +4,14 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
+use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Load;
 use ledgerline_sim::rebuilding::lost_node;
-use ledgerline_simhost::{DiskConditions, FailedSync};
+use ledgerline_simhost::{DiskConditions, DiskImage, FailedSync};
 use ledgerline_volume::admin::{self, Grounds};
 use ledgerline_volume::status::Reason;
 
@@ -474,59 +475,148 @@ fn a_condemned_disk_is_kept_while_no_other_copy_has_its_commits() {
     }
 }
 
-/// W220. The disk synced the commit, and stopped before it had written down that this was durable.
+/// The disk synced the commit, and stopped before it had written down that this was durable. An
+/// ordinary failover leaves the same, so there is no alarm, and the node is repaired.
 #[test]
-#[should_panic(expected = "the only copy of a commit was given up")]
 fn a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable() {
-    return_the_only_copy(Duration::ZERO, |_| {});
+    play(six_nodes, async |stage| {
+        let (disk, newest, commit) = return_the_only_copy(stage, Duration::ZERO, |_| {}).await;
+        let (right, former) = (stage.named("a1"), format!("{:016x}-identity", disk.0));
+        for _ in 0..2 {
+            stage.heal_and_audit().await;
+            stage.wait(20 * SECOND).await;
+            let image = right.drive().image();
+            for name in newest.names() {
+                let kept = image.read(if name == "identity" { &former } else { name });
+                assert!(kept == newest.read(name), "the only copy of a commit was given up");
+            }
+            right.power_off();
+        }
+        assert_eq!(stage.gauge("storage_set_aside_disks"), 2, "each process says so");
+
+        // As the runbook has it.
+        let elsewhere = stage.add(Kind::Storage, 0);
+        elsewhere.kill();
+        elsewhere.drive().restore(&right.drive().image());
+        let folder = elsewhere.start().disk();
+        folder.rename(&former, "identity").await.unwrap();
+        let kept = ledgerline_storage::inspect(&*folder, true).await.unwrap();
+        assert!(kept.id == disk && kept.segments.iter().all(|it| it.complete == commit));
+    });
 }
 
-/// W220. The journal and the pages are whole.
 #[test]
-#[should_panic(expected = "the only copy of a commit was given up")]
+fn only_the_layers_of_a_disk_that_is_set_aside_make_room() {
+    play(six_nodes, async |stage| {
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        let (disk, newest, _) = return_the_only_copy(stage, Duration::ZERO, |_| {}).await;
+        let (right, prefix) = (stage.named("a1"), format!("{:016x}-", disk.0));
+        let has = |kind: &str| {
+            right.drive().files().iter().any(|it| it.0.starts_with(&format!("{prefix}{kind}")))
+        };
+        assert!(has("layers"));
+        right.drive().change_conditions(|disk| disk.full = true);
+        stage.until("the layers are removed", || !has("layers") && !has("parity")).await;
+        right.drive().change_conditions(|disk| disk.full = false);
+        stage.heal_and_audit().await;
+        let journal = format!("{prefix}journal");
+        assert!(right.drive().image().read(&journal) == newest.read(&journal));
+
+        let folder = right.process().unwrap().disk();
+        for (name, _) in right.drive().files().iter().filter(|it| it.0.starts_with(&prefix)) {
+            folder.remove(name).await.unwrap();
+        }
+        stage.until("no disk is set aside", || stage.gauge("storage_set_aside_disks") == 0).await;
+    });
+}
+
+/// Flips a bit near the start of each file with `kind` in its name.
+fn damage(node: &Node, kind: &str) {
+    for (name, _) in node.drive().files().iter().filter(|it| it.0.contains(kind)) {
+        node.drive().flip_bit(name, 8, 0);
+    }
+}
+
+#[test]
 fn a_damaged_disk_is_kept_while_no_other_copy_has_its_commits() {
-    return_the_only_copy(3 * SECOND, |node| node.drive().flip_bit("identity", 8, 0));
+    for kind in ["identity", "manifest", "orders", "journal"] {
+        reports_the_only_copy(|node| damage(node, kind));
+    }
+}
+
+#[test]
+fn a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_all() {
+    let cases: [(&[&str], _); _] = [
+        (&["identity"], false),
+        (&["manifest"], false),
+        (&["identity", "journal"], false),
+        (&["orders"], true),
+    ];
+    for (kinds, is_kept) in cases {
+        play(six_nodes, async |stage| {
+            let node = stage.named("a1");
+            let old = format!("{:016x}", stage.disk_of(&node).0);
+            stage.commit_many(50).await;
+            stage.wait(15 * SECOND).await;
+            node.power_off();
+            kinds.iter().for_each(|kind| damage(&node, kind));
+            stage.heal_and_audit().await;
+            stage.wait(10 * SECOND).await;
+            assert_eq!(node.drive().files().iter().any(|it| it.0.starts_with(&old)), is_kept);
+            assert_eq!(stage.gauge("storage_set_aside_disks"), i64::from(is_kept));
+        });
+    }
 }
 
 #[test]
 fn a_disk_is_kept_for_its_commits_after_recovery_has_counted_on_an_old_copy_of_it() {
-    return_the_only_copy(3 * SECOND, |_| {});
+    reports_the_only_copy(|_| {});
 }
 
-/// The volume opens on old copies of the metadata and of all four disks that had a commit. One right
-/// disk then returns. It ran for `lived` after that commit.
-fn return_the_only_copy(lived: Duration, harm: fn(&Node)) {
+fn reports_the_only_copy(harm: impl Fn(&Node)) {
     play(six_nodes, async |stage| {
-        let (right, unaware) = (stage.named("a1"), stage.nodes("c1 c2"));
-        let (old, disk) = (stage.nodes("a1 a2 b1 b2 meta"), stage.disk_of(&right));
-        let kept = stage.commit().await;
-        stage.wait(2 * SECOND).await;
-        stage.power_off(&unaware);
-        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
-        stage.commit().await;
-        stage.wait(lived).await;
-
-        stage.power_off(&stage.all());
-        let newest = right.drive().image();
-        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
-        stage.referee().forget_metadata();
-        stage.referee().lose_commits_after(kept);
-        stage.restart(&stage.all());
-        stage.await_writer().await;
-        stage.commit().await;
-        stage.wait(3 * SECOND).await;
-
-        right.power_off();
-        right.drive().restore(&newest);
-        harm(&right);
-        stage.restart(std::slice::from_ref(&right));
-        stage.wait(20 * SECOND).await;
+        let (disk, ..) = return_the_only_copy(stage, 3 * SECOND, &harm).await;
         let key = format!("{STORAGE_PREFIX}a1");
         let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
         let entry = entry.unwrap().unwrap().value;
         assert_eq!(entry.id, disk, "the only copy of a commit was given up");
         assert!(entry.lost_commits.is_some());
     });
+}
+
+/// The volume opens on old copies of the metadata and of all four disks that had a commit. The right
+/// disk of a1 then returns. It ran for `lived` after that commit. Gives its id, its files and the commit.
+async fn return_the_only_copy(
+    stage: &Stage,
+    lived: Duration,
+    harm: impl Fn(&Node),
+) -> (NodeId, DiskImage, Lsn) {
+    let (right, unaware) = (stage.named("a1"), stage.nodes("c1 c2"));
+    let (old, disk) = (stage.nodes("a1 a2 b1 b2 meta"), stage.disk_of(&right));
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    stage.power_off(&unaware);
+    let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+    let lost = stage.commit().await;
+    stage.wait(lived).await;
+
+    stage.power_off(&stage.all());
+    let newest = right.drive().image();
+    old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().forget_metadata();
+    stage.referee().lose_commits_after(kept);
+    stage.restart(&stage.all());
+    stage.await_writer().await;
+    stage.commit().await;
+    stage.wait(3 * SECOND).await;
+
+    right.power_off();
+    right.drive().restore(&newest);
+    harm(&right);
+    stage.restart(std::slice::from_ref(&right));
+    stage.wait(20 * SECOND).await;
+    (disk, newest, lost)
 }
 
 /// Recovery has three copies, and the fourth can only be made on the condemned disk's node.
