@@ -63,4 +63,4 @@ kills a disk is an ordinary fault, so *k* stays 2.
 - **Three old disks on rebooted machines,** as above. Four cannot be noticed by any rule, except by local marks.
 - **Two old disks, if one fits its local mark.** That takes a stay on another machine that old metadata forgets, or a virtual machine that is put back with its memory. One such
   disk is allowed for, as disks that are cleared only by their marks need four replies ([W150](bugs/W150-one-old-disk-that-fits-its-local-mark.md)).
-- **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), when every other copy of the later commits is gone too.
+- **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), with one old disk that fits its local mark, when every other copy of the later commits is gone too.

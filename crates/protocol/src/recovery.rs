@@ -426,7 +426,8 @@ fn repliers<'a>(
     let is_settled = roster.is_settled_by_seal(voters.filter(|node| !reports.contains_key(node)));
     replies.map(move |(&node, report)| {
         match roster.trust(node, report.boot.number, report.continuity) {
-            Trust::Restarted | Trust::Doubtful if is_settled => (node, Trust::Whole),
+            // The seal may be from an old copy of the metadata, so the machine must speak for the disk too.
+            Trust::Restarted if is_settled => (node, Trust::Whole),
             trust => (node, trust),
         }
     })

@@ -2,7 +2,7 @@
 //!
 //! Recorded marks are usually a little behind the acknowledgments, which is why a restarted disk is
 //! doubtful. A writer that cannot commit anyway can promise that they are not. If it and the three
-//! disks then restart, recovery need not wait for a fourth copy that is gone.
+//! nodes' processes then restart, recovery need not wait for a fourth copy that is gone.
 
 use std::time::Duration;
 
