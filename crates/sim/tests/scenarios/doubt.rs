@@ -4,6 +4,7 @@ use ledgerline_log::Lsn;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::status::Reason;
 
+use crate::namesakes::copy_of;
 use crate::stage::{MILLISECOND, SECOND, Stage, play, six_nodes};
 
 /// A kill leaves the machine's local mark, and a power cut does not.
@@ -216,8 +217,8 @@ async fn stall(stage: &Stage) -> Vec<Node> {
     lost
 }
 
-#[test]
-fn a_power_cut_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
+/// Three disks are lost, which stops commits. Some seconds later everything else stops too.
+fn stop_during_a_sealed_stall(stop: Stop, is_vouched_for: bool) {
     for is_idle in [true, false] {
         play(six_nodes, async |stage| {
             let acknowledged = stage.commit().await;
@@ -228,14 +229,35 @@ fn a_power_cut_needs_no_operator_when_three_lost_disks_had_stopped_commits_befor
             let lost = stall(stage).await;
             stage.wipe(&lost);
             // The seal outlasts a recovery that does not end.
-            stage.power_off(&stage.all());
+            stage.all().iter().for_each(stop);
             stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|it| !lost.contains(it))));
             stage.always("there is no writer", 8 * SECOND, || stage.writer().is_none()).await;
-            stage.power_off(&stage.all());
+            stage.all().iter().for_each(stop);
+            if is_vouched_for {
+                stage.restart(&stage.all());
+                stage.vouch(&stage.nodes("a1 a2 b2")).await;
+            }
             stage.heal_and_audit().await;
             assert!(stage.last_cut() >= acknowledged && !stage.recorded().unwrap().sealed);
         });
     }
+}
+
+#[test]
+fn a_restart_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
+    stop_during_a_sealed_stall(KILL, false);
+}
+
+#[test]
+fn a_power_cut_during_a_sealed_stall_loses_nothing_on_an_operators_word() {
+    stop_during_a_sealed_stall(POWER_CUT, true);
+}
+
+/// A known limit: recovery hears just what it would if the seal and one disk were old copies.
+#[test]
+#[should_panic(expected = "never happened: every node serves")]
+fn a_power_cut_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
+    stop_during_a_sealed_stall(POWER_CUT, false);
 }
 
 #[test]
@@ -289,9 +311,7 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_old_disks() {
     });
 }
 
-/// A known limit: recovery hears just what it would after a power cut during the sealed stall.
 #[test]
-#[should_panic(expected = "the volume opens without an acknowledged commit")]
 fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_rest_are_lost() {
     play(six_nodes, async |stage| {
         stage.commit().await;
@@ -308,6 +328,32 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_res
         // The assertion below is to speak first.
         stage.referee().lose_commits_after(Lsn(acknowledged.0 - 1));
         stage.restart(&stage.all());
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without an acknowledged commit");
+    });
+}
+
+/// A known limit: recovery hears just what it would if every process had been killed during the stall.
+#[test]
+#[should_panic(expected = "the volume opens without an acknowledged commit")]
+fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_a_disk_that_a_clone_has_stood_in_for() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let lost = stall(stage).await;
+        let (original, meta) = (stage.named("a1"), stage.named("meta"));
+        let old_metadata = meta.drive().image();
+        stage.nodes("a1 a2 b2").iter().for_each(KILL);
+        let clone = copy_of(stage, &original);
+        stage.boot(&clone);
+        stage.restart(&lost);
+        let acknowledged = stage.commit().await;
+        stage.all().iter().for_each(KILL);
+        stage.wipe(&lost);
+        meta.drive().restore(&old_metadata);
+        stage.referee().forget_metadata();
+        // The assertion below is to speak first.
+        stage.referee().lose_commits_after(Lsn(acknowledged.0 - 1));
+        stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|node| *node != clone)));
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without an acknowledged commit");
     });

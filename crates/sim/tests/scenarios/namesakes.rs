@@ -6,7 +6,7 @@ use ledgerline_sim::cluster::{Kind, Node};
 use crate::stage::{SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 
 /// Another machine, with what `original` has now. It is not started.
-fn copy_of(stage: &Stage, original: &Node) -> Node {
+pub fn copy_of(stage: &Stage, original: &Node) -> Node {
     let copy = stage.add(original.kind(), original.zone());
     copy.kill();
     copy.impersonate(original);
