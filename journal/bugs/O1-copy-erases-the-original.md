@@ -35,22 +35,37 @@ The original may be paused or cut off just then, which looks like a dead machine
 
 `rebuild-metadata` takes addresses from the configuration. A node that is not listed there has none until it registers.
 
-One case remains. If the original is silent to both the copy and the writer, the copy takes its place. Moving a disk to
-another machine is copying it and never starting the original again, so until the original speaks, every running process
-sees the same in both cases. Whatever refuses the one refuses the other: only an operator's word on each change of address
-could decide, and then no node could come back by itself at a new one. No commit is lost while the copy's disks are kept. An
-original that restarts gives its disk up only once three other copies answer. The operations guide says how to go back, and
+**A copy of the files needs an operator's word.** If the original is silent to both the copy and the writer, nothing that runs can tell a copy from a move.
+But the file system can. A node writes its folder's fingerprint, the time of its birth or else its inode's number, into the file `origin`. With another
+fingerprint *and* another address it stops, and changes nothing, until that file is removed. A new address alone, or a restore in place, needs no one.
+A cluster whose embedded store is one of its own nodes is exempt, as its copy has a store of its own.
+
+## What remains, and what was tried
+A clone of the whole device has the fingerprint too. Take two histories. In the first a machine dies, and its device is plugged into another, which has a new address.
+In the second the device is cloned to that machine, and the original stays switched off. Every byte that a running process can read is the same.
+So a rule that refuses the clone also refuses the first, in which nothing was copied or put back.
+
+We built that rule too: any new address needs the word. Both runs, of the simulator's scenarios:
+
+| | A new address needs the word | A new address and a new folder need it |
+|---|---|---|
+| A copy of the files, with the original off | Refused | Refused |
+| A clone, with the original off | Refused | **Takes its place** |
+| A stopped cluster starts at new addresses | **Waits for an operator** | Opens |
+| Random seeds, in which nodes come back at new addresses | **Fail** | Pass |
+
+A machine that gets a new address is an ordinary event, so that rule was undone. Having a moved disk join as a new one was not built, as it cures
+nothing: repair gives the newcomer the silent original's seats, as it does any empty disk of that name, and later commits go to it just the same.
+
+No commit is lost while the clone's disks are kept. Each later commit is on four disks that passed their checks. If most of those are the clone's, the originals
+are below their marks: they do not vote, keep their files, and recovery waits (`originals_keep_their_files_when_copies_have_replaced_them_all`). A commit is lost only
+when an operator discards more than three disks of a group, which P1 does not cover. The operations guide says how to go back, and
 `a_copy_does_not_take_the_place_of_an_original_that_is_switched_off` is expected to fail.
 
-Telling a copy by its files' inode numbers was considered too. It would stop a folder that is moved to another machine or restored there
-from a backup, and miss a cloned volume or machine, which is the usual copy. Nor is it the system that loses anything here. Each later commit
-is on four disks that passed their checks. If most of those are the copy's, the originals are below their marks: they do not vote, keep their
-files, and recovery waits for the copy's disks (`originals_keep_their_files_when_copies_have_replaced_them_all`). A commit is lost only when an
-operator discards more than three disks of a group, which P1 does not cover.
-
-Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
+A folder has no `origin` until this build has started in it. Two machines that use the same addresses, such as loopback, and one etcd prefix are not told apart.
 
 ## Cost
+Moving a node by copying its files takes one more step, and its folder has one more small file.
 A node whose old address drops packets starts three seconds later, for each such address. The writer follows a move up to a second later, and a recovery that needs a node which has just moved takes a second more. A disk's
 identity has a new field, written only after such a disk has started afresh, which lets the node remove its old files. Database
 nodes have one more question and answer, which older builds drop. A copy with the original's keys no longer starts beside
@@ -60,3 +75,4 @@ it, even with a store of its own; the operations guide says how to make one that
 `crates/sim/tests/scenarios/namesakes.rs`; `rebuilt_metadata_leads_nobody_to_the_addresses_on_the_disks` in `recovery.rs` beside it;
 and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` and
 `a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving` in the protocol's rules.
+`a_copied_data_folder_starts_at_a_new_address_only_on_an_operators_word`, in `crates/ledgerline/tests/cluster/slips.rs`, uses a real file system.

@@ -28,6 +28,9 @@ pub trait Disk: Send + Sync {
     /// Makes all earlier creations, renames and removals durable.
     fn sync_names(&self) -> BoxFuture<'_, io::Result<()>>;
     fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>>;
+    /// Tells this folder from a copy of its files. It outlasts a rename, a reboot and a mount on another
+    /// machine, but a clone of the whole device has it too. `None` if the file system cannot say.
+    fn fingerprint(&self) -> Option<u64>;
     /// This folder's memo of that name. An error says why the machine cannot keep one.
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
 }

@@ -45,7 +45,9 @@ fn main() -> ExitCode {
             logging::before_last_words();
             eprintln!("error: {error:#}");
             match error.downcast_ref() {
-                Some(StartError::Namesake { .. }) => ledgerline_host::EXIT_FOR_GOOD.into(),
+                Some(StartError::Namesake { .. } | StartError::Copied { .. }) => {
+                    ledgerline_host::EXIT_FOR_GOOD.into()
+                }
                 _ => ExitCode::FAILURE,
             }
         }

@@ -18,11 +18,13 @@ use tokio::sync::oneshot;
 
 use crate::background::{flush, merge, predecessors, registration, room, scrub};
 use crate::door::Door;
-use crate::files::{self, IDENTITY, Identity, LoadError, Manifest, read_small, replace_small};
+use crate::files::{
+    self, IDENTITY, Identity, LoadError, Manifest, ORIGIN, read_small, replace_small,
+};
 use crate::holdings::{Holdings, Prefix};
 use crate::load::{Loaded, load};
 use crate::local_mark::{Beginning, Keeper};
-use crate::namesake::Whereabouts;
+use crate::namesake::{self, Whereabouts};
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
 use crate::peer::{copy, donor};
@@ -45,6 +47,12 @@ pub enum StartError {
          cluster\" in the operations guide"
     )]
     Namesake { name: String, address: String },
+    #[error(
+        "the data folder is a copy, and {name} last ran at {address}; if it has moved here for \
+         good, remove the file `{ORIGIN}` from the folder, and otherwise see \"Copying a cluster\" \
+         in the operations guide"
+    )]
+    Copied { name: String, address: String },
     #[error("the volume has no zone {zone}; its zones are {zones}")]
     OtherZone { zone: String, zones: String },
     #[error("{0}; see OldMetadata in the runbook")]
@@ -145,6 +153,9 @@ impl Process {
         known.refuse_namesake(host, cluster, identity.is_none()).await?;
         let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
         if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
+            if !config.is_store_copied_along {
+                known.refuse_copy(&**disk, id).await?;
+            }
             self.moved.get_or_init(|| id);
         }
 
@@ -222,6 +233,7 @@ impl Process {
             // What an error leaves is set aside.
             files::remove_all(&**disk, former.id).await.ok();
         }
+        namesake::note_origin(host, &**disk).await;
         let found = loaded.orders.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
         let last_admitted = loaded.orders.admitted.number;

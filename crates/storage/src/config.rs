@@ -15,6 +15,9 @@ pub struct Config {
     pub advertise: String,
     /// Only recorded in the registration.
     pub http_address: Option<String>,
+    /// A copy of the cluster has a copy of the metadata store too, and so cannot take the original's
+    /// place (R16).
+    pub is_store_copied_along: bool,
     pub limits: Limits,
 }
 

@@ -19,6 +19,9 @@ use crate::layer::{LayerInfo, StripeShape};
 /// else. It covers the log records and pages inside them (`docs/formats.md`).
 pub const DISK_VERSION: u8 = 5;
 pub const IDENTITY: &str = "identity";
+/// The fingerprint of the folder that the node last started in. Removing it is an operator's word
+/// that the folder has moved (R16).
+pub const ORIGIN: &str = "origin";
 /// Ends the name of a small file until it has been synced.
 const DRAFT_SUFFIX: &str = ".new";
 /// Bounds what a damaged small file can make us allocate.

@@ -2,16 +2,18 @@
 //!
 //! A node that starts at another address than its name last had has either moved, or is a copy of a
 //! node that still runs there. It asks. Silence proves nothing, as the original may be paused or cut
-//! off, so a disk that has moved also never passes a verdict on its id.
+//! off, so a disk that has moved also never passes a verdict on its id. And if its files are not in
+//! the folder that they were last used in, the original may still exist, so an operator must decide.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_host::Host;
+use ledgerline_host::{Disk, Host};
 use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::{NodeId, codec};
 
+use crate::files::{LoadError, ORIGIN, read_small, replace_small};
 use crate::{Config, StartError};
 
 /// A node that has not heard the writer for this long is cut off, and may be replaced.
@@ -43,6 +45,21 @@ impl Whereabouts {
         self.elsewhere.iter().any(|(id, _)| *id == disk)
     }
 
+    pub async fn refuse_copy(&self, folder: &dyn Disk, disk: NodeId) -> Result<(), StartError> {
+        // A rebuild leaves a node without an address if its configuration has none.
+        let last = self.elsewhere.iter().find(|(id, address)| *id == disk && !address.is_empty());
+        let (Some((_, address)), Some(fingerprint)) = (last, folder.fingerprint()) else {
+            return Ok(());
+        };
+        match read_small::<u64>(folder, ORIGIN).await {
+            Ok(origin) if origin != fingerprint => {
+                Err(StartError::Copied { name: self.name.clone(), address: address.clone() })
+            }
+            Ok(_) | Err(LoadError::Damaged(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// An empty disk may replace a node that runs on, but is cut off from the writer.
     pub async fn refuse_namesake(
         &self,
@@ -63,6 +80,16 @@ impl Whereabouts {
             }
         }
         Ok(())
+    }
+}
+
+/// Makes this folder the original. A full disk is no reason not to start, and the next start tries again.
+pub async fn note_origin(host: &Host, folder: &dyn Disk) {
+    if let Some(fingerprint) = folder.fingerprint()
+        && read_small::<u64>(folder, ORIGIN).await.ok() != Some(fingerprint)
+        && let Err(error) = replace_small(host, folder, ORIGIN, &fingerprint).await
+    {
+        tracing::warn!("a copy of the data folder may be taken for a move: {error}");
     }
 }
 

@@ -168,6 +168,14 @@ impl Disk for Folder {
         })
     }
 
+    fn fingerprint(&self) -> Option<u64> {
+        let folder = self.handle.metadata().ok()?;
+        // No tool can set a time of birth. Inode numbers are the second choice, as they repeat.
+        let born =
+            folder.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        Some(born.filter(|it| !it.is_zero()).map_or(folder.ino(), |it| it.as_nanos() as u64))
+    }
+
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         self.for_change()?;
         Ok(Box::new(memo::open(&self.path, name)?))

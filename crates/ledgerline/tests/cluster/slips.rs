@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use tokio::process::Command;
 
-use crate::harness::{Cluster, Status, complaint, http, ledgerline, query, run, succeed, until};
+use crate::harness::{
+    Cluster, Status, Store, complaint, http, ledgerline, query, run, succeed, until,
+};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 0 --groups 8";
 
@@ -166,4 +168,23 @@ async fn up_makes_new_keys_but_no_new_password_for_a_volume_that_exists() {
     std::fs::rename(kept.join("password"), secrets.join("password")).unwrap();
     cluster.run("up --detach").await;
     assert_eq!(query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap(), "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copied_data_folder_starts_at_a_new_address_only_on_an_operators_word() {
+    let cluster = Cluster::up_on(Store::Etcd, SMALL).await;
+    let (status, [copied, moved]) = (cluster.until_healthy().await, ["store-a1", "store-a2"]);
+    cluster.kill(&[copied, moved]).await;
+    cluster.back_up(copied).await;
+    cluster.restore(copied);
+    for (name, other) in [(copied, moved), (moved, copied)] {
+        edit_file(&cluster, name, &status.node(name).address, &status.node(other).address);
+    }
+
+    run(&mut cluster.command(&format!("start {copied}"))).await;
+    until("it refuses", async || cluster.log(copied).find("remove the file `origin`")).await;
+    cluster.until_gone(copied).await;
+    std::fs::remove_file(cluster.data(copied).join("origin")).unwrap();
+    cluster.start(&[copied, moved]).await;
+    cluster.until_healthy().await;
 }

@@ -236,7 +236,58 @@ fn originals_keep_their_files_when_copies_have_replaced_them_all() {
     });
 }
 
-/// A known limit: to all that is running, this is a move, and after a move the cluster must go on.
+/// Has `node` start on a file system that gives its folder this fingerprint.
+fn start_in_folder(stage: &Stage, node: &Node, fingerprint: u64) {
+    node.drive().change_conditions(|disk| disk.fingerprint = Some(fingerprint));
+    stage.boot(node);
+}
+
+#[test]
+fn a_copy_of_the_files_takes_the_place_of_a_silent_original_only_on_an_operators_word() {
+    play(six_nodes, async |stage| {
+        let original = stage.named("a1");
+        start_in_folder(stage, &original, 1);
+        stage.longest_commit(2 * SECOND).await;
+        original.power_off();
+        let copy = copy_of(stage, &original);
+        let files = copy.drive().files();
+        start_in_folder(stage, &copy, 2);
+        stage.longest_commit(5 * SECOND).await;
+        assert!(!is_seated(stage, &copy), "a copy has taken the original's place");
+        assert!(copy.halted().unwrap().contains("remove the file `origin`"));
+        assert_eq!(copy.drive().files(), files);
+
+        copy.start().disk().remove("origin").await.unwrap();
+        stage.boot(&copy);
+        stage.until("the copy is followed", || is_seated(stage, &copy)).await;
+
+        // The word was for one move.
+        copy.power_off();
+        let second = copy_of(stage, &copy);
+        second.impersonate(&original);
+        start_in_folder(stage, &second, 3);
+        stage.until("the second copy stops", || second.halted().is_some()).await;
+    });
+}
+
+#[test]
+fn a_new_address_alone_or_a_new_folder_alone_needs_no_operator() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        for (fingerprint, is_elsewhere) in [(1, false), (1, true), (2, false), (2, true)] {
+            node.power_off();
+            if is_elsewhere {
+                node.change_address();
+            }
+            start_in_folder(stage, &node, fingerprint);
+            stage.longest_commit(5 * SECOND).await;
+            assert!(node.is_running() && is_seated(stage, &node));
+        }
+    });
+}
+
+/// A known limit: a clone of the whole device is just what a device is that has been plugged into
+/// another machine, and after that the cluster must go on.
 #[test]
 #[should_panic(expected = "a copy has taken the original's place")]
 fn a_copy_does_not_take_the_place_of_an_original_that_is_switched_off() {

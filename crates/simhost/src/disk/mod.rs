@@ -28,6 +28,8 @@ pub struct DiskConditions {
     pub copy_on_write: bool,
     /// While this is set, every sync of a file fails.
     pub failed_sync: Option<FailedSync>,
+    /// The folder's. Two drives with the same one are clones of one device.
+    pub fingerprint: Option<u64>,
 }
 
 /// What reads see after a failed sync. Either way only part of the writes reached the disk, and a
@@ -49,6 +51,7 @@ impl Default for DiskConditions {
             capacity: None,
             copy_on_write: false,
             failed_sync: None,
+            fingerprint: None,
         }
     }
 }

@@ -127,6 +127,10 @@ impl Disk for Mount {
         self.call(|state| Ok(state.free_bytes()))
     }
 
+    fn fingerprint(&self) -> Option<u64> {
+        self.drive.state.lock().conditions.fingerprint
+    }
+
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         Ok(Box::new(NamedMemo { mount: self.clone(), name: name.to_owned() }))
     }

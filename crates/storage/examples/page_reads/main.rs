@@ -113,6 +113,7 @@ async fn main() {
         listen: address.clone(),
         advertise: address,
         http_address: None,
+        is_store_copied_along: false,
         limits: options.limits(),
     };
     let (disk, began) = (folder("node"), Instant::now());
