@@ -26,3 +26,7 @@ After the loss of a zone and a node, empty groups get their fourth copy only onc
 ## What remains
 After a slow restart the real disks still need that operator, so V15 stays among the [known issues](../../README.md#known-issues).
 `a_fleet_that_was_slowly_restarted_on_empty_folders_opens_again_on_its_disks` shows it, and is expected to fail.
+
+Holding back the seats of *every* group while another is short would not end the need for an operator. The first two nodes restart while every group still has four
+voters, which is just the ordinary replacement of two disks, so their seats in small groups move. The real disks then give those groups four replies, each from a disk that
+restarted unseen, where five are needed. It would turn the rebuild into a `vouch`, and in return keep groups short of voters after any loss of a zone and a node. It was not built.

@@ -33,6 +33,20 @@ one of them has been replaced. Take two worlds. In the first, commit 10 is never
 commit 10 is on zones a and b, the same machines are lost, and a1 is put back with its memory to just after commit 9. The metadata, zone c and
 every byte of a1 are the same in both. P1 requires the first to open by itself, so the second opens too, without commit 10.
 
+That holds for any rule, and not only for ours. Let zone c be cut off, in both worlds, from just after commit 9 until the machines are lost, and let a1 be suspended for that
+same time in the first. Let commit 10 fall between two writes to the metadata store, which no commit waits for. Every process that then runs has had the same inputs in both
+worlds, so it does the same. Each further witness that we could think of is among those inputs:
+
+| Witness | Why it says the same |
+|---|---|
+| Peers that remember a1's position | Those that heard it after commit 9 are lost. Had a commit to wait for a fifth node, it would stop without a zone. |
+| A replica, or the client | The replicas that saw commit 10 are lost or cut off, and recovery cannot wait for clients. |
+| a1's clock, and its broken connections | A suspended machine wakes to the same, whether its clock stood still or was stepped. P6 lets a pause cost only time. |
+| A counter in a1's memory, on another disk of a1, or in its virtual TPM | It is in the snapshot. |
+
+The argument fails only if a1 can read something that the snapshot does not restore, such as a hypervisor's generation id. That exists only on some platforms,
+and cannot be tested without one, so it has not been built.
+
 Asking for four of the *old* voters would close it, and would make every loss of a zone and a node wait for an operator. Otherwise each commit
 would have to be written to a place that cannot be put back, or the hypervisor would have to tell the guest. A commit that a replier, the metadata or the
 claimant knows to be durable is not lost even here.

@@ -15,6 +15,14 @@ marks are for. A seal or `vouch` clears them.
 Two old disks, of which one or both fit their marks, can still lose a commit, as any two could before. Every machine that answers, and the metadata, then holds just what it would if all processes
 had been killed while a zone was away. The machine that the disk stayed on cannot tell the first one, whose process is not running. To wait in the one case is to need an operator in the other.
 
+In full: in both histories zone c is cut off, and the processes of a1 and a2 are then killed. In the first, nothing more is committed, and zone b, the writer and the
+store's process are killed too. In the second, clones of a1 and a2 run on other machines and commit with zone b, and are switched off with it; the metadata is put back to
+before they started. Zone a's folders and memory, zone c and the metadata have then had the same inputs. The first history has only kills, so it must open, and so the second does.
+
+The folder's fingerprint ([O1](O1-copy-erases-the-original.md)) makes a stay elsewhere need a clone or an operator's word, but the first machine's folder is untouched, so it shows nothing
+there. Asking for a fifth reply whenever the store has restarted unseen would stop the second history, and the first too. A local mark for the store would not help if its machine
+is put back with its memory, and etcd keeps none.
+
 ## Cost
 If a group has only three copies, the writer is lost, and one of the three processes restarts before a stall has been sealed, recovery waits for a fourth copy or for `vouch`. That gives back a part
 of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).
