@@ -78,6 +78,7 @@ impl Writer {
             lost_commits: Default::default(),
             old_metadata: Default::default(),
             accepted_tear: None,
+            accepted_digest: 0,
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();

@@ -84,11 +84,10 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
 }
 
 pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
-    ensure!(
-        observer.observe(false).await.torn_at == Some(at),
-        "recovery is not waiting at a tear at {at}; see `ledgerline status`"
-    );
-    admin::accept_tear(&*observer.meta, at).await?;
+    let Some(tear) = observer.observe(false).await.tear.filter(|tear| tear.at == at) else {
+        bail!("recovery is not waiting at a tear at {at}; see `ledgerline status`");
+    };
+    admin::accept_tear(&*observer.meta, tear).await?;
     println!(
         "The volume will open with parts of transactions missing. Use it only to make a dump."
     );

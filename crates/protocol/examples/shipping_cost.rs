@@ -70,6 +70,7 @@ impl Writer {
             lost_commits: None,
             old_metadata: None,
             accepted_tear: None,
+            accepted_digest: 0,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");

@@ -11,11 +11,20 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
+use serde::{Deserialize, Serialize};
 
 use crate::message::Report;
 use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
 pub type Reports = BTreeMap<NodeId, Report>;
+
+/// A durable point that lacks slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tear {
+    pub at: Lsn,
+    /// That of the cut which the disks would give. Other disks may lack more of the same point.
+    pub digest: u64,
+}
 
 pub struct Finding {
     pub cut: Tails,

@@ -10,6 +10,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
+use crate::cut::Tear;
 use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
 use crate::{DurablePoint, History, Layout, NodeId};
@@ -137,12 +138,16 @@ pub struct Registration {
     /// across starts and for good, since the tables may be torn from then on.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub accepted_tear: Option<Lsn>,
+    /// The digest of what the disks had of it then. The word is for no other tear at that point.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub accepted_digest: u64,
 }
 
 impl Registration {
     /// The latest that any of the entries has.
-    pub fn accepted_tear<'a>(entries: impl IntoIterator<Item = &'a Self>) -> Option<Lsn> {
-        entries.into_iter().filter_map(|entry| entry.accepted_tear).max()
+    pub fn accepted_tear<'a>(entries: impl IntoIterator<Item = &'a Self>) -> Option<Tear> {
+        let tear = |it: &Self| Some(Tear { at: it.accepted_tear?, digest: it.accepted_digest });
+        entries.into_iter().filter_map(tear).max()
     }
 
     pub fn unacknowledged_loss(&self) -> Option<LostCommits> {

@@ -349,5 +349,6 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         lost_commits: None,
         old_metadata: None,
         accepted_tear: None,
+        accepted_digest: 0,
     }
 }

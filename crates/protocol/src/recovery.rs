@@ -10,7 +10,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::cut::{Finding, Reports, extend_cut, find_cut};
+use crate::cut::{Finding, Reports, Tear, extend_cut, find_cut};
 use crate::doubt::{Trust, replies_needed};
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
@@ -45,7 +45,7 @@ enum Step {
         /// The groups in which the cut from these reports would leave out what is known to be durable.
         lacking: Vec<GroupId>,
         /// A durable point that lacks slices, when there is no disk left to ask for them.
-        tear: Option<Lsn>,
+        tear: Option<Tear>,
     },
     /// A kept batch may have one copy, so it is spread before the cut is recorded (R7).
     Copying {
@@ -78,7 +78,7 @@ pub struct Recovery {
     /// The durable point that the claim read from the metadata store.
     recorded: DurablePoint,
     /// The durable point from which an operator lets the cut start, though it lacks slices.
-    accepted_tear: Option<Lsn>,
+    accepted_tear: Option<Tear>,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
     /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
@@ -125,12 +125,12 @@ impl Recovery {
         self.recorded = durable;
     }
 
-    pub fn set_accepted_tear(&mut self, at: Option<Lsn>) {
-        self.accepted_tear = at;
+    pub fn set_accepted_tear(&mut self, tear: Option<Tear>) {
+        self.accepted_tear = tear;
     }
 
     /// The torn durable point that fencing is held up by, if only an operator can end that.
-    pub fn tear(&self) -> Option<Lsn> {
+    pub fn tear(&self) -> Option<Tear> {
         match self.step {
             Step::Fencing { tear, .. } => tear,
             _ => None,
@@ -223,9 +223,10 @@ impl Recovery {
                     find_cut(facts.layout, facts.history, self.recorded, reports);
                 // A disk that came back with the missing slices would disagree with its group for good.
                 let is_final = torn_at.is_some() && has_heard_every_disk(now, reports, facts);
-                let is_accepted = is_final && torn_at == self.accepted_tear;
+                let found = torn_at.map(|at| Tear { at, digest: DurablePoint::of(&cut).digest });
+                let is_accepted = is_final && found == self.accepted_tear;
                 if torn_at.is_some() && !is_accepted || cut.lsn < self.told_durable {
-                    *tear = torn_at.filter(|_| is_final && !is_accepted);
+                    *tear = found.filter(|_| is_final && !is_accepted);
                     *lacking = facts.layout.iter().map(|(group, _)| group).collect();
                     return;
                 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::cut::Tear;
 use crate::layout::Segment;
 use crate::message::Health;
 use crate::rollback::OldMetadata;
@@ -178,13 +179,13 @@ pub enum Reason {
     OldDisks,
     SealNotLifted,
     /// No disk is left that could have the missing slices of this durable point (R17).
-    Torn(Lsn),
+    Torn(Tear),
 }
 
 impl Reason {
-    pub fn torn_at(self) -> Option<Lsn> {
+    pub fn tear(self) -> Option<Tear> {
         match self {
-            Self::Torn(at) => Some(at),
+            Self::Torn(tear) => Some(tear),
             _ => None,
         }
     }
@@ -220,7 +221,7 @@ impl Blockage {
 impl fmt::Display for Blockage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let waiting = match self.reason {
-            Reason::Torn(at) => {
+            Reason::Torn(Tear { at, .. }) => {
                 return write!(
                     f,
                     "the disks hold only part of the log that was durable up to {at}, so some are old \

@@ -374,6 +374,7 @@ impl Process {
             lost_commits: None,
             old_metadata: None,
             accepted_tear: None,
+            accepted_digest: 0,
         }
     }
 
@@ -396,6 +397,7 @@ impl Process {
                 condemned: old.condemned,
                 draining: old.draining,
                 accepted_tear: old.accepted_tear,
+                accepted_digest: old.accepted_digest,
                 ..first
             })
         };

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_log::Lsn;
 use ledgerline_meta::{self as meta, Put, Store};
+use ledgerline_protocol::cut::Tear;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
@@ -46,11 +46,14 @@ pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
     amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
 }
 
-/// Lets recovery go on from the durable point `at` without the slices that no disk has (R17). Every
+/// Lets recovery go on from a torn durable point, without the slices that no disk has (R17). Every
 /// node's entry says so, so that the warning outlasts any of them.
-pub async fn accept_tear(store: &dyn Store, at: Lsn) -> Result<(), Error> {
+pub async fn accept_tear(store: &dyn Store, tear: Tear) -> Result<(), Error> {
     for name in crate::claim::read_registrations(store).await?.keys() {
-        amend(store, name, |entry| entry.accepted_tear = Some(at)).await?;
+        amend(store, name, |entry| {
+            (entry.accepted_tear, entry.accepted_digest) = (Some(tear.at), tear.digest)
+        })
+        .await?;
     }
     Ok(())
 }

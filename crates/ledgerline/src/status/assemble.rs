@@ -83,7 +83,7 @@ pub(super) fn status(
             .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
-        torn_at: fleet.and_then(|fleet| fleet.blockage.as_ref()?.reason.torn_at()),
+        tear: fleet.and_then(|fleet| fleet.blockage.as_ref()?.reason.tear()),
     };
     let blockage = match holder {
         Some(_) => fleet.filter(|fleet| !fleet.early).and_then(|fleet| fleet.blockage.as_ref()),

@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_log::Lsn;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
-use ledgerline_protocol::metadata::Registration;
+use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
 
@@ -220,13 +221,28 @@ fn lost_commits(losses: &BTreeMap<&str, LostCommits>) -> Option<Problem> {
 }
 
 fn accepted_tear(records: &Records) -> Option<Problem> {
-    let at = Registration::accepted_tear(records.storage.values())?;
+    let at = Registration::accepted_tear(records.storage.values())?.at;
     Some(problem(
         format!(
             "TRANSACTIONS MAY BE HALF APPLIED: an operator gave up part of the log up to {at}."
         ),
         "Dump what can be read, check it, and restore it into a new cluster. See \"A torn volume\" in the runbook.",
     ))
+}
+
+fn mend_tear(at: Lsn, volume: Option<&VolumeState>) -> String {
+    // A rebuild records the highest point that any one disk knew, and the rest may be whole without it.
+    if volume.is_some_and(|it| it.rebuilt_from.is_some() && it.durable.lsn == at) {
+        return format!(
+            "If a disk that the metadata was rebuilt from has since been lost, the others may be \
+             whole: rebuild it again, with that node in `--lost`. Only if none was, follow \"A torn \
+             volume\" in the runbook, which leads to `ledgerline accept-tear {at}`."
+        );
+    }
+    format!(
+        "Put the newer folders back. If there are none, follow \"A torn volume\" in the runbook, \
+         which leads to `ledgerline accept-tear {at}`."
+    )
 }
 
 fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Records>) -> Problem {
@@ -239,10 +255,7 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             Reason::AppliedCommitsMissing => {
                 "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."
             }
-            Reason::Torn(at) => &format!(
-                "Put the newer folders back. If there are none, follow \"A torn volume\" in the \
-                 runbook, which leads to `ledgerline accept-tear {at}`."
-            ),
+            Reason::Torn(tear) => &mend_tear(tear.at, records.and_then(|it| it.volume.as_ref())),
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)

@@ -179,7 +179,7 @@ pub struct Status {
     pub other_home: Option<String>,
     /// The torn durable point at which recovery waits for an operator.
     #[serde(skip)]
-    pub torn_at: Option<ledgerline_log::Lsn>,
+    pub tear: Option<ledgerline_protocol::cut::Tear>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

@@ -148,6 +148,7 @@ async fn folders_from_different_moments_open_only_on_an_operators_word_and_say_s
     let status = cluster.until_status("the way on", |it| it.complaints().contains(offer)).await;
     let complaints = status.complaints();
     assert!(!status.writable && !complaints.contains("by itself"));
+    assert!(complaints.contains("rebuild it again, with that node in `--lost`"), "{complaints}");
     let at = complaints.split_once(offer).and_then(|(_, rest)| rest.split_once('`')).unwrap().0;
     cluster.run(&format!("accept-tear {at}")).await;
     let summary = "SELECT count(*) || ' ' || count(DISTINCT n) FROM t";

@@ -205,8 +205,8 @@ impl Holder {
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies
-        } else if let Some(at) = recovery.tear() {
-            Reason::Torn(at)
+        } else if let Some(tear) = recovery.tear() {
+            Reason::Torn(tear)
         } else if any(Shortfall::BelowApplied) {
             Reason::AppliedCommitsMissing
         } else if any(Shortfall::Old) {

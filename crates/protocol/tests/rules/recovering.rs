@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn};
+use ledgerline_protocol::cut::Tear;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
@@ -141,22 +142,39 @@ fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
 }
 
 #[test]
+fn a_word_for_one_tear_does_not_open_the_volume_on_disks_that_lack_more_of_that_point() {
+    let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
+    let recover = |slices: [&[&str]; 2], accepted| {
+        let mut script = Script::new();
+        script.told = DurablePoint::of(&whole);
+        script.recovery.set_accepted_tear(accepted);
+        (0..6).for_each(|node| script.report(0, node, CHECKED, slices));
+        (script.cut(0), script.recovery.tear())
+    };
+    let (_, first) = recover([&["1/1", "1/2"], &[]], None);
+    let (cut, second) = recover([&["1/1"], &[]], first);
+    assert_eq!((cut, second.unwrap().at), (None, first.unwrap().at));
+    assert!(recover([&["1/1"], &[]], second).0.is_some());
+}
+
+#[test]
 fn a_torn_point_is_cut_from_only_if_it_is_the_accepted_one_and_every_disk_has_reported() {
     let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
     let torn = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), Lsn::ZERO] };
+    let tear = Tear { at: whole.lsn, digest: DurablePoint::of(&torn).digest };
     let slices: [&[&str]; 2] = [&["1/1", "1/2"], &[]];
     let mut script = Script::new();
     script.told = DurablePoint::of(&whole);
-    script.recovery.set_accepted_tear(Some(whole.lsn));
+    script.recovery.set_accepted_tear(Some(tear));
     (0..5).for_each(|node| script.report(0, node, CHECKED, slices));
     assert_eq!((script.cut(0), script.recovery.tear()), (None, None));
 
     script.report(0, 5, CHECKED, slices);
-    for accepted in [None, Some(lsn("1/1"))] {
+    for accepted in [None, Some(Tear { at: lsn("1/1"), ..tear })] {
         script.recovery.set_accepted_tear(accepted);
-        assert_eq!((script.cut(0), script.recovery.tear()), (None, Some(whole.lsn)));
+        assert_eq!((script.cut(0), script.recovery.tear()), (None, Some(tear)));
     }
-    script.recovery.set_accepted_tear(Some(whole.lsn));
+    script.recovery.set_accepted_tear(Some(tear));
     assert_eq!(script.cut(0).as_ref(), Some(&torn));
 
     // Once it is recorded, the next recovery is an ordinary one, whatever the nodes were told before.

@@ -370,7 +370,7 @@ fn the_volume_never_opens_on_a_durable_point_whose_slices_no_disk_has() {
         stage.restart(&down);
         let is_uncut = || stage.recorded().unwrap().history == cuts;
         stage.always("no cut is recorded", 20 * SECOND, is_uncut).await;
-        assert_eq!(stage.blockage().unwrap().reason, Reason::Torn(durable));
+        assert_eq!(stage.blockage().unwrap().reason.tear().map(|it| it.at), Some(durable));
     });
 }
 

@@ -716,7 +716,7 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
     play(six_nodes, async |stage| {
         let (store, node) = (&*stage.bystander, stage.named("a1"));
         let (at, boot) = (stage.commit().await, registration(stage, &node).await.boot);
-        admin::accept_tear(store, at).await.unwrap();
+        admin::accept_tear(store, ledgerline_protocol::cut::Tear { at, digest: 7 }).await.unwrap();
         // So that only the node writes its entry.
         stage.stop_steering();
         stage.power_off(&stage.of_kind(Kind::Database));
@@ -724,7 +724,7 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
         meta::update(store, &format!("{STORAGE_PREFIX}a1"), forget).await.unwrap();
         stage.wait(60 * SECOND).await;
         let entry = registration(stage, &node).await;
-        assert_eq!((entry.boot, entry.accepted_tear), (boot, Some(at)));
+        assert_eq!((entry.boot, entry.accepted_tear, entry.accepted_digest), (boot, Some(at), 7));
     });
 }
 

@@ -28,9 +28,14 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
         if entry.boot < own.boot {
             // Boots only rise under a name, so this takes nothing from a namesake (R16).
             tracing::warn!("the metadata store has forgotten this node's start; registering again");
-            let Registration { condemned, draining, lost_commits, accepted_tear, .. } = entry;
-            let entry =
-                Registration { condemned, draining, lost_commits, accepted_tear, ..own.clone() };
+            let entry = Registration {
+                condemned: entry.condemned,
+                draining: entry.draining,
+                lost_commits: entry.lost_commits,
+                accepted_tear: entry.accepted_tear,
+                accepted_digest: entry.accepted_digest,
+                ..own.clone()
+            };
             _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;
         } else if is_spurned
             && entry.address == own.address
