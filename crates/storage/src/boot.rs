@@ -227,7 +227,7 @@ impl Process {
         let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
-            None => self.format(cluster, former, volume.as_ref()).await?,
+            None => self.format(cluster, NodeId(host.random()), former, volume.as_ref()).await?,
         };
         if let Some(former) = former.filter(|_| is_loss_accepted) {
             // What an error leaves is set aside.
@@ -417,12 +417,13 @@ impl Process {
     async fn format(
         &self,
         cluster: u64,
+        id: NodeId,
         former: Option<&Identity>,
         volume: Option<&VolumeState>,
     ) -> Result<(Identity, Loaded), StartError> {
         let identity = Identity {
             condemned_here: former.map(|it| it.id).filter(|id| self.moved.get() == Some(id)),
-            ..self.identity_for(cluster, NodeId(self.host.random()))
+            ..self.identity_for(cluster, id)
         };
         assert!(identity.is_sane(), "the journal must be a whole number of blocks");
         let mut warned = false;
