@@ -25,6 +25,8 @@ const MAX_IDLE_CAPACITY: usize = 32;
 const LUCKY_STREAK: u32 = 4;
 /// Bounds the waiters for one lock that have been woken and have not run yet.
 const MAX_AWAKE: usize = 128;
+/// How many sharers may join those that keep the first waiter out, before it can come to insist.
+const MAX_JOINERS: u8 = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -78,6 +80,12 @@ struct Waiter {
     session: bool,
     insists: bool,
     woken: bool,
+    /// The holders that were in its way when it came, less some that have let go since.
+    elders: SmallVec<[u32; 2]>,
+    /// How many have joined the holders in its way while it was first.
+    joiners: u8,
+    /// Whether only those who came later keep it out. It then insists until its wait ends.
+    starved: bool,
 }
 
 /// Most shards have at most one lock, which then shares a cache line with the shard's mutex.
@@ -355,6 +363,7 @@ impl Queue {
                 self.remove_waiter(place);
                 self.streak = self.streak.saturating_add(1);
             }
+            self.note_joiner(owner.id, mode);
             return self.grant(owner.id, mode.bit(request.session));
         };
         if stance != Stance::Leave {
@@ -365,23 +374,54 @@ impl Queue {
                     .holders
                     .iter()
                     .any(|(_, held)| held & LockMode::RowExclusive.bit(false) != 0);
-            let waiter = Waiter {
-                owner: owner.clone(),
-                mode,
-                session: request.session,
-                insists,
-                woken: false,
+            let mut waiter = match place {
+                Some(place) => self.remove_waiter(place),
+                None => Waiter {
+                    owner: owner.clone(),
+                    mode,
+                    session: request.session,
+                    insists,
+                    woken: false,
+                    elders: self.holders_in_the_way(owner.id, mode).collect(),
+                    joiners: 0,
+                    starved: false,
+                },
             };
-            if let Some(place) = place {
-                if self.waiters[place].woken {
-                    self.streak = 0;
-                }
-                self.remove_waiter(place);
+            if std::mem::take(&mut waiter.woken) {
+                self.streak = 0;
             }
+            waiter.insists = insists || waiter.starved;
+            self.insisting += usize::from(waiter.insists);
             self.waiters.insert(ahead, waiter);
-            self.insisting += usize::from(insists);
         }
         outcome
+    }
+
+    /// Behind sharers that overlap, a waiter is never woken in vain. So it comes to insist here, as
+    /// another is about to be granted the lock. It does not while an older holder keeps it out
+    /// anyway, or one idle transaction would stop every sharer.
+    fn note_joiner(&mut self, owner: u32, mode: LockMode) {
+        let Some(first) = self.waiters.front_mut() else { return };
+        if self.holders.iter().any(|(holder, _)| *holder == owner) {
+            return;
+        }
+        first.elders.retain(|elder| *elder != owner);
+        if first.insists || first.session || !first.mode.conflicts_with(mode.bit(false)) {
+            return;
+        }
+        let (waiter, wanted) = (first.owner.id, first.mode);
+        let in_the_way = || {
+            let others = self.holders.iter().filter(|(holder, _)| *holder != waiter);
+            others.filter(|(_, held)| wanted.conflicts_with(*held)).map(|(holder, _)| holder)
+        };
+        if in_the_way().next().is_none() {
+            return;
+        }
+        first.joiners = first.joiners.saturating_add(1);
+        if first.joiners >= MAX_JOINERS && !in_the_way().any(|it| first.elders.contains(it)) {
+            (first.starved, first.insists) = (true, true);
+            self.insisting += 1;
+        }
     }
 
     /// A holder does not queue behind those who may be waiting for it. For an increment they must
@@ -437,8 +477,10 @@ impl Queue {
         self.waiters.iter().position(|waiter| waiter.owner.id == owner)
     }
 
-    fn remove_waiter(&mut self, place: usize) {
-        self.insisting -= usize::from(self.waiters.remove(place).is_some_and(|gone| gone.insists));
+    fn remove_waiter(&mut self, place: usize) -> Waiter {
+        let waiter = self.waiters.remove(place).expect("a place in the queue");
+        self.insisting -= usize::from(waiter.insists);
+        waiter
     }
 
     fn holders_in_the_way(&self, owner: u32, mode: LockMode) -> impl Iterator<Item = u32> {

@@ -79,6 +79,44 @@ async fn a_strong_table_lock_waits_for_weak_ones_and_is_not_overtaken() {
     begin(&engine).lock(TABLE, AccessShare, Wait::No).await.unwrap();
 }
 
+/// Each sharer takes the row before the last lets go. Returns the last, and whether one was refused.
+async fn share_in_turn(
+    engine: &Arc<Engine>,
+    tree: TreeId,
+    mode: RowLock,
+    mut last: Transaction,
+) -> (Transaction, bool) {
+    for _ in 0..100 {
+        let mut next = begin(engine);
+        if next.lock_row(tree, b"a", mode, Wait::No).await.is_err() {
+            return (last, true);
+        }
+        last = next;
+    }
+    (last, false)
+}
+
+#[tokio::test]
+async fn sharers_that_overlap_do_not_starve_a_writer_nor_wait_for_an_older_sharer() {
+    for mode in [RowLock::KeyShare, RowLock::Share] {
+        let engine = testing::writer();
+        let tree = tree_with(&engine, &["a"]).await;
+        let [mut older, mut writer] = [begin(&engine), begin(&engine)];
+        older.lock_row(tree, b"a", mode, Wait::No).await.unwrap();
+        let writer = tokio::spawn(async move {
+            writer.lock_row(tree, b"a", RowLock::Update, Wait::Block).await.map(drop)
+        });
+        waiters(&engine, 1).await;
+        let (last, refused) = share_in_turn(&engine, tree, mode, begin(&engine)).await;
+        assert!(!refused, "the writer could not have had the row anyway");
+        drop(older);
+        let (last, refused) = share_in_turn(&engine, tree, mode, last).await;
+        assert!(refused, "{mode:?} keeps overtaking the writer");
+        drop(last);
+        writer.await.unwrap().unwrap();
+    }
+}
+
 #[tokio::test]
 async fn a_cycle_through_a_queue_is_undone_without_a_victim() {
     let (engine, other) = (testing::writer(), LockName::Object(2));
