@@ -2,6 +2,8 @@
 import os
 import resource
 import socket
+import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from time import monotonic as now, sleep
@@ -15,6 +17,9 @@ from room import noise
 from traps import ask
 
 KEYS = 12
+LOCKS = [("SELECT FROM t{} FOR SHARE", "UPDATE t{} SET id = id"), ("SELECT FROM t{} FOR KEY SHARE", "SELECT FROM t{} FOR UPDATE"),
+         ("SELECT FROM t{}", "ALTER TABLE t{0} ADD extra int; ALTER TABLE t{0} DROP extra"),
+         ("SELECT pg_advisory_xact_lock_shared({})", "SELECT pg_advisory_xact_lock({})")]  # shared, and alone
 
 
 class Racer(Job):
@@ -54,6 +59,53 @@ class Racer(Job):
     def finish(self):
         self.expect("verify", "what it finds", self.sql("SELECT kind FROM ledgerline_verify('parent') UNION SELECT kind FROM ledgerline_verify('child')"), [])
         self.expect("vacuous", "whether 20 transactions committed and 20 were refused", min(self.committed, self.refused) >= 20, True)
+
+
+def lock_queues(run, cluster):
+    """Four clients share a lock without a gap, and one that wants it alone must get it. Of two that deadlock, just one must fail."""
+    def session():
+        return Session(cluster.dsn, "read-write", 20)
+
+    def share(sql, text, stop):
+        turns = 0
+        while not stop.is_set():
+            sql(f"BEGIN; {text}; SELECT pg_sleep({run.random.uniform(0.1, 0.2)}); COMMIT")
+            turns += 1
+        return turns
+
+    run.commit("CREATE TABLE t1 (id int PRIMARY KEY); CREATE TABLE t2 (LIKE t1); INSERT INTO t1 VALUES (1); INSERT INTO t2 VALUES (1)", 10)
+    for shared, alone in LOCKS:
+        with ThreadPoolExecutor(4) as pool:
+            stop = threading.Event()
+            sharers = [pool.submit(share, session(), shared.format(1), stop) for _ in range(4)]
+            sleep(1)
+            got = ask(session(), f"BEGIN; SET LOCAL lock_timeout = '10s'; {alone.format(1)}; COMMIT")
+            stop.set()
+            expect(run, "starved", f"`{alone}` gave {got} among clients of `{shared}`", not isinstance(got, str))
+            expect(run, "vacuous", f"a client never got `{shared}`", all(sharer.result() for sharer in sharers))
+            pair = [session(), session()]
+            for number, sql in enumerate(pair):
+                sql(f"BEGIN; {shared.format(1 + number)}")
+            answers = list(pool.map(ask, pair, [f"{alone.format(2 - number)}; COMMIT" for number in range(2)]))
+            expect(run, "starved", f"a deadlock over `{alone}` ended with {answers}", [got for got in answers if isinstance(got, str)] == ["40P01"])
+        run.await_writes(cluster.kill(cluster.writer()))
+        run.recover()
+
+
+def false_tables(run, cluster):
+    """A function is replaced under an index and a check. `verify` must find both on every node, and nothing in a sound table."""
+    define = "CREATE OR REPLACE FUNCTION bent(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN {}; END'"
+    run.commit(f"{define.format('n')}; CREATE TABLE false_table (id int PRIMARY KEY CHECK (bent(id) > 0)); CREATE INDEX ON false_table (bent(id));"
+               " INSERT INTO false_table SELECT generate_series(1, 60000)", 60)
+    run.commit(define.format("CASE WHEN n = 54321 THEN 0 ELSE n END"), 10)
+    run.await_writes(cluster.kill(cluster.writer()))
+    run.recover()
+    for name, dsn in run.load.dsns.items():
+        for table, wanted in ("false_table", {"missing_entry", "check"}), ("ledger", set()):
+            done = subprocess.run([cluster.binary, "verify", "--table", table, "--dsn", dsn, "--authority", cluster.dir / "secrets/ca.pem"],
+                                  capture_output=True, text=True, timeout=120)
+            found = {kind for kind in ("missing_entry", "check") if f"(id)=(54321): {kind}" in done.stdout}
+            expect(run, "verify", f"on {name}, {table} gave {done.stdout}{done.stderr}", (done.returncode, found) == (int(bool(wanted)), wanted))
 
 
 def old_snapshots(run, cluster):
@@ -165,5 +217,6 @@ SCENARIOS = {
     "racing-constraints": (under_faults({f"racer{number}": Racer for number in range(6)}, think=0.01), 6),
     "old-snapshots": (old_snapshots, 6, "--snapshot-log-mb=64", "--journal-mb=16", "--cache-mb=4", "--groups=8"),
     "hostile-statements": (hostile_statements, 6, "--threads=4", "--client-memory-mb=512"),
+    "lock-queues": (lock_queues, 6), "false-tables": (false_tables, 6, NET),
     "floods": (floods, 6, NET), "load-balancer": (load_balancer, 6, NET),
 }

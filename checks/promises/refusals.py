@@ -107,6 +107,12 @@ def strangers(run, cluster):
         expect(run, "vacuous", f"{name} refused the cluster's own certificate", gets_in(cluster, name, cluster.dir / "secrets"))
         expect(run, "door", f"{name} admitted a peer with no certificate", not gets_in(cluster, name, None))
         expect(run, "door", f"{name} admitted another cluster's certificate", not gets_in(cluster, name, foreign))
+    token, password = ((cluster.dir / "secrets" / file).read_text().strip() for file in ("console-token", "password"))
+    for name in run.load.dsns:
+        for given in None, "", token[:-1], token + "0", password, token:
+            code, page = cluster.get(name, "api/status", given)
+            expect(run, "door", f"{name}'s console answered {code} to the token {given}", code == (200 if given == token else 401))
+            expect(run, "door", f"{name}'s console shows the password", password not in page)
     (cluster.dir / "opened.toml").write_text((cluster.dir / "cluster.toml").read_text().replace('"secrets"', '"opened"'))
     shutil.copytree(cluster.dir / "secrets", opened)
     cluster.kill(replica := run.replica(), store := run.storage()[0])

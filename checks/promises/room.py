@@ -55,8 +55,9 @@ class Squeeze:
 
     def must_hold(self, rows):
         sleep(1)  # from here on, a replica that answers must have them
-        for name, dsn in self.run.load.dsns.items():
-            got = ask(Session(dsn, "any", ANSWER_LIMIT), "SELECT count(*) FROM big")
+        answers = {name: ask(Session(dsn, "any", ANSWER_LIMIT), "SELECT count(*) FROM big") for name, dsn in self.run.load.dsns.items()}
+        expect(self.run, "vacuous", f"no node counted the rows: {answers}", not all(isinstance(got, str) for got in answers.values()))
+        for name, got in answers.items():
             expect(self.run, "bulk-torn", f"{name} counts {got} rows, not {rows}", got == [[rows]] or isinstance(got, str) and got.startswith(RETRYABLE))
 
     def room_returns(self):
@@ -103,7 +104,7 @@ def drop_and_fail_over(run, cluster):
     disks.fill(f"{noise(3)} || repeat('x', 1700)::bytea", 2500)
     before = cluster.metric(writer := cluster.writer(), "pages_freed")
     run.commit("DROP TABLE big", 45)
-    until(lambda: cluster.metric(writer, "pages_freed") > before + 1000, 30)
+    expect(run, "vacuous", "the writer freed no pages", until(lambda: cluster.metric(writer, "pages_freed") > before + 1000, 30))
     cluster.kill(writer, *run.storage()[:2])
     cluster.heal()
     disks.room_returns()
