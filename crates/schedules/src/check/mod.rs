@@ -59,6 +59,7 @@ pub async fn judge(
         Err(error) => Some(Violation::new("malformed-row", error.to_string())),
         Ok(history) => 'checks: {
             let found = internal_error(&requests)
+                .or_else(|| false_deadlock(&requests))
                 .or_else(|| rights::check(&history))
                 .or_else(|| rows::check(&history))
                 .or_else(|| balances::check(&history));
@@ -90,4 +91,42 @@ fn internal_error(requests: &[Request]) -> Option<Violation> {
     let failed =
         requests.iter().find(|it| it.answer.states().any(|state| state.starts_with("XX")))?;
     Some(Violation::new("internal-error", format!("no {}", failed.answer)))
+}
+
+fn false_deadlock(requests: &[Request]) -> Option<Violation> {
+    let is_victim = |it: &&Request| it.answer.states().any(|state| state == "40P01");
+    let alone = requests.iter().filter(is_victim).find(|it| !may_be_in_cycle(requests, it))?;
+    let detail = format!("no deadlock, as nobody else waited: {}", alone.step.command.sql());
+    Some(Violation::new("false-deadlock", detail))
+}
+
+/// A cycle needs another session that waits while this request does. `pg_locks` does not say who
+/// holds a row, so it cannot show more.
+fn may_be_in_cycle(requests: &[Request], request: &Request) -> bool {
+    requests.iter().any(|other| {
+        // The request that closes a cycle may be answered in the round in which it was sent.
+        let waited = other.waited() || other.sent == request.answered;
+        let overlaps = other.sent <= request.answered && request.sent <= other.answered;
+        other.step.session != request.step.session && waited && overlaps
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::schedule::Command;
+
+    fn request(session: usize, sent: usize, answered: usize) -> Request {
+        let step = Step { session, command: Command::Commit };
+        Request { step, sent, answered, answer: Default::default() }
+    }
+
+    #[test]
+    fn a_deadlock_needs_a_second_waiter() {
+        let victim = request(0, 3, 6);
+        for (sent, answered, may) in [(1, 2, false), (4, 4, false), (4, 6, true), (6, 6, true)] {
+            let requests = [victim.clone(), request(1, sent, answered)];
+            assert_eq!(may_be_in_cycle(&requests, &victim), may, "{sent} to {answered}");
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Verdict, Violation};
+use super::{Verdict, Violation, may_be_in_cycle};
 use crate::action::{Action, Effect, Table};
 use crate::history::{History, results_by_action};
 use crate::run::{Answer, Request, Runner};
@@ -119,12 +119,45 @@ fn allowance(
     let increments =
         request.step.command.actions().iter().any(|it| matches!(it.effect, Effect::Adds { .. }));
 
+    let has_foreign_key = |kind: &str| {
+        let sql = format!("references p{kind}");
+        history
+            .operations
+            .iter()
+            .any(|it| it.ran.first <= request.answered && it.action.sql.contains(&sql))
+    };
+    // A change of type makes PostgreSQL check a deferred key at once, or forget to.
+    let retypes_deferred_key = sql.contains(" type ")
+        && (they_say("23503") || we_say("55006"))
+        && has_foreign_key(" deferrable");
+    // PostgreSQL refuses to lock a parent whose other unique key has changed since the snapshot.
+    let parent_changed = they_say("40001")
+        && level != Level::ReadCommitted
+        && ["commit", "set constraints", " c "].iter().any(|it| sql.contains(it))
+        && has_foreign_key("")
+        && meanwhile(|it| it.sql.contains("update p set u ="));
+
+    // PostgreSQL tests a row's check on the version that it saw before its wait.
+    let checked_old_balance = they_say("23514")
+        && increments
+        && request.waited()
+        && meanwhile(|it| matches!(it.effect, Effect::Adds { .. }));
+    // With a plan that it has kept, and for a refresh, it takes its snapshot before a wait for a table.
+    let snapshot_before_wait = (keeps_plan || sql.contains("refresh "))
+        && request.waited()
+        && meanwhile(|it| it.is_ddl() || it.sql.starts_with("lock table"))
+        && meanwhile(|it| matches!(it.effect, Effect::Writes(..) | Effect::Deletes(..)));
+
     let allowances = [
-        ("deadlock", we_say("40P01") || they_say("40P01")),
+        ("deadlock", (we_say("40P01") || they_say("40P01")) && may_be_in_cycle(requests, request)),
         ("not supported", we_say("0A000")),
-        ("our serialization failure", we_say("40001") && level != Level::ReadCommitted),
+        ("our serialization failure", we_say("40001") && may_not_serialize(requests, history, at)),
         ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
         ("increments that commute", they_say("40001") && increments),
+        ("a parent that is still in place", parent_changed),
+        ("a deferred key that is retyped", retypes_deferred_key),
+        ("PostgreSQL's check of an old balance", checked_old_balance),
+        ("PostgreSQL's snapshot before a wait", snapshot_before_wait),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
         ("an index that is not built", we_say("23505") && build_unfinished),
         ("a foreign key that is not valid", they_say("23503") && has_old_orphans),
@@ -139,6 +172,37 @@ fn allowance(
         ("the order of rows", depends_on_order),
     ];
     allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))
+}
+
+/// Whether one of the cases of `40001` in `docs/sql.md` can apply. Each needs a commit after the snapshot.
+fn may_not_serialize(requests: &[Request], history: &History, at: usize) -> bool {
+    use Effect::*;
+    let (request, own) = (&requests[at], history.transaction_of[at]);
+    let (sql, transaction) = (request.step.command.sql(), &history.transactions[own]);
+    let meanwhile = |is: fn(&Action) -> bool| others_committed(history, at, request).any(is);
+    // A concurrent build commits its first steps, whether or not it ends well.
+    let built = requests.iter().any(|it| {
+        let overlaps = it.sent <= request.answered && transaction.began <= it.answered;
+        overlaps && it.step.command.sql().contains(" concurrently ")
+    });
+    let redefined = built || meanwhile(Action::is_ddl);
+    let written = meanwhile(|it| matches!(it.effect, Writes(..) | Deletes(..) | Adds { .. }));
+    let rewrote = (history.operations.iter().filter(|it| it.transaction == own))
+        .map(|it| it.action)
+        .chain(request.step.command.actions())
+        .any(|it| it.effect == Rewrites || it.sql.contains("reindex "));
+    // It may lock a key that came after the snapshot, or take one that the snapshot gives another row.
+    let by_key = ["insert ", "set id =", "set u =", "set k =", "where id =", "from update_"];
+    let claims_key =
+        by_key.iter().any(|it| sql.contains(it))
+            && request.step.command.actions().iter().any(|it| {
+                matches!(it.effect, Writes(..) | Deletes(..)) || it.sql.contains(" for ")
+            });
+    match transaction.level {
+        Level::ReadCommitted => false,
+        Level::RepeatableRead => redefined || written && (rewrote || claims_key),
+        Level::Serializable => redefined || written,
+    }
 }
 
 fn has_ddl(request: &Request) -> bool {
