@@ -231,7 +231,9 @@ impl Space {
             let Some(index) = next.filter(|_| most > 0) else { break };
             self.region(index).await?;
             for page in Vec::from_iter(self.unerased.pages_of(index).take(most)) {
-                assert!(!self.regions[&index].is_used(page), "only a free page is erased");
+                if self.regions[&index].is_used(page) {
+                    return Err(BAD_BITMAP.into());
+                }
                 self.unerased.remove((index, page));
                 records.disown(PageId((index * REGION_PAGES + page) as u64));
                 most -= 1;

@@ -1,10 +1,10 @@
 //! Pages that are well formed, and wrong.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use ledgerline_engine::{Engine, Error, TreeId};
-use ledgerline_host::{BoxFuture, Instant};
+use ledgerline_engine::{Config, Engine, Error, TreeId};
+use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::{Cell, Change};
 use ledgerline_log::port::{Compute, Log, Pages, ReadError, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
@@ -114,4 +114,64 @@ async fn a_check_of_the_pages_names_each_that_is_out_of_order_and_goes_on() {
     }
     let expected = [("", None), ("h", Some(101)), ("p", Some(102)), ("x", None)];
     assert_eq!(stretches, expected.map(|(from, page)| (from.to_owned(), page)));
+}
+
+/// An empty tree on pages 16 and 17, and a map of free pages that says it is newer than any record, and so takes
+/// none. Each batch is durable at once, and goes nowhere.
+struct MapFromTheFuture(Host, OnceLock<Weak<Engine>>);
+
+const EMPTY_TREE: TreeId = TreeId(1 << 32 | 16);
+
+impl Pages for MapFromTheFuture {
+    fn read(&self, id: PageId, _: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        let (mut page, mut change) = (Page::zeroed(), Vec::new());
+        if id.0 == 0 {
+            let mut bits = [0; 4096];
+            bits[..3].copy_from_slice(&[0xff, 0xff, 3]);
+            Change(&mut change).format(0, 0);
+            Change(&mut change).insert(0, [Cell::new(b"", &bits)].into_iter());
+            page.apply(Lsn::first(Epoch(9)), &change).unwrap();
+        } else if id.0 >= 16 {
+            Change(&mut change).format(EMPTY_TREE.0, (id.0 == 16).into());
+            if id.0 == 16 {
+                Change(&mut change).insert(0, [Cell::new(b"", &[17, 0, 0, 0])].into_iter());
+            }
+            page.apply(Lsn(1), &change).unwrap();
+        }
+        Box::pin(async { Ok(page) })
+    }
+}
+
+impl Log for MapFromTheFuture {
+    fn append(&self, lsn: Lsn, _: &[Record<'_>]) -> ReadPoint {
+        let point = move || ReadPoint(Arc::new(Tails { lsn, groups: Vec::new() }));
+        if let Some(engine) = self.1.get().and_then(Weak::upgrade) {
+            self.0.spawn(async move { engine.durable(point()) });
+        }
+        point()
+    }
+
+    fn pace(&self) -> Duration {
+        Duration::ZERO
+    }
+}
+
+#[test]
+fn a_writer_whose_map_calls_a_freed_page_used_stops_and_says_why() {
+    let sim = Sim::new(1);
+    let machine = sim.machine("writer");
+    let host = machine.start().host();
+    let volume = Arc::new(MapFromTheFuture(host.clone(), OnceLock::new()));
+    let engine = Engine::new(host, Config::with_cache(4 << 20), volume.clone());
+    engine.skip(volume.append(Lsn(1), &[]), None);
+    volume.1.get_or_init(|| Arc::downgrade(&engine));
+    engine.lead(volume, Lsn::first(Epoch(1)));
+    engine.leased(Instant::from_nanos(u64::MAX - 1));
+    sim.run(async {
+        let mut transaction = begin(&engine);
+        transaction.drop_tree(EMPTY_TREE).await.unwrap();
+        transaction.commit().await.unwrap();
+        sim.sleep(Duration::from_secs(10)).await;
+    });
+    assert!(machine.halted().is_some_and(|reason| reason.contains("map of free pages")));
 }
