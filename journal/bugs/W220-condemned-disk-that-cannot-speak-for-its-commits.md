@@ -37,3 +37,5 @@ In `crates/sim/tests/scenarios/disks.rs`: `a_damaged_disk_is_kept_while_no_other
 `a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable`, `only_the_layers_of_a_disk_that_is_set_aside_make_room` and
 `a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_all`.
 `status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`.
+`a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again` and `a_disk_without_its_manifest_and_journal_makes_room_for_repair`,
+in the simulator's `disks.rs`, show what remains, and are expected to fail.

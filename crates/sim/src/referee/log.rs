@@ -175,6 +175,11 @@ impl LogModel {
         cuts.into_iter().for_each(|cut| self.history.push(cut));
     }
 
+    /// For such a restore, if the numbers of the batches after `kept` will be used again.
+    pub fn forget_batches_after(&mut self, kept: Lsn) {
+        self.batches.retain(|&lsn, _| lsn <= kept);
+    }
+
     /// For a rebuild: a cut that only lost disks knew of goes, unless something was acknowledged on it.
     pub fn forget_cuts_after(&mut self, kept: &History) {
         if kept.cuts().len() < self.history.cuts().len() {

@@ -531,6 +531,66 @@ fn only_the_layers_of_a_disk_that_is_set_aside_make_room() {
     });
 }
 
+/// Whether the node removes the layers of its former `disk` when it has no room.
+async fn makes_room(stage: &Stage, node: &Node, disk: NodeId) -> bool {
+    let layers = format!("{:016x}-layers", disk.0);
+    let has_layers = || node.drive().files().iter().any(|it| it.0.starts_with(&layers));
+    assert!(has_layers() && stage.gauge("storage_set_aside_disks") == 1);
+    node.drive().change_conditions(|disk| disk.full = true);
+    stage.within(20 * SECOND, || !has_layers()).await
+}
+
+/// A known limit: nothing says how far these layers go, so they may be the last copy of something.
+#[test]
+#[should_panic(expected = "repair waits for an operator")]
+fn a_disk_without_its_manifest_and_journal_makes_room_for_repair() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let disk = stage.disk_of(&node);
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        node.kill();
+        let folder = node.start().disk();
+        for kind in ["manifest", "journal"] {
+            folder.remove(&format!("{:016x}-{kind}", disk.0)).await.unwrap();
+        }
+        stage.boot(&node);
+        stage.wait(20 * SECOND).await;
+        assert!(makes_room(stage, &node, disk).await, "repair waits for an operator");
+    });
+}
+
+/// A known limit: only the orders tell two uses of an epoch's number apart, and a disk that has lost
+/// no more than those must make room for its repair.
+#[test]
+#[should_panic(expected = "the only copy of a commit was given up")]
+fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
+    play(six_nodes, async |stage| {
+        let (right, old) = (stage.named("a1"), stage.all());
+        let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
+        stage.wait(2 * SECOND).await;
+        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+        stage.writer().unwrap().kill();
+        let lost = stage.commit().await;
+        stage.wait(15 * SECOND).await;
+
+        stage.power_off(&old);
+        let newest = right.drive().image();
+        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().lose_commits_after(kept);
+        stage.referee().log.forget_last_cut();
+        stage.referee().log.forget_batches_after(kept);
+        stage.restart(&old);
+        assert_eq!(stage.commit().await, lost);
+        right.power_off();
+        right.drive().restore(&newest);
+        damage(&right, "orders");
+        stage.boot(&right);
+        stage.wait(20 * SECOND).await;
+        assert!(!makes_room(stage, &right, disk).await, "the only copy of a commit was given up");
+    });
+}
+
 /// Flips a bit near the start of each file with `kind` in its name.
 fn damage(node: &Node, kind: &str) {
     for (name, _) in node.drive().files().iter().filter(|it| it.0.contains(kind)) {
