@@ -255,7 +255,8 @@ impl Suspicion {
         now.since(self.heard) > self.patience()
     }
 
-    fn is_stuck(&self, now: Instant) -> bool {
+    /// Whether the holder has long been unable to commit, by its own word.
+    pub fn is_stuck(&self, now: Instant) -> bool {
         self.stuck_since.is_some_and(|since| now.since(since) > self.stuck_after)
             || self.said_stuck.is_some_and(|asked| now.since(asked) < ANSWER_LIFE)
     }

@@ -8,6 +8,7 @@ use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
+use ledgerline_protocol::layout::{READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
@@ -501,6 +502,11 @@ impl Follower<'_> {
         self.is_successor = is_asked;
         let (node, inputs) = (self.node.clone(), self.inputs.clone());
         let suspected = self.leader.as_ref().map(|leader| leader.claim);
+        // A writer that works must not be exchanged for one that cannot. One that is stuck may be
+        // waiting for a fourth copy which only its successor could record.
+        let is_stuck =
+            self.leader.as_ref().is_some_and(|it| it.suspicion.is_stuck(node.host.now()));
+        let copies = if is_stuck { READ_QUORUM } else { WRITE_QUORUM };
         let known =
             node.reader.map().map(|it| Revision::new(it.epoch, &it.history, it.layout.version));
         let mut seen = self.seen_by_fleet.join(known.unwrap_or_default());
@@ -508,7 +514,7 @@ impl Follower<'_> {
             let claim = async {
                 // Only a claim on suspicion has just had answers from storage.
                 if is_asked {
-                    seen = seen.join(reach::confirm_write_quorum(&node).await?);
+                    seen = seen.join(reach::confirm_copies(&node, copies).await?);
                 }
                 claim::claim(&node, suspected, seen).await.ok().flatten()
             };

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
-use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::rollback::Revision;
@@ -57,16 +56,15 @@ pub async fn watch_storage(node: Arc<Node>) {
     }
 }
 
-/// Asks the copies of the first group now. If enough answer for this node to be the writer, gives
-/// what they have seen of the metadata.
-pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
+/// Asks the copies of the first group now. If so many answer, gives what they have seen of the metadata.
+pub async fn confirm_copies(node: &Node, copies: usize) -> Option<Revision> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
     for seat in map.layout.groups.first()? {
         node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
     }
     let collect = async {
         let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
-        while answered.len() < WRITE_QUORUM {
+        while answered.len() < copies {
             if let (from, Answer::Hearing { seen, .. }) = question.answers.recv().await? {
                 answered.insert(from);
                 seen_by_all = seen_by_all.join(seen);

@@ -6,7 +6,7 @@ use ledgerline_sim::events::Moment;
 use ledgerline_sim::plan::Plan;
 use ledgerline_sim::referee::metadata::Unsure;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, six_nodes, spare_nodes};
 
 /// Asks for a hand-over, and demands that it fails, and that no commit so much as waits.
 async fn hand_over_in_vain(stage: &Stage, to: Option<&Node>) {
@@ -151,5 +151,18 @@ fn commits_go_on_if_the_metadata_store_fails_between_the_successors_claim_and_it
         stage.named("meta").power_off();
         let has_writer = stage.within(10 * SECOND, || stage.writer().is_some()).await;
         assert!(has_writer, "commits wait for the metadata store");
+    });
+}
+
+/// The fourth copy must be recorded, which this writer cannot do. No successor reaches four either.
+#[test]
+fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() {
+    play(spare_nodes, async |stage| {
+        let (acknowledged, writer) = (stage.commit().await, stage.writer().unwrap());
+        stage.sim.net().cut(writer.id(), stage.named("meta").id());
+        stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
+        stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
+        assert_eq!(stage.last_cut(), acknowledged);
+        stage.commit().await;
     });
 }
