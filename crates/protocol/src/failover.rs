@@ -12,6 +12,7 @@ use ledgerline_log::Epoch;
 
 use crate::doubt::replies_needed;
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
+use crate::placement::Placer;
 use crate::status::{Blockage, Reason};
 use crate::{History, Layout, NodeId};
 
@@ -173,6 +174,9 @@ impl Suspicion {
                 groups = &groups[..SAMPLE_GROUPS];
             }
         }
+        if self.is_stuck(now) && groups.len() == layout.groups.len() {
+            return layout.nodes.keys().copied().collect();
+        }
         groups.iter().flatten().map(|seat| seat.voter.node).collect()
     }
 
@@ -212,7 +216,8 @@ impl Suspicion {
             && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
             && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
-        let guilty = (gone || stuck && tallies().any(lost_to_holder))
+        let is_outdone = || tallies().any(lost_to_holder) || self.only_we_could_repair(now, layout);
+        let guilty = (gone || stuck && is_outdone())
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         let evidence = match gone {
             true => Duration::ZERO,
@@ -226,6 +231,28 @@ impl Suspicion {
             _ => DEFERENCE,
         };
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
+    }
+
+    /// Whether a group lacks its fourth copy, and a node that could take it answers us and does not hear
+    /// the holder. A holder that has begun any such copy is left to finish it: two nodes that each
+    /// reach a spare of their own would otherwise interrupt each other for ever.
+    fn only_we_could_repair(&self, now: Instant, layout: &Layout) -> bool {
+        let is_deaf = |node| self.answer(now, node).is_some_and(|it| it >= self.patience());
+        let short = || {
+            layout.groups.iter().filter(|seats| {
+                let (answering, deaf) = self.tally(now, seats);
+                answering - deaf < WRITE_QUORUM
+            })
+        };
+        if short().flatten().filter_map(|seat| seat.newcomer).any(|it| !is_deaf(it.node)) {
+            return false;
+        }
+        let spares = Placer::new(layout, is_deaf);
+        short().any(|seats| {
+            let mut vacant =
+                (0..COPIES).filter(|&at| self.answer(now, seats[at].voter.node).is_none());
+            vacant.any(|at| spares.successor(layout, seats, at).is_some())
+        })
     }
 
     /// The groups that keep us from claiming, when the holder is gone (P5).

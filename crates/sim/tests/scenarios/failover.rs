@@ -428,9 +428,8 @@ fn a_switchover_to_a_replica_that_has_just_restarted_goes_to_its_new_process() {
     });
 }
 
-/// A known issue (W32): no node reaches four copies, so none sees that it could do better.
+/// No node reaches four copies. What the replica has over the writer is a disk with no vote.
 #[test]
-#[should_panic(expected = "nobody repairs")]
 fn a_writer_that_cannot_reach_the_only_spare_disk_is_replaced_by_a_replica_that_can() {
     play(six_nodes, async |stage| {
         stage.commit().await;
@@ -442,5 +441,21 @@ fn a_writer_that_cannot_reach_the_only_spare_disk_is_replaced_by_a_replica_that_
         stage.wait(2 * SECOND).await;
         let serves = stage.within(90 * SECOND, || stage.is_serving()).await;
         assert!(serves, "nobody repairs");
+    });
+}
+
+#[test]
+fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_cannot_reach() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        let [_, unreached] = [1, 1].map(|zone| stage.add(Kind::Storage, zone));
+        stage.sim.net().cut(unreached.id(), writer.id());
+        stage.power_off(&[stage.storage_in(0), stage.nodes("b2")].concat());
+        stage.lose(|sent| sent.is_between_peers());
+        stage.always("the writer stays", 40 * SECOND, || stage.epoch() == epoch).await;
+        stage.stop_steering();
+        stage.commit().await;
+        assert_eq!(stage.epoch(), epoch);
     });
 }
