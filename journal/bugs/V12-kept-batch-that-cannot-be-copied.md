@@ -19,7 +19,7 @@ merely slow. If the other reports do not suffice, all are taken again and the co
 that some node knows to be durable, or if fewer than four other voters answer.
 
 So a batch that may have been acknowledged is never cut for being hard to copy. That includes one that only three reports
-lack, since one of those disks may have been put back unseen (R9). Recovery then waits for another node or for the link (W161, open). Batches
+lack, since one of those disks may have been put back unseen (R9). The holder then [carries it from node to node](W161-holder-carries-a-kept-batch.md). Batches
 are now [sized to fit every journal](D4-batch-larger-than-a-journal.md), so that journals do not bring this about.
 
 ## Cost

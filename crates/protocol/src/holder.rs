@@ -3,6 +3,7 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
+mod ferry;
 mod seal;
 mod sending;
 mod status;
@@ -123,6 +124,7 @@ struct Due {
     heartbeat: Instant,
     full_heartbeat: Instant,
     fence: Instant,
+    ferry: Instant,
     stall_notice: Instant,
     review: Instant,
     marks: Instant,
@@ -328,6 +330,11 @@ impl Holder {
                 if let Phase::Recovering(recovery) = &mut self.phase {
                     recovery.handle_report(from, report);
                 }
+            }
+            Answer::Fetched { asker, slices }
+                if self.roster.answers(now, from) && self.roster.answers(now, asker) =>
+            {
+                self.send_direct(asker, Ask::Deliver { source: from, slices });
             }
             _ => {}
         }

@@ -69,6 +69,18 @@ pub enum Ask {
     /// The epoch's holder has been unable to commit for this long. Repeated while that lasts, and
     /// passed on in [`Answer::Hearing`], since a replica may not hear the holder itself. Has no answer.
     Stalled(Duration),
+
+    // From the epoch's holder, for a node that cannot reach its peers.
+    /// What would you give `asker` if it asked for each group's slices after these?
+    Fetch {
+        asker: NodeId,
+        groups: Vec<(GroupId, Lsn)>,
+    },
+    /// What `source` gave in an [`Answer::Fetched`] of this view. Acknowledged like any filled hole.
+    Deliver {
+        source: NodeId,
+        slices: Bytes,
+    },
 }
 
 impl Ask {
@@ -81,6 +93,8 @@ impl Ask {
                 | Self::Assign(_)
                 | Self::CatchUp(_)
                 | Self::Condemn { .. }
+                | Self::Fetch { .. }
+                | Self::Deliver { .. }
         )
     }
 }
@@ -141,6 +155,11 @@ pub enum Answer {
     /// Encoded replies of other nodes, none of them itself `Relayed`.
     Relayed(Vec<Bytes>),
     Peer(Bytes),
+    /// For the holder to pass on to `asker`, unread.
+    Fetched {
+        asker: NodeId,
+        slices: Bytes,
+    },
 }
 
 /// Slices to journal; with none, a heartbeat, which is sent during recovery too.

@@ -267,6 +267,11 @@ impl Recovery {
         }
     }
 
+    /// Whether the nodes have shown that they cannot copy the cut from each other.
+    pub fn needs_ferry(&self) -> bool {
+        matches!(self.step, Step::Copying { .. }) && self.stall.has_happened()
+    }
+
     /// The groups that keep the cut from being recorded.
     pub fn uncopied(&self, facts: Facts<'_>) -> Vec<GroupId> {
         let Step::Copying { cut, reports, .. } = &self.step else { return Vec::new() };

@@ -3,7 +3,8 @@
 //! A batch that was never acknowledged may be too large for the other copies' journals, or lie on a
 //! node that its peers cannot reach. Recovery then fences afresh, and for a while takes no report from
 //! the nodes that have that batch. To the rules for a cut they are just slow to reply, so whatever
-//! reports would have sufficed without them suffice now, and no others.
+//! reports would have sufficed without them suffice now, and no others. If they do not, the holder
+//! carries the slices from node to node itself (`holder/ferry.rs`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,11 +28,17 @@ pub struct Stall {
     progress: Option<(u128, Instant)>,
     /// The nodes whose reports are not taken, and until when.
     left_out: Option<(BTreeSet<NodeId>, Instant)>,
+    has_happened: bool,
 }
 
 impl Stall {
     pub fn leaves_out(&self, node: NodeId) -> bool {
         self.left_out.as_ref().is_some_and(|(nodes, _)| nodes.contains(&node))
+    }
+
+    /// Whether copying has ever outlasted our patience in this recovery.
+    pub fn has_happened(&self) -> bool {
+        self.has_happened
     }
 
     pub fn advance(&mut self, now: Instant) {
@@ -51,6 +58,7 @@ impl Stall {
         if now.since(self.progress.get_or_insert((sum, now)).1) < PATIENCE {
             return false;
         }
+        self.has_happened = true;
         let sources = |group| {
             let (sources, others): (Vec<_>, Vec<_>) = (seats(group).map(|seat| seat.voter))
                 .partition(|voter| facts.quorum.complete(voter.id) >= cut.of(group));
@@ -62,7 +70,7 @@ impl Stall {
             return false;
         };
         let nodes = sources.iter().map(|voter| voter.node).collect();
-        *self = Self { progress: None, left_out: Some((nodes, now + LEFT_OUT_FOR)) };
+        (self.progress, self.left_out) = (None, Some((nodes, now + LEFT_OUT_FOR)));
         true
     }
 }

@@ -103,6 +103,7 @@ impl Holder {
         // A segment that lacks only the last moment's slices is about to have them.
         let (Some(older), Some(newer)) = (self.recent.front(), self.recent.back()) else { return };
         let wants = catch_up::wants(now, self.facts(), newer, older);
+        self.ferry(now, &wants);
         let longest_wait = match &mut self.phase {
             Phase::Open(shipping) => shipping.take_longest_wait(now),
             Phase::Recovering(_) => Duration::ZERO,

@@ -76,6 +76,27 @@ fn a_batch_on_a_node_that_its_peers_cannot_reach_does_not_keep_the_volume_closed
     });
 }
 
+/// The batch may have been acknowledged, for all that four reports can show, so it may not be cut.
+#[test]
+fn four_nodes_open_the_volume_although_three_cannot_copy_from_the_fourth() {
+    for batches in [1, 12] {
+        play(six_nodes, async |stage| {
+            stage.commit().await;
+            let source = stage.nodes("a1");
+            let stranded = stage.crash_with(&vec![(&[0, 1, 2][..], &source[..]); batches]).await;
+            stage.power_off(&stage.nodes("c1 c2"));
+            for peer in stage.nodes("a2 b1 b2") {
+                stage.sim.net().cut(peer.id(), source[0].id());
+                stage.sim.net().cut(source[0].id(), peer.id());
+            }
+            stage.commit().await;
+            assert!(stranded.iter().all(|&lsn| stage.is_kept(lsn)));
+            stage.set_partition(&source, false);
+            stage.heal_and_audit().await;
+        });
+    }
+}
+
 #[test]
 fn recovery_can_die_at_every_step() {
     use Moment::{AsksToCatchUp, Claims, Fences, Opens, RecordsCut, Reports, TalksToPeer};

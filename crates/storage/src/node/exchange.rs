@@ -38,6 +38,22 @@ impl Node {
         }
     }
 
+    /// A pull that the holder makes for a peer. That could not come for layers, so none are offered.
+    pub(super) fn handle_fetch(&self, link: &Link, asker: NodeId, groups: &[(GroupId, Lsn)]) {
+        let mut pulled = self.give(groups);
+        pulled.gifts.retain(|(_, gift)| matches!(gift, Gift::Slices { .. }));
+        let slices = codec::encode(&PeerAnswer::Pulled(pulled));
+        self.store.reply(link, Answer::Fetched { asker, slices });
+    }
+
+    /// The source had the holder's history, which is no longer than ours.
+    pub(super) fn handle_delivery(&mut self, source: NodeId, slices: &[u8]) {
+        if let Some(PeerAnswer::Pulled(pulled)) = self.store.bad_frames.check(codec::decode(slices))
+        {
+            self.take_pulled(source, pulled);
+        }
+    }
+
     /// A peer wants layers from `after`, either to replace one that ends at `until` or as far as
     /// there are any, and ours may not reach there yet. No layer of its own is above the durable point
     /// that came with the request.

@@ -90,6 +90,8 @@ impl Node {
             Ask::Stalled(_) if !is_served => {}
             Ask::Stalled(time) => self.holder.stalled = Some((self.store.host.now(), time)),
             Ask::Peer(ask) => self.handle_peer_ask(link, view, &ask),
+            Ask::Fetch { asker, groups } => self.handle_fetch(&link, asker, &groups),
+            Ask::Deliver { source, slices } => self.handle_delivery(source, &slices),
             Ask::Learn(_) | Ask::Describe | Ask::Relay(_) => {}
         }
     }

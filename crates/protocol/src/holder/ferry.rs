@@ -1,0 +1,40 @@
+//! Carrying a cut's last slices between nodes that reach the holder and not each other.
+//!
+//! A kept batch may be on one node, and may not be cut for being hard to copy. The holder then makes the
+//! pull in the place of each voter that is behind, and passes the answer on unread. It does so only
+//! within its own view, so the voter takes nothing that it would not have taken from its peer (R5).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::{GroupId, Lsn};
+
+use super::{Holder, Phase, is_due};
+use crate::NodeId;
+use crate::message::{Ask, Want};
+
+/// An answer may be as large as a batch, so the next is not asked for at once.
+const FETCH_EVERY: Duration = Duration::from_millis(250);
+
+impl Holder {
+    pub(super) fn ferry(&mut self, now: Instant, wants: &BTreeMap<NodeId, Vec<Want>>) {
+        let is_needed = matches!(&self.phase, Phase::Recovering(it) if it.needs_ferry());
+        if !is_needed || !is_due(&mut self.due.ferry, now, FETCH_EVERY) {
+            return;
+        }
+        let mut fetches = BTreeMap::<(NodeId, NodeId), Vec<(GroupId, Lsn)>>::new();
+        for (&asker, wants) in wants {
+            for want in wants.iter().filter(|want| want.urgent) {
+                let seats = &self.state.layout.groups[want.group.index()];
+                if let Some(seat) = seats.iter().find(|seat| seat.voter.node == asker) {
+                    let after = self.quorum.complete(seat.voter.id);
+                    fetches.entry((want.sources[0], asker)).or_default().push((want.group, after));
+                }
+            }
+        }
+        for ((source, asker), groups) in fetches {
+            self.send_direct(source, Ask::Fetch { asker, groups });
+        }
+    }
+}
