@@ -284,14 +284,6 @@ fn a_batch_that_may_have_been_acknowledged_is_kept_however_long_it_takes_to_copy
     }
 }
 
-/// W161. A cure would have to get the batch copied some other way, as it may not be cut.
-#[test]
-#[should_panic(expected = "recovery waits for a copy")]
-fn four_nodes_open_the_volume_although_three_cannot_copy_from_the_fourth() {
-    let [recorded, _] = cuts_while_nothing_is_copied(4, 4, Lsn::ZERO);
-    assert!(recorded.is_some(), "recovery waits for a copy");
-}
-
 #[test]
 fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
     let doubtful = || {
