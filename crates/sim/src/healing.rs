@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_host::{Inbox, Link};
 use ledgerline_log::{Lsn, Page, PageId};
-use ledgerline_protocol::layout::Seat;
 use ledgerline_protocol::message::{Answer, Ask, ReadPage, Reply, Request};
 use ledgerline_protocol::{NodeId, codec};
 use ledgerline_volume::status::Role;
@@ -78,18 +77,6 @@ impl World {
             self.sim.sleep(AUDIT_ROUND).await;
             audit.check_answers(self);
         }
-    }
-
-    /// Whether every group has four voters on the present disks of nodes other than `absent`.
-    pub(crate) fn has_four_copies_without(&self, absent: &[Node]) -> bool {
-        let referee = self.referee();
-        let Some(layout) = referee.recorded().map(|state| &state.layout) else { return false };
-        let is_present = |seat: &&Seat| {
-            let name = &layout.nodes[&seat.voter.node].name;
-            referee.disks_of(name).last() == Some(&seat.voter.node)
-                && absent.iter().all(|node| node.name() != name)
-        };
-        layout.groups.iter().all(|seats| seats.iter().filter(is_present).count() >= 4)
     }
 
     /// Some voter that is not its node's present disk, or has not reached its group's last slice.

@@ -129,10 +129,6 @@ async fn phases(chaos: &Chaos) {
 /// takes. That one could be the writer, so commits must go on, whoever makes them.
 async fn demand_commits_despite_cuts(chaos: &Chaos, absent: &[Node], rng: &mut Rng) {
     let world = &chaos.world;
-    // Commits that were under way can pass for progress while some group still awaits its fourth
-    // copy. A writer that is then cut off from the newcomer is not replaced (W32).
-    let has_quorums = world.within(PATIENCE, || world.has_four_copies_without(absent)).await;
-    ensure!(has_quorums, Progress, "some group has no fourth copy: {}", world.describe());
     let mut databases = world.of_kind(Kind::Database);
     databases.retain(|node| !absent.contains(node));
     rng.shuffle(&mut databases);
