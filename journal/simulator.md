@@ -70,11 +70,15 @@ twenty or failed too. With no bug planted, seeds 0 to 399 pass, so each failure 
 
 Bug 06 failed one seed of 355, where four of 301 failed before.
 
-**Random seeds are nearly blind to bug 27.** The hunt was repeated at aaac1cb, where seeds 0 to 399 also pass without a bug. The other 25 were
+**Random seeds were nearly blind to bug 27.** The hunt was repeated at aaac1cb, where seeds 0 to 399 also pass without a bug. The other 25 were
 caught again, each within 355 seeds, but 27 escaped seeds 0 to 1,199 and 3,000 to 3,159, when the hunt was stopped short of the script's 4,000.
 So the catch at seed 56 was luck. The bug is not harmless: with it, `a_deposed_writer_whose_clock_stood_still_answers_no_read` and
-`a_hand_over_answers_no_read_that_it_cannot_confirm` in `tests/scenarios/clocks.rs` both fail. Those scripts guard the rule. The likely cause is that
-`pause_with_clock` does not wait for a successor to commit before it wakes the old writer; a fault that does is still to be written.
+`a_hand_over_answers_no_read_that_it_cannot_confirm` in `tests/scenarios/clocks.rs` both fail. Those scripts guard the rule. `pause_with_clock` now mostly
+waits for a successor to commit before it wakes the old writer, and clients then only read for a moment, since a write that cannot become durable holds later
+reads up. Seeds 90, 123, 148 and 321 then caught the bug.
+
+Bug 28 is [W141](bugs/W140-a-deposed-writer-went-on-with-old-metadata.md), which 700 seeds had missed. It takes four faults in a row, so
+`restart_store_and_claimant` makes them all, and seeds 74 and 472 caught it (`NoFalseAlarm`).
 
 **Runs**, on a busy 32-core machine.
 

@@ -9,7 +9,7 @@ use ledgerline_volume::status::Reason;
 use serde::{Deserialize, Serialize};
 use tracing::Level;
 
-use crate::cluster::{Cluster, Kind, Node};
+use crate::cluster::{Cluster, Kind, Node, World};
 use crate::events::Counts;
 use crate::fault::Chaos;
 use crate::healing::PATIENCE;
@@ -211,25 +211,28 @@ pub(crate) fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
     [absent, databases].concat()
 }
 
+/// Whether recovery says that it needs an operator's word. It must have a reason to doubt the store.
+pub(crate) fn is_operator_asked(world: &World) -> bool {
+    let Some(holder) = world.holder() else { return false };
+    let Some(status) = holder.status() else { return false };
+    let reason = status.fleet.and_then(|fleet| Some(fleet.blockage?.reason));
+    if reason == Some(Reason::StoreRestarted) {
+        world.events.count("checked: doubts of a restarted store");
+        ensure!(
+            world.referee().watches.may_doubt(holder.id(), status.epoch),
+            NoFalseAlarm,
+            "{holder:?} asks for an operator, but the store has not restarted unwatched"
+        );
+    }
+    matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted))
+}
+
 /// When recovery says that it needs an operator's word (R9), gives it for the disks that have
 /// truly lost nothing. Some operators do not wait for the faults to end. Never returns.
 pub(crate) async fn vouch_when_asked(chaos: &Chaos) {
     let world = &chaos.world;
     let is_eager = world.sim.rng().chance(0.3);
-    let is_asked = || {
-        let Some(holder) = world.holder() else { return false };
-        let Some(status) = holder.status() else { return false };
-        let reason = status.fleet.and_then(|fleet| Some(fleet.blockage?.reason));
-        if reason == Some(Reason::StoreRestarted) {
-            world.events.count("checked: doubts of a restarted store");
-            ensure!(
-                world.referee().watches.may_doubt(holder.id(), status.epoch),
-                NoFalseAlarm,
-                "{holder:?} asks for an operator, but the store has not restarted unwatched"
-            );
-        }
-        matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted))
-    };
+    let is_asked = || is_operator_asked(world);
     loop {
         let was_asked = is_asked();
         let is_hasty = is_eager && !chaos.is_over();

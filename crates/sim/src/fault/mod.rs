@@ -62,6 +62,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::stop_several,
     process::cut_all_power,
     process::stop_metadata,
+    process::restart_store_and_claimant,
     process::jump_wall_clock,
     network::isolate,
     network::cut_some_links,

@@ -5,6 +5,12 @@ use std::time::Duration;
 use super::{LONGEST_BURST, MOMENT_PATIENCE, Strike, network};
 use crate::cluster::{Kind, Node};
 use crate::events::Moment;
+use crate::run::is_operator_asked;
+
+/// Long enough for a replica to replace a writer that is silent.
+const FAILOVER_PATIENCE: Duration = Duration::from_secs(4);
+/// Long enough for a holder to confirm a store that has restarted, and too short for much else.
+const WATCH_TIME: Duration = Duration::from_millis(2600);
 
 pub async fn kill(mut strike: Strike<'_>) {
     let node = strike.victim();
@@ -34,7 +40,15 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
     world.referee().stopped_clocks.insert(node.id());
     let silence = strike.rng.chance(0.7).then(|| world.sim.net().tamper(node.id(), |_| None));
     node.pause_with_clock();
-    strike.linger().await;
+    if strike.rng.chance(0.7) {
+        // Its reads can be stale only once another has committed, and a write of its own would hold them up.
+        world.within(FAILOVER_PATIENCE, || world.writer().is_some_and(|it| it != node)).await;
+        world.workloads.burst(world.sim.now() + 3 * LONGEST_BURST);
+        world.sim.sleep(4 * LONGEST_BURST).await;
+        world.workloads.only_read(world.sim.now() + LONGEST_BURST);
+    } else {
+        strike.linger().await;
+    }
     node.resume();
     world.workloads.burst(world.sim.now() + LONGEST_BURST);
     world.sim.sleep(LONGEST_BURST).await;
@@ -89,6 +103,27 @@ pub async fn cut_all_power(mut strike: Strike<'_>) {
 pub async fn stop_metadata(mut strike: Strike<'_>) {
     let node = strike.any(Kind::Meta);
     stop_somehow(strike, &[node]).await;
+}
+
+/// The store restarts as the holder and three copies are lost. Only a claimant has watched that, and it
+/// is restarted in turn before it has a fourth copy. The next one must need no operator (R13).
+pub async fn restart_store_and_claimant(mut strike: Strike<'_>) {
+    let (chaos, world) = (strike.chaos, strike.world);
+    let (holder, zone) = (strike.holder(), strike.rng.below(3));
+    let mut lost = world.storage_in(zone);
+    lost.extend(world.storage_in((zone + 1) % 3).into_iter().skip(1));
+    lost.push(holder.clone());
+    strike.announce(&lost);
+    for node in &lost {
+        chaos.keep_down(node);
+        node.kill();
+    }
+    chaos.restart(&world.named("meta"));
+    world.within(FAILOVER_PATIENCE, || world.holder().is_some_and(|it| it != holder)).await;
+    world.sim.sleep(WATCH_TIME).await;
+    world.of_kind(Kind::Database).iter().for_each(|node| chaos.restart(node));
+    world.within(WATCH_TIME, || is_operator_asked(world)).await;
+    lost.iter().for_each(|node| chaos.let_up(node));
 }
 
 pub async fn jump_wall_clock(mut strike: Strike<'_>) {

@@ -48,6 +48,7 @@ pub struct Workloads {
 #[derive(Default)]
 struct Pace {
     burst_until: Duration,
+    only_read_until: Duration,
     stopped: bool,
 }
 
@@ -77,6 +78,11 @@ impl Workloads {
         self.pace_changed.notify_waiters();
     }
 
+    /// No client of the engine begins a write before `until`.
+    pub fn only_read(&self, until: Duration) {
+        self.pace.lock().only_read_until = until;
+    }
+
     /// No client begins another request.
     pub fn stop(&self) {
         self.pace.lock().stopped = true;
@@ -104,7 +110,8 @@ impl Workloads {
                 session.arrive().await;
                 let workload = session.rng.pick(&workloads.chosen);
                 let interruption = session.interruption();
-                let request = if session.wants_to_write() {
+                let may_write = world.sim.now() >= workloads.pace.lock().only_read_until;
+                let request = if may_write && session.wants_to_write() {
                     workload.write(&mut session)
                 } else {
                     let everything = session.rng.chance(0.03);
