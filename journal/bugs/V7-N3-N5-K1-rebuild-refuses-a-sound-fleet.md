@@ -33,6 +33,17 @@ the same if the three nodes have been running for long, hold a stripe of their o
 So the refusal stays, and `--disks-suffice` overrides it on the operator's word. Lost nodes are then not counted, and a disk that
 holds a segment may be seated even if the newest assignment no longer names it. Each group must still have three disks (P5).
 
+Three ways to spare the first fleet that word were worked through, and none was built.
+
+- *Take a newcomer for its predecessor if it is as full as the fullest voter, and has the durable point that it was told.* A recovery tells nobody
+  its cut. So the one voter that is left may lack the last commit, the newcomers may have copied from it, and all three agree.
+- *Put the point that a newcomer must reach in its assignment.* A disk that has been superseded may be put back, and then votes again without
+  the newcomer's knowing. A node that is inspected on the wrong one of its two folders would pass, and later commits be lost with no warning.
+- *Tell the newcomer before its seat is recorded.* A successor that reads the store could still count the old voter. If a write to the store forbids that
+  first, then that write is the one of which the disks have not heard.
+
+Whatever ends a repair, the disks learn of it a message later, and a stop of everything can fall in between.
+
 ## Cost
 Those fleets need an operator, who can lose commits by being wrong.
 
