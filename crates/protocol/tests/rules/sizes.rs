@@ -14,10 +14,19 @@ use crate::{at, layout, registrations};
 
 #[test]
 fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
-    const FAILOVERS: u32 = 60_000;
-    const NODES: u64 = 240;
+    fence_after(60_000, 240);
+}
+
+/// A known issue (W261): the history is never pruned, and a fence carries all of it.
+#[test]
+#[should_panic(expected = "a frame of")]
+fn a_fence_fits_a_message_after_any_number_of_failovers() {
+    fence_after(2_000_000, 6);
+}
+
+fn fence_after(failovers: u32, nodes: u64) {
     let mut history = History::default();
-    for epoch in 1..=FAILOVERS {
+    for epoch in 1..=failovers {
         history.push(Cut {
             epoch: Epoch(epoch + 1),
             at: Lsn::first(Epoch(epoch)),
@@ -26,10 +35,10 @@ fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
         });
     }
     let state = VolumeState {
-        epoch: Epoch(FAILOVERS + 2),
+        epoch: Epoch(failovers + 2),
         holder: Default::default(),
         history,
-        layout: layout(NODES, 40),
+        layout: layout(nodes, 40),
         marks: BTreeMap::new(),
         cluster: None,
         sealed: false,
@@ -38,7 +47,7 @@ fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
         rebuilt_from: None,
     };
     let mut holder =
-        Holder::new(at(0), state, registrations(NODES), FanOut::Relays, Default::default(), false);
+        Holder::new(at(0), state, registrations(nodes), FanOut::Relays, Default::default(), false);
     let mut sent = 0;
     while let Some(action) = holder.poll_action() {
         if let Action::Send { frame, .. } = action {
@@ -46,5 +55,5 @@ fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
             sent += frame.len() as u64;
         }
     }
-    assert!(sent > 20 * NODES * u64::from(FAILOVERS));
+    assert!(sent > 20 * nodes * u64::from(failovers));
 }

@@ -1,0 +1,31 @@
+# W261: the history of epochs grows until the volume does not open
+
+This is still open.
+
+## How it showed
+Cuts without commits were added to the metadata of a stopped cluster, which had nine storage nodes, 12 groups and the embedded store. The build had
+the `quick` profile, and the machine 32 cores and a load of about 200. Each figure is from one run.
+
+| Cuts | The volume's value, in bytes | A start, in seconds | A switchover, in seconds |
+|---|---|---|---|
+| 10,000 | 164,250 | 2.3 | 0.4 |
+| 50,000 | 815,776 | 5.4 | 2.1 |
+| 200,000 | 3,259,238 | 90, with many claims | not tried |
+
+Past about 1.2 million cuts a fence is larger than a link carries, so no recovery can end. Nothing is lost. A failover each day never comes near
+this, but a writer that crashes and restarts every few seconds makes 50,000 in some days.
+
+## Cause
+The history is [never pruned](W21-metadata-outgrew-a-request.md), and every fence and assignment carries all of it. A holder repeats its
+fences ten times a second, and claimants that are so kept busy are ousted before they finish.
+
+## Fix
+None yet. A fence could leave the history out unless the node lacks it, which would put the limit off. But a node finds that commits were lost by holding
+its own history against the one in a fence (R13), so each of those alarms would need another path. Pruning needs a rule for a disk that returns with
+slices from before the oldest cut that is kept. Neither was tried.
+
+## Cost
+None.
+
+## Test
+`a_fence_fits_a_message_after_any_number_of_failovers`, in `crates/protocol/tests/rules/sizes.rs`, is expected to fail.
