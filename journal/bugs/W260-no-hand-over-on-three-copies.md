@@ -1,4 +1,4 @@
-# W260: a writer with three copies and no metadata store could not hand over
+# W260, W262: a writer with three copies and no metadata store could not hand over
 
 ## How it showed
 It was found by reading, and then shown in the simulator. A zone and a node were lost, and the writer alone could not reach the metadata
@@ -20,3 +20,12 @@ then have an unknown outcome, and the successor asks for `vouch` if one of the t
 
 ## Test
 `a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over`, in `crates/sim/tests/scenarios/handover.rs`.
+
+## What remains
+**W262.** If the writer hears no replica either, it can make no offer. The three copies still hear it, so no replica takes over. Seeds whose lasting cuts
+were widened to the store's links showed this three times. `a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced`, in the
+same file, is expected to fail.
+
+Such a writer could stop telling the storage nodes that it hears them. But it cannot tell its own link from a store that is down for everyone, and would
+then be deposed the moment that the store returned. Its successor could need `vouch` for a restart which the writer had checked and not yet recorded, where
+the writer would have repaired the volume by itself. So that was not built.

@@ -166,3 +166,19 @@ fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() 
         stage.commit().await;
     });
 }
+
+/// A known issue (W262): an offer answers a probe, and no probe arrives.
+#[test]
+#[should_panic(expected = "nobody repairs")]
+fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let writer = stage.writer().unwrap();
+        for other in [stage.replicas(), stage.nodes("meta")].concat() {
+            stage.sim.net().cut(other.id(), writer.id());
+        }
+        stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
+        let is_replaced = || stage.writer().is_some_and(|it| it != writer);
+        assert!(stage.within(90 * SECOND, is_replaced).await, "nobody repairs");
+    });
+}
