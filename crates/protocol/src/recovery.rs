@@ -452,15 +452,19 @@ fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roste
     evidence.awaited(|node| reports.contains_key(&node), doubtful.count())
 }
 
-/// The groups with just three replies, unless a seal or an operator vouches for them.
+/// The groups with too few replies to include one from a node that would know of a replacement, unless a
+/// seal or an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
 fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
     let is_unconfirmed = |seats: &Seats| {
-        let replies = || seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+        let tally = Tally::of(seats, reports, facts.roster);
         let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
+        let vouched = repliers(seats, reports, facts.roster)
+            .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
         let silent = seats.iter().map(|it| it.voter.node).filter(|it| !reports.contains_key(it));
-        replies().count() == READ_QUORUM
+        tally.votes() >= READ_QUORUM
+            && tally.votes() - tally.doubtful.min(1) <= READ_QUORUM
             && !facts.roster.is_settled_by_seal(silent)
-            && replies().any(|(&node, report)| vouched_boot(node) != Some(report.boot.number))
+            && vouched.count() < READ_QUORUM
     };
     facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
 }

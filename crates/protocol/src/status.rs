@@ -251,8 +251,8 @@ impl fmt::Display for Blockage {
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
             Reason::StoreRestarted => {
-                "the metadata store restarted unseen, and may be an old copy, so recovery waits for a \
-                 fourth copy"
+                "the metadata store restarted unseen, and may be an old copy, so recovery waits for \
+                 another copy"
             }
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
             Reason::SealNotLifted => {

@@ -729,8 +729,8 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
 }
 
 /// The metadata and the disks of `old` go back to before three nodes were replaced. The local marks of
-/// `old` give them away. The other nodes that saw the change are off.
-async fn old_metadata_and_disks_known_to_be_old(stage: &Stage, old: &str, restarts: bool) {
+/// `old` give them away, unless `stop` cuts the power. The other nodes that saw the change are off.
+async fn old_metadata_and_old_disks(stage: &Stage, old: &str, stop: fn(&Node), restarts: bool) {
     let kept = stage.commit().await;
     stage.wait(2 * SECOND).await;
     let (meta, old, replaced) = (stage.named("meta"), stage.nodes(old), stage.nodes(REPLACED));
@@ -740,7 +740,7 @@ async fn old_metadata_and_disks_known_to_be_old(stage: &Stage, old: &str, restar
     let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
     stage.lose(move |sent| inside.contains(&sent.to));
     let databases = replace_three_nodes_and_commit(stage).await;
-    stage.nodes(STAYED).iter().for_each(|node| node.kill());
+    stage.nodes(STAYED).iter().for_each(stop);
     stage.stop_steering();
     stage.set_partition(&replaced, false);
     stage.referee().lose_commits_after(kept);
@@ -758,14 +758,28 @@ async fn old_metadata_and_disks_known_to_be_old(stage: &Stage, old: &str, restar
 }
 
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
-fn a_disk_that_is_known_to_be_old_does_not_confirm_old_metadata() {
-    play(six_nodes, async |stage| old_metadata_and_disks_known_to_be_old(stage, "a1", false).await);
+fn disks_that_are_known_to_be_old_do_not_confirm_old_metadata() {
+    for old in ["a1", "a1 b2", STAYED] {
+        play(six_nodes, async |stage| {
+            old_metadata_and_old_disks(stage, old, |node| node.kill(), false).await;
+            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        });
+    }
+}
+
+#[test]
+fn an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata() {
+    for restarts in [false, true] {
+        play(six_nodes, async |stage| {
+            old_metadata_and_old_disks(stage, "a1", |node| node.power_off(), restarts).await;
+            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        });
+    }
 }
 
 #[test]
 fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata() {
     play(six_nodes, async |stage| {
-        old_metadata_and_disks_known_to_be_old(stage, STAYED, true).await
+        old_metadata_and_old_disks(stage, STAYED, |node| node.kill(), true).await
     });
 }
