@@ -562,9 +562,8 @@ fn three_copies_suffice_for_a_new_process_if_a_writer_has_seen_the_store_restart
     });
 }
 
-/// A known limit: four replies are enough, since the loss of a zone must need no operator.
+/// Four replies are enough, since the loss of a zone must need no operator. So one of them must know.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_though_four_replaced_nodes_answer() {
     play(six_nodes, async |stage| {
         let kept = stage.commit().await;
@@ -573,8 +572,13 @@ fn old_metadata_is_refused_though_four_replaced_nodes_answer() {
         let old_image = meta.drive().image();
         let added = [1, 1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
         stage.set_partition(&replaced, true);
-        let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
-        stage.until("they are replaced", is_repaired).await;
+        let are_replaced = |nodes: &[Node]| nodes.iter().all(|node| stage.segments_on(node) == 0);
+        if !stage.within(60 * SECOND, || are_replaced(&replaced)).await {
+            stage.set_partition(&replaced[..1], false);
+            stage.until("three are replaced", || are_replaced(&replaced[1..])).await;
+            stage.set_partition(&replaced[..1], true);
+            stage.until("the fourth is replaced", || are_replaced(&replaced)).await;
+        }
         stage.commit().await;
 
         let databases = stage.of_kind(Kind::Database);
