@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::GroupId;
 
 use crate::NodeId;
-use crate::layout::Seat;
+use crate::layout::{Seat, Seats};
 use crate::message::{Assign, Assigned, AssignmentId};
 use crate::metadata::VolumeState;
 use crate::roster::Contact;
@@ -25,7 +26,11 @@ struct Assignment {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Assignments(BTreeMap<NodeId, Assignment>);
+pub struct Assignments {
+    nodes: BTreeMap<NodeId, Assignment>,
+    /// Each group's seats, and the first layout of this epoch since which they have been so.
+    groups: Vec<(Seats, AssignmentId)>,
+}
 
 impl Assignments {
     /// Only ever from a recorded state: a node deletes what its assignment leaves out.
@@ -53,7 +58,15 @@ impl Assignments {
             }
         }
         let id = AssignmentId { epoch: state.epoch, layout_version: layout.version };
-        let mut before = std::mem::take(&mut self.0);
+        let since = |(group, seats): (GroupId, &Seats)| {
+            self.groups
+                .get(group.index())
+                .copied()
+                .filter(|it| it.0 == *seats)
+                .unwrap_or((*seats, id))
+        };
+        self.groups = layout.iter().map(since).collect();
+        let mut before = std::mem::take(&mut self.nodes);
         for (node, segments) in lists {
             let peers: BTreeSet<NodeId> =
                 segments.iter().flat_map(|segment| &segment.peers).copied().collect();
@@ -62,8 +75,17 @@ impl Assignments {
             let same = before
                 .remove(&node)
                 .filter(|old| old.segments == segments && old.addresses == addresses);
-            self.0.insert(node, same.unwrap_or(Assignment { id, segments, addresses, sent: None }));
+            self.nodes
+                .insert(node, same.unwrap_or(Assignment { id, segments, addresses, sent: None }));
         }
+    }
+
+    /// Whether a voter of `group` has stored an assignment with the group's seats as they are recorded.
+    pub fn knows_seats(&self, group: GroupId, node: NodeId, contact: &Contact) -> bool {
+        let (seats, latest) = (self.groups.get(group.index()), self.nodes.get(&node));
+        seats
+            .zip(latest)
+            .is_some_and(|(&(_, since), it)| contact.assignment >= Some(since.min(it.id)))
     }
 
     /// The node's assignment, if it lacks it. `contact` must be of a boot that passed its check.
@@ -74,8 +96,10 @@ impl Assignments {
         node: NodeId,
         contact: &Contact,
     ) -> Option<Assign> {
-        let assignment =
-            self.0.get_mut(&node).filter(|assignment| contact.assignment != Some(assignment.id))?;
+        let assignment = self
+            .nodes
+            .get_mut(&node)
+            .filter(|assignment| contact.assignment != Some(assignment.id))?;
         let boot = contact.mark.boot;
         if assignment.sent.is_some_and(|(at, to)| to == boot && now.since(at) < RESEND_AFTER) {
             return None;

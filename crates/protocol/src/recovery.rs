@@ -12,7 +12,7 @@ use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Finding, Reports, Tear, extend_cut, find_cut};
 use crate::doubt::{Trust, replies_needed};
-use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
+use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
@@ -156,6 +156,15 @@ impl Recovery {
             Step::Fencing { reports, .. } if self.is_layout_in_doubt => unconfirmed(reports, facts),
             _ => Vec::new(),
         }
+    }
+
+    /// The newcomers whose replies would help those groups.
+    pub fn awaited_newcomers(&self, facts: Facts<'_>) -> BTreeSet<NodeId> {
+        let Step::Fencing { reports, .. } = &self.step else { return BTreeSet::new() };
+        let groups = self.unconfirmed_groups(facts).into_iter();
+        let seats = groups.flat_map(|group| &facts.layout.groups[group.index()]);
+        let seats = seats.filter(|seat| reports.contains_key(&seat.voter.node));
+        seats.filter_map(|seat| silent_newcomer(seat, reports, facts.roster)).collect()
     }
 
     /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
@@ -379,10 +388,10 @@ struct Tally {
     old: usize,
 }
 
-impl Tally {
-    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
+impl FromIterator<Trust> for Tally {
+    fn from_iter<T: IntoIterator<Item = Trust>>(replies: T) -> Self {
         let mut tally = Self::default();
-        for (_, trust) in repliers(seats, reports, roster) {
+        for trust in replies {
             match trust {
                 Trust::Whole => tally.whole += 1,
                 Trust::Restarted => tally.restarted += 1,
@@ -391,6 +400,12 @@ impl Tally {
             }
         }
         tally
+    }
+}
+
+impl Tally {
+    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
+        repliers(seats, reports, roster).map(|(_, trust)| trust).collect()
     }
 
     fn votes(&self) -> usize {
@@ -456,17 +471,28 @@ fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roste
 /// seal or an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
 fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
     let is_unconfirmed = |seats: &Seats| {
-        let tally = Tally::of(seats, reports, facts.roster);
+        let is_half_heard = |node| {
+            let mut own = seats.iter().filter(|seat| seat.voter.node == node);
+            own.any(|seat| silent_newcomer(seat, reports, facts.roster).is_some())
+        };
+        let heard = repliers(seats, reports, facts.roster).filter(|it| !is_half_heard(it.0));
+        let witnesses = Tally::from_iter(heard.map(|(_, trust)| trust));
         let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
         let vouched = repliers(seats, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
         let silent = seats.iter().map(|it| it.voter.node).filter(|it| !reports.contains_key(it));
-        tally.votes() >= READ_QUORUM
-            && tally.votes() - tally.doubtful.min(1) <= READ_QUORUM
+        Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
+            && witnesses.votes() - witnesses.doubtful.min(1) <= COPIES - READ_QUORUM
             && !facts.roster.is_settled_by_seal(silent)
             && vouched.count() < READ_QUORUM
     };
     facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
+}
+
+/// If the seat has gone to its newcomer since the metadata was copied, that may be the one that knows.
+fn silent_newcomer(seat: &Seat, reports: &Reports, roster: &Roster) -> Option<NodeId> {
+    let is_gone = |node| roster.get(node).is_some_and(|it| it.condemned || it.superseded);
+    Some(seat.newcomer?.node).filter(|&node| !reports.contains_key(&node) && !is_gone(node))
 }
 
 /// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the

@@ -195,12 +195,14 @@ impl Holder {
         let unconfirmed = recovery.unconfirmed_groups(self.facts());
         if unfenced.is_empty() && !unconfirmed.is_empty() {
             let is_silent = |_, voter: Segment| recovery.wants_report(voter.node).is_some();
-            return Blockage::new(
-                Reason::StoreRestarted,
-                &self.state.layout,
-                unconfirmed,
-                is_silent,
-            );
+            let layout = &self.state.layout;
+            let mut blockage =
+                Blockage::new(Reason::StoreRestarted, layout, unconfirmed, is_silent)?;
+            let newcomers = recovery.awaited_newcomers(self.facts()).into_iter();
+            blockage.nodes.extend(newcomers.map(|node| layout.nodes[&node].name.clone()));
+            blockage.nodes.sort();
+            blockage.nodes.dedup();
+            return Some(blockage);
         }
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {

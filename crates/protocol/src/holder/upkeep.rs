@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::{Lsn, PAGE_SIZE};
+use ledgerline_log::{GroupId, Lsn, PAGE_SIZE};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::history::Cut;
-use crate::layout::WRITE_QUORUM;
+use crate::layout::{READ_QUORUM, WRITE_QUORUM};
 use crate::message::{Ask, CatchUp};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
@@ -130,7 +130,18 @@ impl Holder {
                         seats.iter().filter(|seat| self.roster.answers(now, seat.voter.node));
                     !is_empty(group) && answering.count() < WRITE_QUORUM
                 });
-                let is_held_back = |group| are_pages_away && is_empty(group);
+                // R13: any four voters that answer an old copy of the metadata must include one that knows better.
+                let is_witnessed = |group: GroupId| {
+                    let voters = self.state.layout.groups[group.index()].map(|it| it.voter.node);
+                    let witnesses = voters.into_iter().filter(|&node| {
+                        self.roster.condition(now, node) == Condition::Gone
+                            || (self.roster.get(node))
+                                .is_some_and(|it| self.assignments.knows_seats(group, node, it))
+                    });
+                    witnesses.count() >= READ_QUORUM
+                };
+                let is_held_back =
+                    |group| are_pages_away && is_empty(group) || !is_witnessed(group);
                 self.changes.advance(
                     now,
                     &mut next,

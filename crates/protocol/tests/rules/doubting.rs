@@ -1,15 +1,16 @@
 //! How many replies a group needs when some may be from old disks (R9).
 
 use ledgerline_log::{BatchHeader, Epoch, Lsn};
-use ledgerline_protocol::History;
 use ledgerline_protocol::doubt::Continuity;
 use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::layout::Seat;
 use ledgerline_protocol::message::{Boot, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
 use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::status::{Blockage, Doubt, Reason};
+use ledgerline_protocol::{History, NodeId};
 
 use crate::{at, layout, lsn};
 
@@ -147,4 +148,34 @@ fn no_word_is_asked_for_an_old_disk_when_the_others_would_do() {
     let fates = [KilledAndPutBack, KilledAndPutBack, Rebooted, Rebooted, Running, Running];
     let doubt = recover(fates, 60_000).unwrap_err().unwrap();
     assert_eq!((doubt.doubtful.len(), doubt.old), (2, Vec::new()));
+}
+
+/// The metadata is from a repair, and some newcomers have been seated since. Three of the group know (R13).
+#[test]
+fn replies_that_suffice_for_a_layout_in_doubt_include_one_from_any_three_that_hold_seats_now() {
+    let (mut layout, history, quorum) = (layout(6, 1), History::default(), Quorum::default());
+    for index in 0..3 {
+        let (new, voter) = (NodeId(100 + index as u64), layout.groups[0][index].voter.node);
+        layout.nodes.insert(new, layout.nodes[&voter].clone());
+        layout.groups[0][index].newcomer = Some(layout.new_segment(new));
+    }
+    let segments = Vec::from_iter(layout.groups[0].iter().flat_map(Seat::segments));
+    let mark = Mark { checked: true, ..Mark::default() };
+    let roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
+    let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
+    for choice in 0..1 << segments.len() {
+        let mut recovery = Recovery::new(at(0), true);
+        recovery.doubt_layout();
+        let chosen = segments.iter().enumerate().filter(|(index, _)| choice >> index & 1 == 1);
+        let repliers = Vec::from_iter(chosen.map(|(_, &segment)| segment));
+        for it in &repliers {
+            let segment = SegmentReport { segment: it.id, settled: Lsn::ZERO, above: Vec::new() };
+            recovery
+                .handle_report(it.node, Report { segments: vec![segment], ..Report::default() });
+        }
+        recovery.advance(at(0), facts);
+        let may_be_unheard = |seat: &&Seat| seat.segments().any(|it| !repliers.contains(&it));
+        let unheard = layout.groups[0].iter().filter(may_be_unheard).count();
+        assert_eq!(recovery.cut().is_some(), unheard < 3, "{repliers:?}");
+    }
 }

@@ -787,3 +787,18 @@ fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_me
         old_metadata_and_old_disks(stage, STAYED, |node| node.kill(), true).await
     });
 }
+
+#[test]
+fn a_writer_with_two_copies_replaces_the_rest_once_one_of_them_is_known_to_be_lost() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let lost = stage.nodes("b1 b2 c1 c2");
+        stage.power_off(&lost);
+        let _added = [1, 1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        let lsn = stage.append(0..3);
+        stage.always("the commit waits", 20 * SECOND, || !stage.is_kept(lsn)).await;
+        stage.wipe(&lost[..1]);
+        stage.restart(&lost[..1]);
+        stage.until("the commit is durable", || stage.is_kept(lsn)).await;
+    });
+}
