@@ -150,6 +150,9 @@ pub enum Answer {
         /// What the holder said in an [`Ask::Stalled`] just now, or else zero.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stalled_for: Duration,
+        /// The node's wall clock. A leap in it tells the asker that its own clock stood still (R13).
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        wall_micros: i64,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.

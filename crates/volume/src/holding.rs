@@ -23,6 +23,8 @@ use ledgerline_meta::Version;
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
+use ledgerline_protocol::layout::Seats;
+use ledgerline_protocol::lease::LEASE;
 use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::retention::Held;
 use ledgerline_protocol::rollback::Revision;
@@ -401,11 +403,16 @@ impl Holding<'_> {
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());
+                    let voters = |seats: &Seats| seats.map(|seat| seat.voter);
+                    let mut groups =
+                        self.holder.state().layout.groups.iter().zip(&next.layout.groups);
+                    let seats_newcomers = groups.any(|(old, new)| voters(old) != voters(new));
                     self.node.host.spawn(recorder::record(
                         self.node.clone(),
                         self.inputs.clone(),
                         self.version,
                         next,
+                        seats_newcomers,
                     ));
                 }
                 Some(Action::Adopted) => {
@@ -465,7 +472,8 @@ impl Holding<'_> {
         (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
         // The replies may have waited out a pause of this process.
-        self.node.bulletin.lock().watch.renew(until.min(self.node.host.now()));
+        let asked = Instant::default() + until.since(Instant::default() + LEASE);
+        self.node.bulletin.lock().watch.renew(asked);
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);

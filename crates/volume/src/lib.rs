@@ -112,6 +112,7 @@ impl Volume {
         node.reader.start();
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
+        node.host.spawn(provenance::watch_clocks(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;
             let mut replica = Replica::new(node.clone(), compute);

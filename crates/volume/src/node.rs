@@ -18,7 +18,7 @@ use crate::failed_writes::{FailedWrites, Write};
 use crate::feed_inbox::FeedInbox;
 use crate::holding::Input;
 use crate::points::Points;
-use crate::provenance::Watch;
+use crate::provenance::{Clocks, Watch};
 use crate::reader::Reader;
 use crate::{Config, HandOverError};
 
@@ -54,6 +54,7 @@ pub struct Bulletin {
     pub owns_name: bool,
     pub failed_writes: FailedWrites,
     pub watch: Watch,
+    pub clocks: Clocks,
 }
 
 pub struct Node {

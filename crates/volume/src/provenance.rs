@@ -3,18 +3,30 @@
 //! Three replaced nodes that missed their replacement agree with the metadata from before it. So three
 //! replies are enough only if the store has not started again since a writer confirmed it, or if this
 //! node has kept watch since it last heard a writer. A holder that has lost its watch is bound by the same:
-//! it may have been cut off with those three, and deposed.
+//! it may have been cut off with those three, and deposed. Its own clock may have stood still meanwhile,
+//! so it holds that against the wall clocks of its machine and of storage.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_meta::{self as meta, Store};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
+use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{CONFIRMED_KEY, VOLUME_KEY};
 
 use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
+const COMPARE_CLOCKS_EVERY: Duration = Duration::from_secs(1);
+/// A later answer does not say when its clock was read.
+const CLOCK_TIMEOUT: Duration = Duration::from_millis(500);
+/// A clock that gains this much on ours shows that ours stood still. If it was only set, the watch is
+/// lost in vain until the next lease or look.
+const SUSPENSION_MICROS: i64 = 2_000_000;
 
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
@@ -22,19 +34,38 @@ pub struct Watch {
     until: Option<Instant>,
     /// It began on a store that may have been an old copy already. So it shows nothing, but can lapse.
     began_in_doubt: bool,
+    /// When this node last learnt that its clock had stood still. No watch reaches across that.
+    woke: Option<Instant>,
+}
+
+/// How far each wall clock was ahead of this node's own time when it was last read. `None` is this machine.
+#[derive(Default)]
+pub struct Clocks(BTreeMap<Option<NodeId>, i64>);
+
+impl Clocks {
+    /// Whether the clock has leapt since it was last read. The others will show the same, and are forgotten.
+    fn has_leapt(&mut self, owner: Option<NodeId>, wall_micros: i64, now: Instant) -> bool {
+        let lead = wall_micros.saturating_sub((now.as_nanos() / 1000) as i64);
+        let gain = self.0.get(&owner).map_or(0, |&last| lead.saturating_sub(last));
+        if gain >= SUSPENSION_MICROS {
+            self.0.clear();
+        }
+        self.0.insert(owner, lead);
+        gain >= SUSPENSION_MICROS
+    }
 }
 
 impl Watch {
     /// For a claimant whose recovery has yet to show that the metadata is current.
     pub fn in_doubt(now: Instant) -> Self {
-        Self { until: Some(now), began_in_doubt: true }
+        Self { until: Some(now), began_in_doubt: true, woke: None }
     }
 
     /// The metadata was current at that time: storage confirmed a writer's epoch, or the store had not
     /// restarted unseen.
     pub fn renew(&mut self, at: Instant) {
         let known = self.until.filter(|_| !self.began_in_doubt);
-        *self = Self { until: known.max(Some(at)), began_in_doubt: false };
+        (self.until, self.began_in_doubt) = (known.max(Some(at)), false);
     }
 
     /// The volume's value has been read, and held against what this node knows.
@@ -54,7 +85,7 @@ impl Watch {
     }
 
     fn is_kept(self, now: Instant) -> bool {
-        self.until.is_some_and(|last| now.since(last) < LONGEST_GAP)
+        self.until > self.woke && self.until.is_some_and(|last| now.since(last) < LONGEST_GAP)
     }
 }
 
@@ -73,6 +104,50 @@ pub async fn is_in_doubt(node: &Node) -> Result<bool, meta::Error> {
         Some(_) | None => node.bulletin.lock().watch.renew(now),
     }
     Ok(false)
+}
+
+/// Keeps readings against which a suspension will show.
+pub async fn watch_clocks(node: Arc<Node>) {
+    loop {
+        compare_clocks(&node, COPIES).await;
+        node.host.sleep(COMPARE_CLOCKS_EVERY).await;
+    }
+}
+
+/// Whether storage has answered, and by its clocks too the watch has not lapsed. To be asked before
+/// anything is written that rests on the watch.
+pub async fn is_awake(node: &Node) -> bool {
+    compare_clocks(node, READ_QUORUM).await > 0
+        && !node.bulletin.lock().watch.has_lapsed(node.host.now())
+}
+
+/// Reads this machine's wall clock, and those of `enough` copies of the first group. Gives how many answered.
+async fn compare_clocks(node: &Node, enough: usize) -> usize {
+    let host = &node.host;
+    let compare = |owner, wall_micros, asked: Instant| {
+        let (mut bulletin, now) = (node.bulletin.lock(), host.now());
+        let is_prompt = now.since(asked) <= CLOCK_TIMEOUT;
+        if is_prompt && bulletin.clocks.has_leapt(owner, wall_micros, now) {
+            tracing::info!("this machine was suspended, or a clock has been set");
+            bulletin.watch.woke = Some(now);
+        }
+        is_prompt
+    };
+    let (asked, mut answers) = (host.now(), 0);
+    compare(None, host.runtime.wall_micros(), asked);
+    let (Some(map), mut question) = (node.reader.map(), node.reader.question()) else { return 0 };
+    for seat in map.layout.groups.first().into_iter().flatten() {
+        node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+    }
+    let collect = async {
+        while answers < enough
+            && let Some((from, Answer::Hearing { wall_micros, .. })) = question.answers.recv().await
+        {
+            answers += usize::from(compare(Some(from), wall_micros, asked));
+        }
+    };
+    host.timeout(CLOCK_TIMEOUT, collect).await;
+    answers
 }
 
 /// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value current.

@@ -22,11 +22,14 @@ const MOST_LOOKS_IN_DOUBT: u32 = 6;
 ///
 /// Every attempt writes the same value over the same version. So one that timed out and lands late
 /// either is the write that we are waiting for, or fails; it can never undo a later one.
+///
+/// A write that `seats_newcomers` may give a deposed writer its fourth copy, on an old copy of the store.
 pub async fn record(
     node: Arc<Node>,
     inputs: mpsc::Sender<Input>,
     expected: Version,
     next: Box<VolumeState>,
+    seats_newcomers: bool,
 ) {
     let mut backoff = META_RETRY;
     let outcome = loop {
@@ -34,7 +37,7 @@ pub async fn record(
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
         let mut error = None;
         let has_lapsed = node.bulletin.lock().watch.has_lapsed(node.host.now());
-        if !is_old_copy && !has_lapsed {
+        if !is_old_copy && !has_lapsed && (!seats_newcomers || provenance::is_awake(&node).await) {
             match meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await {
                 Ok(Put::Written(version)) => break Input::Recorded(version),
                 Ok(Put::Conflict) => {}
@@ -91,6 +94,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         let _ = inputs.send(Input::StoreAnswered).await;
         node.bulletin.lock().watch.handle_look(host.now());
         if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some(it))
+            && provenance::is_awake(&node).await
             && watch.is_unbroken(host.now())
             && provenance::confirm(&*node.meta, incarnation).await.is_ok()
         {

@@ -450,19 +450,36 @@ fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
     });
 }
 
-/// A known limit: only its clock tells a node that it has not been watching.
+/// Its machine's wall clock may be set right on waking, or only later.
+#[test]
+fn old_metadata_is_refused_by_a_writer_whose_clock_stood_still_while_it_was_deposed() {
+    for wrong_clocks in ["", "its own", "storage's"] {
+        play(six_nodes, async |stage| wake_to_old_metadata(stage, wrong_clocks).await);
+    }
+}
+
+/// A known limit: to all of them it is as if the store had restarted just as three nodes were lost.
 #[test]
 #[should_panic(expected = "the volume goes on without acknowledged commits")]
-fn old_metadata_is_refused_by_a_writer_whose_clock_stood_still_while_it_was_deposed() {
-    play(six_nodes, async |stage| {
-        let kept = stage.commit().await;
-        stage.wait(2 * SECOND).await;
-        let deposed = stage.writer().unwrap();
-        stage.referee().stopped_clocks.insert(deposed.id());
-        deposed.pause_with_clock();
-        let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
-        restore_and_expect_refusal(stage, &old_image).await;
-    });
+fn old_metadata_is_refused_by_a_writer_though_no_clock_shows_that_it_was_suspended() {
+    play(six_nodes, async |stage| wake_to_old_metadata(stage, "its own and storage's").await);
+}
+
+async fn wake_to_old_metadata(stage: &Stage, wrong_clocks: &str) {
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let (deposed, suspended) = (stage.writer().unwrap(), stage.sim.now());
+    stage.referee().stopped_clocks.insert(deposed.id());
+    deposed.pause_with_clock();
+    let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+    let missed = (stage.sim.now() - suspended).as_micros() as i64;
+    if wrong_clocks.contains("its own") {
+        deposed.jump_wall_clock(-missed);
+    }
+    if wrong_clocks.contains("storage's") {
+        stage.nodes(REPLACED).iter().for_each(|node| node.jump_wall_clock(-missed));
+    }
+    restore_and_expect_refusal(stage, &old_image).await;
 }
 
 /// The writer dies with a zone and a node, and the metadata store is off for so long.

@@ -85,7 +85,9 @@ impl Node {
                 let notice =
                     self.holder.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
                 let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
-                self.store.reply(&link, Answer::Hearing { id, silent_for, seen, stalled_for });
+                let wall_micros = self.store.host.runtime.wall_micros();
+                let answer = Answer::Hearing { id, silent_for, seen, stalled_for, wall_micros };
+                self.store.reply(&link, answer);
             }
             Ask::Stalled(_) if !is_served => {}
             Ask::Stalled(time) => self.holder.stalled = Some((self.store.host.now(), time)),
