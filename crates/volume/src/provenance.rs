@@ -15,7 +15,7 @@ use ledgerline_meta::{self as meta, Store};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
-use ledgerline_protocol::metadata::{CONFIRMED_KEY, VOLUME_KEY};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, CONFIRMED_KEY, VOLUME_KEY};
 
 use crate::node::Node;
 
@@ -97,13 +97,20 @@ pub async fn is_in_doubt(node: &Node) -> Result<bool, meta::Error> {
         return Ok(false);
     }
     match meta::read::<u64>(store, CONFIRMED_KEY).await? {
-        Some(confirmed) if confirmed.value != store.incarnation().await? => return Ok(true),
+        Some(confirmed) if confirmed.value != incarnation(store).await? => return Ok(true),
         // An empty store shows nothing to hold the next one against, and may be about to be restored.
         None if store.get(VOLUME_KEY).await?.is_none() => return Ok(false),
         // A store that was rebuilt, or that only an older build has used, has no confirmation.
         Some(_) | None => node.bulletin.lock().watch.renew(now),
     }
     Ok(false)
+}
+
+/// Changes when the store starts again, and when its keys are written back: nothing else writes the
+/// cluster's id a second time.
+pub async fn incarnation(store: &dyn Store) -> Result<u64, meta::Error> {
+    let written = store.get(CLUSTER_KEY).await?.map_or(0, |it| it.version.0);
+    Ok(store.incarnation().await?.wrapping_add(written.rotate_left(32)))
 }
 
 /// Keeps readings against which a suspension will show.

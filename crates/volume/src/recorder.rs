@@ -78,7 +78,8 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             let _ = inputs.send(Input::StoreInDoubt).await;
         }
         let is_watching = watch.is_unbroken(host.now());
-        let incarnation = if is_watching { node.meta.incarnation().await.ok() } else { None };
+        let incarnation =
+            if is_watching { provenance::incarnation(&*node.meta).await.ok() } else { None };
         let stored = match read_current(&node, ours).await {
             Found::Current(stored) => stored.value,
             Found::Empty => {

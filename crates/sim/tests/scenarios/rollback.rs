@@ -482,6 +482,50 @@ async fn wake_to_old_metadata(stage: &Stage, wrong_clocks: &str) {
     restore_and_expect_refusal(stage, &old_image).await;
 }
 
+/// The store keeps running, and its keys under `prefix` are written back to what they were.
+async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, prefix: &str) {
+    let (store, kept) = (&*stage.bystander, stage.commit().await);
+    stage.wait(2 * SECOND).await;
+    let (old_keys, replaced) = (store.list(prefix).await.unwrap(), stage.nodes(REPLACED));
+    stage.set_partition(&replaced, true);
+    let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
+    stage.lose(move |sent| inside.contains(&sent.to));
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+    stage.until("they are replaced", is_repaired).await;
+    stage.commit().await;
+
+    let databases = stage.of_kind(Kind::Database);
+    stage.power_off(&[&databases[..], &added, &stage.nodes(STAYED)].concat());
+    stage.wait(SECOND).await;
+    stage.stop_steering();
+    stage.set_partition(&replaced, false);
+    stage.referee().lose_commits_after(kept);
+    for (key, old) in old_keys {
+        let current = store.get(&key).await.unwrap().map(|it| it.version);
+        let _ = store.put_if(&key, current, old.value).await.unwrap();
+    }
+    stage.boot(&databases[0]);
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
+    assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+}
+
+#[test]
+fn old_metadata_is_refused_though_only_the_keys_were_put_back() {
+    play(six_nodes, async |stage| put_keys_back_while_only_replaced_nodes_answer(stage, "").await);
+}
+
+/// A known limit: the store does not say who wrote a value.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_only_the_volumes_key_was_put_back() {
+    play(six_nodes, async |stage| {
+        put_keys_back_while_only_replaced_nodes_answer(stage, VOLUME_KEY).await;
+    });
+}
+
 /// The writer dies with a zone and a node, and the metadata store is off for so long.
 async fn lose_three_nodes_and_restart_the_store(stage: &Stage, seconds: u32) -> Lsn {
     let (acknowledged, meta) = (stage.commit().await, stage.named("meta"));
