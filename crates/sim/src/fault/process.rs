@@ -50,9 +50,11 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
         strike.linger().await;
     }
     node.resume();
+    world.referee().watches.handle_clock_leap(world.sim.now());
     world.workloads.burst(world.sim.now() + LONGEST_BURST);
     world.sim.sleep(LONGEST_BURST).await;
     drop(silence);
+    world.referee().watches.handle_clock_leap(world.sim.now());
 }
 
 pub async fn pause_holder(mut strike: Strike<'_>) {
@@ -131,6 +133,7 @@ pub async fn jump_wall_clock(mut strike: Strike<'_>) {
     let node = strike.victim();
     strike.announce(&node);
     node.jump_wall_clock(strike.rng.range(0..2 * DAY_MICROS) as i64 - DAY_MICROS as i64);
+    strike.world.referee().watches.handle_clock_leap(strike.world.sim.now());
 }
 
 async fn stop_somehow(mut strike: Strike<'_>, nodes: &[Node]) {

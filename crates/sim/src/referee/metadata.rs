@@ -12,7 +12,7 @@ use ledgerline_protocol::metadata::{
     CONFIRMED_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_simhost::MachineId;
-use ledgerline_volume::status::Role;
+use ledgerline_volume::status::{FleetStatus, Role, StorageState};
 
 use crate::cluster::World;
 use crate::events::Moment;
@@ -49,8 +49,15 @@ impl WatchedStore {
         let (node, mut referee) = (self.world.node(self.machine), self.world.referee());
         if let Some((_, state)) = referee.recorded.as_ref().filter(|it| it.0 == version) {
             let holds = |role| matches!(role, Role::Writer | Role::Recovering);
+            // A holder confirms nothing until some copy of the first group has shown it a clock.
+            let is_first = |id| state.layout.groups[0].iter().any(|seat| seat.voter.node == id);
+            let hears = |fleet: FleetStatus| {
+                fleet.storage.iter().any(|it| is_first(it.id) && it.state == StorageState::Up)
+            };
             let is_holder = state.holder.name == node.name()
-                && node.status().is_some_and(|it| it.epoch == state.epoch && holds(it.role));
+                && node.status().is_some_and(|it| {
+                    it.epoch == state.epoch && holds(it.role) && it.fleet.is_some_and(hears)
+                });
             referee.watches.handle_look(self.machine, self.world.sim.now(), is_holder);
         }
     }

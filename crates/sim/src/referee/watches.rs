@@ -23,6 +23,8 @@ pub struct Watches {
     watched_start: u32,
     nodes: BTreeMap<MachineId, Watcher>,
     in_doubt: BTreeSet<(MachineId, Epoch)>,
+    /// Until then any node may find that a clock has leapt, and give its watch up.
+    unsettled_until: Duration,
 }
 
 #[derive(Default)]
@@ -56,10 +58,17 @@ impl Watches {
         self.nodes.remove(&machine);
     }
 
+    /// A wall clock has been set, or a stopped clock runs again.
+    pub fn handle_clock_leap(&mut self, now: Duration) {
+        self.unsettled_until = now + LONGEST_GAP;
+        self.nodes.values_mut().for_each(|node| node.watched_until = None);
+    }
+
     /// The node has had a lease at that time, or has heard a writer that had one.
     pub fn handle_writer(&mut self, machine: MachineId, at: Duration) {
         let node = self.nodes.entry(machine).or_default();
-        node.watched_until = node.watched_until.max(Some(at));
+        node.watched_until =
+            node.watched_until.max(Some(at).filter(|&at| at >= self.unsettled_until));
     }
 
     /// The node has read the volume's current value.
