@@ -50,7 +50,7 @@ We built *k* = 3 too, and ran the outside check on both builds with `LEDGERLINE_
 | Scenario | 3 + min(*d*, 2) | 3 + min(*d*, 3) |
 |---|---|---|
 | `restart-all`, `power-cut`, `old-metadata` | Pass | Pass |
-| `old-metadata-three` | **Loses 2,269 transfers.** It passes with local marks. | Passes |
+| `old-metadata-three` | **Loses 2,269 transfers.** With local marks it passed then. It now loses nothing with them, but fails by waiting for `vouch` ([W211](bugs/W211-three-intact-disks-waited-for-a-fourth.md)). | Passes |
 | `power-cut-dead-disk`, where nothing is put back | Passes: writes resume in 4.4 and 4.9 s | **Waits for `vouch`** |
 | `old-disk`, where one disk is condemned by its mark | Passes | **Waits for `vouch`** |
 

@@ -10,12 +10,17 @@ only their local marks to speak for them need a fourth vote, and none was left.
 
 ## Fix
 None. Asking for no fourth vote once all six have replied mended the scenario, and was undone. Under old metadata the three that seem
-intact can be nodes that have been replaced, and the volume then opened without later commits (W231). A wait is the lesser harm. The
-advice of `status` now holds for this case: `vouch` for the three intact disks.
+intact can be nodes that have been replaced, and the volume then opened without later commits (W231). A wait is the lesser harm.
+
+Nor is the shortcut safe where the metadata is not in doubt. One of the three may be old and fit its local mark, which is what the fourth vote is for.
+And the scenario would gain nothing, since it restores the metadata too.
+
+`status` advises `vouch` for the three intact disks. **That is safe only if the metadata is not a copy from before those three were replaced.** If it is,
+they are intact and yet lack the later commits. When the store has restarted unseen, `status` now says so with the advice.
 
 ## Cost
 None.
 
 ## Test
-`three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old`, in `crates/sim/tests/scenarios/doubt.rs`, is expected to fail.
-So is the outside scenario `old-metadata-three`.
+`three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old` and the test after it, in `crates/sim/tests/scenarios/doubt.rs`, are expected to fail.
+So is the outside scenario `old-metadata-three`. `three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata`, in `rollback.rs`, checks the advice.

@@ -364,7 +364,14 @@ impl Recovery {
             }
         }
         let (doubtful, old) = (Vec::from_iter(doubtful), Vec::from_iter(old));
-        worst.map(|(lacking, needed)| Doubt { replies: needed - lacking, needed, doubtful, old })
+        let store_restarted = self.is_layout_in_doubt;
+        worst.map(|(lacking, needed)| Doubt {
+            replies: needed - lacking,
+            needed,
+            doubtful,
+            old,
+            store_restarted,
+        })
     }
 }
 

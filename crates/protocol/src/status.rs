@@ -164,6 +164,9 @@ pub struct Doubt {
     pub doubtful: Vec<String>,
     /// Those whose disks are below their local marks.
     pub old: Vec<String>,
+    /// The metadata store restarted unseen as well, so a word for the disks is one for the store too (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub store_restarted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -267,7 +270,7 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if let Some(Doubt { doubtful, old, .. }) = &self.doubt {
+        if let Some(Doubt { doubtful, old, store_restarted, .. }) = &self.doubt {
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
@@ -275,6 +278,9 @@ impl fmt::Display for Blockage {
                     f,
                     "; if too few can return, and none of the following disks was put back to a copy, "
                 )?;
+                if *store_restarted {
+                    write!(f, "nor the metadata store to one from before they were replaced, ")?;
+                }
             } else {
                 let old = abridge(old.iter().cloned());
                 write!(

@@ -845,7 +845,9 @@ fn an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata() {
 #[test]
 fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata() {
     play(six_nodes, async |stage| {
-        old_metadata_and_old_disks(stage, STAYED, |node| node.kill(), true).await
+        old_metadata_and_old_disks(stage, STAYED, |node| node.kill(), true).await;
+        let said = stage.blockage().unwrap().to_string();
+        assert!(said.contains("nor the metadata store to one from before"), "{said}");
     });
 }
 
