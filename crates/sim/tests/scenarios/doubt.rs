@@ -79,27 +79,34 @@ fn three_old_disks_lose_no_commit_on_machines_that_stayed_up() {
     play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, KILL).await);
 }
 
+async fn put_back_and_start_all_six(stage: &Stage, old: &str) {
+    stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    KILL(&stage.named("meta"));
+    let old = stage.nodes(old);
+    let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+    stage.commit().await;
+    let acknowledged = stage.commit().await;
+    stage.wait(SECOND).await;
+    stage.all().iter().for_each(KILL);
+    old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+    stage.restart(&stage.all());
+    stage.await_writer().await;
+    assert_eq!(stage.last_cut(), acknowledged);
+}
+
 /// A known limit: under old metadata, three replaced nodes would give the same replies.
 #[test]
 #[should_panic(expected = "never happened: there is a writer")]
 fn three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old() {
-    for old in ["a1 a2 b1", "meta a1 a2 b1"] {
-        play(six_nodes, async |stage| {
-            stage.commit().await;
-            stage.wait(2 * SECOND).await;
-            KILL(&stage.named("meta"));
-            let old = stage.nodes(old);
-            let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
-            stage.commit().await;
-            let acknowledged = stage.commit().await;
-            stage.wait(SECOND).await;
-            stage.all().iter().for_each(KILL);
-            old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
-            stage.restart(&stage.all());
-            stage.await_writer().await;
-            assert_eq!(stage.last_cut(), acknowledged);
-        });
-    }
+    play(six_nodes, async |stage| put_back_and_start_all_six(stage, "a1 a2 b1").await);
+}
+
+/// The same limit.
+#[test]
+#[should_panic(expected = "never happened: there is a writer")]
+fn three_intact_disks_open_the_volume_when_the_other_three_and_the_metadata_are_old() {
+    play(six_nodes, async |stage| put_back_and_start_all_six(stage, "meta a1 a2 b1").await);
 }
 
 /// A known limit: recovery hears just what it would after a power cut and one dead disk.
