@@ -20,6 +20,8 @@ pub const VOLUME_KEY: &str = "volume";
 pub const CLUSTER_KEY: &str = "cluster";
 /// A `u64`: the store's own incarnation when a writer last found the volume's value current.
 pub const CONFIRMED_KEY: &str = "confirmed";
+/// A `u64`: [`VolumeState::settled_layout`] at that time. It shows a volume's value that was put back alone.
+pub const CONFIRMED_LAYOUT_KEY: &str = "confirmed-layout";
 /// Followed by the node's name; the value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// Followed by the node's name; the value is a [`DatabaseNode`].
@@ -56,6 +58,11 @@ pub struct VolumeState {
 decode_only_if_sound!(VolumeState);
 
 impl VolumeState {
+    /// The layout's version, without the changes of recoveries that have made no cut. It never falls.
+    pub fn settled_layout(&self) -> u64 {
+        self.inherited_layout.unwrap_or(self.layout.version)
+    }
+
     /// Whether the next epoch can be claimed, and its cut recorded.
     fn is_sound(&self) -> bool {
         self.epoch < Lsn::MAX.epoch()

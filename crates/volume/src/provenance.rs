@@ -15,7 +15,9 @@ use ledgerline_meta::{self as meta, Store};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
-use ledgerline_protocol::metadata::{CLUSTER_KEY, CONFIRMED_KEY, VOLUME_KEY};
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, VOLUME_KEY, VolumeState,
+};
 
 use crate::node::Node;
 
@@ -96,12 +98,18 @@ pub async fn is_in_doubt(node: &Node) -> Result<bool, meta::Error> {
     if node.bulletin.lock().watch.is_unbroken(now) {
         return Ok(false);
     }
-    match meta::read::<u64>(store, CONFIRMED_KEY).await? {
-        Some(confirmed) if confirmed.value != incarnation(store).await? => return Ok(true),
+    // A store that was rebuilt, or that only an older build has used, has no confirmation.
+    if let Some(confirmed) = meta::read::<u64>(store, CONFIRMED_KEY).await?
+        && confirmed.value != incarnation(store).await?
+    {
+        return Ok(true);
+    }
+    let layout = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?.map_or(0, |it| it.value);
+    match meta::read::<VolumeState>(store, VOLUME_KEY).await? {
+        Some(volume) if volume.value.settled_layout() < layout => return Ok(true),
+        Some(_) => node.bulletin.lock().watch.renew(now),
         // An empty store shows nothing to hold the next one against, and may be about to be restored.
-        None if store.get(VOLUME_KEY).await?.is_none() => return Ok(false),
-        // A store that was rebuilt, or that only an older build has used, has no confirmation.
-        Some(_) | None => node.bulletin.lock().watch.renew(now),
+        None => {}
     }
     Ok(false)
 }
@@ -157,8 +165,11 @@ async fn compare_clocks(node: &Node, enough: usize) -> usize {
     answers
 }
 
-/// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value current.
-pub async fn confirm(store: &dyn Store, incarnation: u64) -> Result<(), meta::Error> {
-    let change = |stored| (stored != Some(incarnation)).then_some(incarnation);
-    meta::update(store, CONFIRMED_KEY, change).await.map(drop)
+/// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value
+/// current, with that settled `layout`.
+pub async fn confirm(store: &dyn Store, incarnation: u64, layout: u64) -> Result<(), meta::Error> {
+    for (key, value) in [(CONFIRMED_KEY, incarnation), (CONFIRMED_LAYOUT_KEY, layout)] {
+        meta::update(store, key, |stored| (stored != Some(value)).then_some(value)).await?;
+    }
+    Ok(())
 }

@@ -94,12 +94,13 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         };
         let _ = inputs.send(Input::StoreAnswered).await;
         node.bulletin.lock().watch.handle_look(host.now());
-        if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some(it))
+        let layout = stored.settled_layout();
+        if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some((it, layout)))
             && provenance::is_awake(&node).await
             && watch.is_unbroken(host.now())
-            && provenance::confirm(&*node.meta, incarnation).await.is_ok()
+            && provenance::confirm(&*node.meta, incarnation, layout).await.is_ok()
         {
-            confirmed = Some(incarnation);
+            confirmed = Some((incarnation, layout));
         }
         let began = host.now();
         if began >= next_list {

@@ -7,7 +7,9 @@ use futures::future::join;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::message::Answer;
-use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_simhost::{DiskImage, Fate};
@@ -482,11 +484,11 @@ async fn wake_to_old_metadata(stage: &Stage, wrong_clocks: &str) {
     restore_and_expect_refusal(stage, &old_image).await;
 }
 
-/// The store keeps running, and its keys under `prefix` are written back to what they were.
-async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, prefix: &str) {
+/// The store keeps running, and the `chosen` keys are written back to what they were.
+async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, chosen: fn(&str) -> bool) {
     let (store, kept) = (&*stage.bystander, stage.commit().await);
     stage.wait(2 * SECOND).await;
-    let (old_keys, replaced) = (store.list(prefix).await.unwrap(), stage.nodes(REPLACED));
+    let (old_keys, replaced) = (store.list("").await.unwrap(), stage.nodes(REPLACED));
     stage.set_partition(&replaced, true);
     let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
     stage.lose(move |sent| inside.contains(&sent.to));
@@ -501,7 +503,7 @@ async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, prefix: &
     stage.stop_steering();
     stage.set_partition(&replaced, false);
     stage.referee().lose_commits_after(kept);
-    for (key, old) in old_keys {
+    for (key, old) in old_keys.into_iter().filter(|(key, _)| chosen(key)) {
         let current = store.get(&key).await.unwrap().map(|it| it.version);
         let _ = store.put_if(&key, current, old.value).await.unwrap();
     }
@@ -514,15 +516,24 @@ async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, prefix: &
 
 #[test]
 fn old_metadata_is_refused_though_only_the_keys_were_put_back() {
-    play(six_nodes, async |stage| put_keys_back_while_only_replaced_nodes_answer(stage, "").await);
+    play(six_nodes, async |stage| {
+        put_keys_back_while_only_replaced_nodes_answer(stage, |_| true).await
+    });
 }
 
-/// A known limit: the store does not say who wrote a value.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_though_only_the_volumes_key_was_put_back() {
     play(six_nodes, async |stage| {
-        put_keys_back_while_only_replaced_nodes_answer(stage, VOLUME_KEY).await;
+        put_keys_back_while_only_replaced_nodes_answer(stage, |key| key == VOLUME_KEY).await;
+    });
+}
+
+/// A known limit: the store then says just what it said when the copy was made.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_just_the_keys_that_change_were_put_back() {
+    play(six_nodes, async |stage| {
+        put_keys_back_while_only_replaced_nodes_answer(stage, |key| key != CLUSTER_KEY).await;
     });
 }
 
