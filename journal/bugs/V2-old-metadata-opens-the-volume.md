@@ -38,27 +38,50 @@ If the stored incarnation is not the present one, and the claimant has not kept 
 It takes a fourth, a seal or `vouch`. An ordinary failover after the loss of a zone and a node is as before, even if etcd loses its leader
 with the zone, provided that some replica is left to watch. [W140 to W142](W140-a-deposed-writer-went-on-with-old-metadata.md) are about holders, and about having none.
 
+**Keys that are written back** leave the store running. But nothing else writes the cluster's id a second time, so the version of that key is now part of the incarnation.
+If the volume's key is written back alone, the layout's version shows it, which a writer now confirms under another key within half a second of each change.
+
+**Four replaced nodes** could still answer, because a writer with two copies replaced the rest unknown to them. Two that were replaced and two that
+were away would do as well. So a change of seats now begins only once three of the group's voters have stored an assignment that shows the newcomers, or are known to be gone
+(`holder/upkeep.rs`). Any four voters of an older layout then include one that refutes it. The copy may also be from during the repair, and name the newcomers.
+So in doubt a voter counts towards the four only if its newcomer replies too, or is known to be gone. Whichever of the two holds each seat, four seats have then been heard.
+
+### The strict rule: built, and undone
+We also built the rule that a layout in doubt needs five replies, and ran the same scripts on both.
+
+| Script | Four replies | Five |
+|---|---|---|
+| `killing_every_process_needs_no_operator_though_a_zone_stays_away` | Passes | **Waits for `vouch`** |
+| `killing_processes_while_they_register_needs_no_operator_though_a_zone_stays_away` | Passes | **Waits for `vouch`** |
+| `a_power_cut_needs_no_operator_with_one_dead_disk_and_needs_one_with_two` | Passes | **Waits for `vouch`** with one dead disk |
+
+That cannot be mended in recovery. In one history zone a is lost, and the store and every database node restart. In the other, zones b and c are cut off and
+replaced, commits follow, and the store is put back while zone a and the new nodes are off. The store and the four nodes give the same bytes in both. The rule above
+keeps the second history from happening, and so needs no fifth reply.
+
 ## Cost
-The volume's value has a new field during a recovery, and a report has one. The store has a new key, and the writer makes one more small
-read of it twice a second.
+The volume's value has a new field during a recovery, and a report has one. The store has two new keys, and the writer makes two more small
+reads twice a second.
 
 An operator is needed in one more case in which nothing was put back: a group has only three copies, the writer is lost, the store
 restarts or holds an election, and either every database node has restarted or the store was out of reach for ten seconds.
+
+A group that is left with fewer than three copies, which is more than a zone and a node, is no longer repaired onto nodes with new names alone. It waits until a third
+returns, or a lost one is started on an empty folder. After an unseen restart of the store, just four voters wait for a fifth if the newcomer of one is silent.
 
 ## Test
 `metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late`, in
 `crates/sim/tests/scenarios/rollback.rs`, and `a_writer_stays_if_the_metadata_store_has_just_become_an_old_copy` in `handover.rs` beside it.
 `old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses` shows the hole, and the test after it the last case.
-Those named `three_copies_…` show the cost, and its bounds.
+Those named `three_copies_…` show the cost, and its bounds. The later cures have `old_metadata_is_refused_though_only_the_keys_were_put_back` and the test after it,
+`old_metadata_is_refused_though_four_replaced_nodes_answer` and the test after it, and the last test of `crates/protocol/tests/rules/doubting.rs`.
 
 ## What remains
 The volume can still open on old metadata that no answering node contradicts, in these cases.
 
-- Four replaced nodes of a group answer. That reads the same as the loss of a zone and the writer with a restart of the store. To refuse
-  it, recovery would have to wait for five or six copies whenever everything is restarted, so that a cluster could not start by itself
-  while a zone is out. `old_metadata_is_refused_though_four_replaced_nodes_answer` shows it, and is expected to fail.
-  That is a choice. Only with all six replaced is there nobody whom a rule could wait for.
-- The restore leaves the incarnation as it was: only keys are written back, the store's machine is put back with its memory, or an etcd
-  is restored with the same id and comes to the same term.
+- Three replaced nodes answer, and the restore leaves the incarnation as it was: every key but the cluster's is written back, the store's machine is put back with its
+  memory, or an etcd is restored with the same id and comes to the same term. `old_metadata_is_refused_though_just_the_keys_that_change_were_put_back` shows it, and is expected to fail.
 - The copy is from before any writer of this build confirmed the store, or was made under a seal or a `vouch` for the same three nodes.
-- The nodes are cut off and replaced, and the store is restored, all within ten seconds by some database node's clock ([W192](W190-a-watch-that-had-seen-nothing.md)).
+- The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
+- Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.
+- The copy is from during the repair, and four seats' nodes are all cut off in the moment between the record of the new seats and the message that tells them of it.
