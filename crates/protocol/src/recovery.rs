@@ -487,10 +487,13 @@ fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
         let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
         let vouched = repliers(seats, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
-        let silent = seats.iter().map(|it| it.voter.node).filter(|it| !reports.contains_key(it));
+        let has_vote = |node| {
+            repliers(seats, reports, facts.roster).any(|it| it.0 == node && it.1 != Trust::Old)
+        };
+        let unheard = seats.iter().map(|it| it.voter.node).filter(|&node| !has_vote(node));
         Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
             && witnesses.votes() - witnesses.doubtful.min(1) <= COPIES - READ_QUORUM
-            && !facts.roster.is_settled_by_seal(silent)
+            && !facts.roster.is_settled_by_seal(unheard)
             && vouched.count() < READ_QUORUM
     };
     facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
