@@ -20,9 +20,11 @@ After an unseen restart of the store, recovery waits for another node or for `vo
 ones answer; or just four answer, and the machine of one has rebooted. If two have rebooted, it needed five already.
 
 ## Test
-`disks_that_are_known_to_be_old_do_not_confirm_old_metadata` and the two tests after it, and `a_seal_in_old_metadata_does_not_make_up_for_three_old_disks`, in `crates/sim/tests/scenarios/rollback.rs`.
+`disks_that_are_known_to_be_old_do_not_confirm_old_metadata`, `an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata`,
+`three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata` and `a_seal_in_old_metadata_does_not_make_up_for_three_old_disks`, in `crates/sim/tests/scenarios/rollback.rs`.
 
 ## What remains
 Three replaced nodes and two old disks on rebooted machines still confirm old metadata. If the three have rebooted too, those are the very
 replies of a power cut that kills one disk, which must need no operator ([three old disks](../old-disks.md)). So does one old disk that fits its
 local mark ([W150](W150-one-old-disk-that-fits-its-local-mark.md)): those are the replies of a restart of all processes while a zone is out.
+The README counts both under V2. `two_old_disks_on_machines_that_have_rebooted_do_not_confirm_old_metadata` is expected to fail.

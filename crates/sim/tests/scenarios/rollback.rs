@@ -853,6 +853,15 @@ fn an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata() {
     }
 }
 
+/// A known limit: five replies are enough, since a power cut that kills a disk must need no operator.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn two_old_disks_on_machines_that_have_rebooted_do_not_confirm_old_metadata() {
+    play(six_nodes, async |stage| {
+        old_metadata_and_old_disks(stage, "a1 b2", |node| node.power_off(), true).await;
+    });
+}
+
 #[test]
 fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata() {
     play(six_nodes, async |stage| {
