@@ -12,7 +12,7 @@ argument's name, knew no slices, and left the query of a `CASE` open. Only funct
 
 ## Fix
 The second copy takes the parameter's type, though a literal is still read for each bound. The argument's name is skipped, and the
-query is closed. Assigning to a slice is refused with `0A000`. The last is mended with [Q16](Q16-built-ins-ignored-the-search-path.md).
+subject is an ordinary expression ([W326](W326-case-took-the-first-of-many-values.md)). Assigning to a slice is refused with `0A000`. The last is mended with [Q16](Q16-built-ins-ignored-the-search-path.md).
 
 ## Cost
 None.

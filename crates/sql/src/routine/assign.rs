@@ -79,6 +79,19 @@ pub fn record_of_row(columns: &[ResultColumn], values: Vec<Value>) -> Result<Val
     Value::record(columns.iter().map(field).collect(), values).bounded()
 }
 
+/// Converts a subscript that has kept its type. Of `jsonb`, a number and a text mean different things.
+fn subscript_for(cx: &Context, container: &Type, subscript: Value) -> Result<Value> {
+    let Value::Record(typed) = subscript else { return Ok(subscript) };
+    let (value, from) = (typed.values[0].clone(), &typed.fields[0].ty);
+    if *container != Type::Jsonb || from.is_integer() {
+        return convert(cx, value, from, &Type::Int4);
+    }
+    match Cast::find(from, &Type::Text, Coercion::Implicit) {
+        Some(_) => convert(cx, value, from, &Type::Text),
+        None => bail!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"),
+    }
+}
+
 impl Target {
     #[inline]
     fn convert(
@@ -130,6 +143,10 @@ impl<'a> Frame<'a> {
             return self.assign_part(cx, target, value, from);
         }
         let mut value = match (shape_of(&variable.ty), fields_of(&value)) {
+            // A subscript, which keeps its type until it is known what it selects from.
+            _ if variable.ty == Type::Unknown && variable.name.is_empty() => {
+                Value::record([Field::new("", from.clone())].into(), vec![value])
+            }
             (None, _) => target.convert(cx, value, from, &variable.ty, variable.typmod)?,
             _ if is_same_row_type(from, &variable.ty) => value,
             // A record that was read before the table changed must not be poured into its new columns.
@@ -187,6 +204,8 @@ impl<'a> Frame<'a> {
             *place = apply_typmod(target.convert(cx, value, from, ty, typmod)?, ty, typmod, false)?;
             return Ok(());
         }
+        let subscripts = subscripts.into_iter().map(|it| subscript_for(cx, ty, it));
+        let subscripts = subscripts.collect::<Result<Vec<_>>>()?;
         if *ty == Type::Jsonb {
             *place = set_json_path(place, &subscripts, &convert(cx, value, from, ty)?)?;
             return Ok(());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
-use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, datetime, error, state};
+use ledgerline_value::{Array, Field, Result, SqlError, Type, Value, bail, datetime, error, state};
 
 use super::assign::convert;
 use super::compiled::{Routine, in_body};
@@ -269,6 +269,12 @@ impl<'a> Frame<'a> {
                 let found = self.advance(cx, *iteration, targets, true).await?;
                 self.row_count = found.into();
                 self.set_found(found);
+            }
+            Op::AssignSubject(slot, subject) => {
+                let (value, ty) = self.evaluate(cx, subject).await?;
+                let ty = if ty == Type::Unknown { Type::Text } else { ty };
+                let fields = [Field::new("value", ty)].into();
+                self.values[*slot] = Value::record(fields, vec![value]).bounded()?;
             }
             Op::Close(iteration) => drop(self.take_open(cx, *iteration)?),
             Op::ReturnNext(None) => self.return_next(self.outputs(cx)?)?,

@@ -33,6 +33,8 @@ pub enum Op {
     Assign(Target, Option<Fragment>),
     /// Gives each target one field of a row constructor, whose parts read one snapshot.
     AssignFields(Vec<Target>, Fragment),
+    /// Keeps the subject of a `CASE` as a record with the one field `value`, and so with its type.
+    AssignSubject(Slot, Fragment),
     Jump(StepIndex),
     JumpUnless(Fragment, StepIndex),
     Run {

@@ -5,9 +5,7 @@ use ledgerline_value::{NO_TYPMOD, Result, SqlError, SqlState, Type, bail, error}
 use super::tokens::Tokens;
 use crate::Context;
 use crate::routine::fragment::{Conflict, CursorVariable, Fragment, Namespace, Slot, Variable};
-use crate::routine::program::{
-    Handler, Iteration, Op, Program, Query, Source, Step, StepIndex, Target,
-};
+use crate::routine::program::{Handler, Iteration, Op, Program, Step, StepIndex, Target};
 
 /// The compiler recurses once for each level of nested blocks, loops and branches.
 const MAX_NESTING: usize = 64;
@@ -425,18 +423,10 @@ impl<'a> Compiler<'a> {
         let subject = self.tokens.text_until(&["when"])?;
         if !subject.is_empty() {
             // A record, because the subject's type is known only when it runs.
-            let query = Fragment::statement(
-                &format!("SELECT ({subject}) AS value"),
-                &self.program.namespace,
-                outer,
-            )?;
+            let value = Fragment::expression(subject, &self.program.namespace)?;
             let record = Variable::new(SUBJECT, Type::Record);
             let slot = self.program.namespace.declare("", SUBJECT, record);
-            let (iteration, targets) = (self.new_iteration(), vec![Target::whole(slot)]);
-            self.emit(Op::Start(iteration, Source::Query(Query::Static(query))));
-            let next = self.emit(Op::Next { iteration, targets, done: 0 });
-            self.land([next]);
-            self.emit(Op::Close(iteration));
+            self.emit(Op::AssignSubject(slot, value));
         }
         let mut exits = Vec::new();
         while self.tokens.take("when") {

@@ -79,13 +79,6 @@ impl Compiler<'_> {
             Target { reads_literals: self.program.namespace.new_site(), ..self.writable_target()? };
         let mut parts = Vec::new();
         while self.tokens.take("[") {
-            let whole = &self.program.namespace.variables[target.slot].ty;
-            let has_keys = match (whole, &target.field) {
-                (Type::Composite(row), Some(name)) => {
-                    row.fields.iter().any(|it| it.name == *name && it.ty == Type::Jsonb)
-                }
-                (ty, _) => *ty == Type::Jsonb,
-            };
             let start = self.tokens.at;
             self.tokens.text_until(&["]", ":"])?;
             if self.tokens.is(":") {
@@ -93,7 +86,8 @@ impl Compiler<'_> {
             }
             self.tokens.at = start;
             let subscript = self.expression_and_text(&["]"])?;
-            let slot = self.hidden(if has_keys { Type::Text } else { Type::Int4 });
+            let is_array = self.program.namespace.variables[target.slot].ty.element().is_some();
+            let slot = self.hidden(if is_array { Type::Int4 } else { Type::Unknown });
             self.tokens.expect("]")?;
             parts.push((Target::whole(slot), subscript));
             target.subscripts.push(slot);
@@ -212,7 +206,10 @@ impl Compiler<'_> {
                 this.tokens.at += 2;
             }
             let argument = this.tokens.at;
-            let target = this.writable_target().ok().filter(|_| this.tokens.is_any(&[",", ")"]));
+            let parentheses = std::iter::from_fn(|| this.tokens.take("(").then_some(())).count();
+            let target = this.writable_target().ok().filter(|_| {
+                (0..parentheses).all(|_| this.tokens.take(")")) && this.tokens.is_any(&[",", ")"])
+            });
             this.tokens.at = argument;
             this.tokens.text_until(&[",", ")"]).map(|_| target)
         })?;
@@ -384,16 +381,14 @@ impl Compiler<'_> {
                 _ => unset.iter().position(|&slot| slot == cursor.parameters[index]),
             };
             let slot = unset.remove(at.ok_or_else(|| self.tokens.unexpected())?);
-            if cursor.parameters.len() == 1 {
-                let value = self.expression(&[",", ")"])?;
-                self.emit(Op::Assign(Target::whole(slot), Some(value)));
-            } else {
-                targets.push(Target::whole(slot));
-                values.push(format!("({})", self.tokens.text_until(&[",", ")"])?));
-            }
+            targets.push(Target::whole(slot));
+            values.push(format!("({})", self.tokens.text_until(&[",", ")"])?));
         }
-        // Several are one query, as in PostgreSQL, so that they read one snapshot.
+        // They are one query, as in PostgreSQL, which reads one snapshot and sets `FOUND`.
         if !targets.is_empty() {
+            // A row variable that was the only target would take the columns for its fields.
+            targets.push(Target::whole(self.hidden(Type::Bool)));
+            values.push("true".into());
             let query = Query::Static(self.fragment(&format!("SELECT {}", values.join(", ")))?);
             let into = Some(Into { targets, strict: false });
             self.emit(Op::Run { query, into, discard: false });
