@@ -46,5 +46,6 @@ scripts!(hidden_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(rare_forms);
+scripts!(deferred_order);
 scripts!(altering_tables);
 scripts!(literal_moments);

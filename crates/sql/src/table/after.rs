@@ -128,9 +128,28 @@ impl AfterQueue {
         &mut self.statements[at]
     }
 
+    /// As in PostgreSQL, what a statement puts off comes before anything that its triggers put off.
+    fn put_deferred_first(&mut self, cx: &Context) {
+        let is_deferred = |step: &Step| match step {
+            Step::Key(obligation) => obligation.is_deferred(cx),
+            Step::Row(rule, _) => cx.exec.deferred.defers_trigger(&rule.trigger),
+            Step::Statement(..) => false,
+        };
+        if self.steps.iter().skip_while(|step| is_deferred(step)).any(is_deferred) {
+            self.steps.make_contiguous().sort_by_cached_key(|step| !is_deferred(step));
+        }
+    }
+
     /// Takes every step, and those that they add.
     pub async fn drain(&mut self, run: &mut Run<'_>) -> Result<()> {
-        while let Some(step) = self.steps.pop_front() {
+        let mut left_in_round = 0;
+        loop {
+            if left_in_round == 0 {
+                self.put_deferred_first(run.cx);
+                left_in_round = self.steps.len();
+            }
+            let Some(step) = self.steps.pop_front() else { break };
+            left_in_round -= 1;
             match step {
                 Step::Key(obligation) => foreign_key::meet(run.cx, obligation, true, self).await?,
                 Step::Row(rule, rows) if run.cx.exec.deferred.defers_trigger(&rule.trigger) => {

@@ -64,6 +64,21 @@ impl Obligation {
         child.foreign_keys.iter().find(|key| key.oid == self.constraint)
     }
 
+    /// Whether it is only a check, and one that waits for the commit.
+    pub(super) fn is_deferred(&self, cx: &Context) -> bool {
+        self.key(&cx.catalog).is_some_and(|key| {
+            self.action(key) == ReferentialAction::NoAction && cx.exec.deferred.defers_key(key)
+        })
+    }
+
+    fn action(&self, key: &ForeignKey) -> ReferentialAction {
+        match self.cause {
+            Cause::ChildWritten => ReferentialAction::NoAction,
+            Cause::ParentDeleted => key.on_delete,
+            Cause::ParentUpdated(_) => key.on_update,
+        }
+    }
+
     /// For a parent row that lost its key; `new` is `None` if it was deleted.
     pub fn to_children(key: &ForeignKey, old: &[Value], new: Option<&[Value]>) -> Option<Self> {
         let values = pick(old, &key.parent_columns);
@@ -199,11 +214,8 @@ pub async fn meet(
     let Some(key) = keys.find(|key| key.oid == obligation.constraint) else { return Ok(()) };
     let Some(parent) = cx.catalog.relation(key.parent).cloned() else { return Ok(()) };
     let tables = [&*child, &*parent];
-    let (action, from_child) = match obligation.cause {
-        Cause::ChildWritten => (ReferentialAction::NoAction, true),
-        Cause::ParentDeleted => (key.on_delete, false),
-        Cause::ParentUpdated(_) => (key.on_update, false),
-    };
+    let (action, from_child) =
+        (obligation.action(key), matches!(obligation.cause, Cause::ChildWritten));
     if action == ReferentialAction::NoAction && may_defer && cx.exec.deferred.defers_key(key) {
         cx.require_unrestricted("fire deferred trigger")?;
         let changed = if from_child { key.child } else { key.parent };
