@@ -14,9 +14,12 @@ The lock of an upsert, or of an update with a `BEFORE` trigger, goes by the assi
 generated schedules lose their allowance for that difference.
 
 Other updates, and `MERGE`, compute the new row from the snapshot's first, and ask for the stronger lock at once if a key would
-change (`sql/src/exec/key_change.rs`, U12). No lock is ever freed. That needs assignments and checks that can be evaluated twice.
+change (`sql/src/exec/key_change.rs`, U12). No lock is ever freed. Only the assignments to keys are needed for that, and they may have
+subqueries and stable functions, which give the same value twice. Other assignments and checks that call out are skipped.
 
-Those with a subquery or a function still keep the weaker lock while they wait, and can deadlock where PostgreSQL does not. Freeing it was
+A key that comes from a volatile function still keeps the weaker lock while it waits, and can deadlock where PostgreSQL does not. PostgreSQL
+calls the function before it locks, and again if the row has a newer version. Here a lock cannot tell exactly whether a row was written with the same
+values since the snapshot. A second call would repeat the function's effects, and without one its value might be stale. Freeing the weaker lock was
 tried and undone, because functions in the assignments run under that lock, and it twice freed one that they relied on:
 
 - A large transaction locks rising keys as a run, which is cut back by stamp. The cut freed the key of a row that a
@@ -26,7 +29,8 @@ tried and undone, because functions in the assignments run under that lock, and 
 
 ## Cost
 An upsert that assigns a key now waits for open transactions that have added children to the row, as in PostgreSQL.
-An update that assigns a column of a key reads each row, and computes its assignments, once more.
+An update that assigns a column of a key reads each row, and computes its assignments, once more. If a stable function fails on the
+snapshot's row, the statement fails before it waits, as in PostgreSQL.
 
 ## Test
 The schedules at the end of `key_changes.txt`. The two with a function `f` in the assignment show the locks that must not be freed.

@@ -40,27 +40,46 @@ impl Target {
         key: &[u8],
         others: &[Value],
     ) -> Result<bool> {
-        // A function or a subquery may have effects, so it must run only once, under the lock.
-        let mut exprs = (assignments.iter().chain(&self.generated).map(|(_, value)| value))
-            .chain(self.checks.iter().map(|(_, condition)| condition));
-        if exprs.any(|expr| expr.waits) {
-            return Ok(false);
-        }
         let seen = run.cx.txn.get(run.state.snapshot(), self.layout.tree, key).await.sql()?;
         let Some(seen) = seen else { return Ok(false) };
         let mut old = vec![Value::Null; self.layout.width];
         self.layout.decode(key, &seen, &mut old)?;
         let mut new = old.clone();
         old.extend_from_slice(others);
+        let unique = self.relation.indexes().filter_map(|index| index.candidate_key()).flatten();
+        let key_columns: Vec<_> = self.layout.key.iter().copied().chain(unique).collect();
+        let mut is_whole = true;
         // A row that fails is left to the update itself, which may find a newer one that does not.
         for (id, value) in assignments {
-            let Ok(value) = value.eval(&run.scope(&old)) else { return Ok(false) };
+            if !value.waits {
+                let Ok(value) = value.eval(&run.scope(&old)) else { return Ok(false) };
+                new[*id] = value;
+            } else if key_columns.contains(id) && !value.is_volatile() {
+                // Only a rollback can tidy up after a routine that fails, so this error stands.
+                new[*id] = run.eval(value, &old).await?;
+            } else {
+                // A volatile function may have effects, so it must run only once, under the lock.
+                is_whole = false;
+            }
+        }
+        for (id, value) in &self.generated {
+            if value.waits {
+                is_whole = false;
+                continue;
+            }
+            let Ok(value) = value.eval(&run.scope(&new)) else { return Ok(false) };
             new[*id] = value;
         }
-        if self.prepare_at_once(run, &mut new).is_err() {
+        if is_whole && self.is_plainly_invalid(run, &new) {
             return Ok(false);
         }
-        let unique = self.relation.indexes().filter_map(|index| index.candidate_key()).flatten();
-        Ok(self.layout.key.iter().copied().chain(unique).any(|id| old[id] != new[id]))
+        Ok(key_columns.into_iter().any(|id| old[id] != new[id]))
+    }
+
+    /// Whether the row breaks a constraint that can be tested without calling a routine.
+    fn is_plainly_invalid(&self, run: &Run<'_>, row: &[Value]) -> bool {
+        let mut checks = self.checks.iter().map(|(_, it)| it).filter(|it| !it.waits);
+        self.not_null.iter().any(|&id| row[id].is_null())
+            || checks.any(|it| matches!(it.truth(&run.scope(row)), Ok(Some(false)) | Err(_)))
     }
 }
