@@ -96,6 +96,17 @@ pub fn checkpoint() {
     }
 }
 
+/// For one pass over a value that may be very large. There is a checkpoint between two pieces.
+pub(crate) fn in_pieces(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    const PIECE_BYTES: usize = 64 << 10;
+    let is_long = bytes.len() > PIECE_BYTES;
+    bytes.chunks(PIECE_BYTES).inspect(move |_| {
+        if is_long {
+            checkpoint();
+        }
+    })
+}
+
 #[inline]
 fn wait_while_paused() {
     if pause::is_asked() && IS_INTERRUPTIBLE.get() {

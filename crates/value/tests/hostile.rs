@@ -149,3 +149,47 @@ fn a_cancel_ends_a_slow_pass_over_one_value() {
         assert_eq!(outcome.map_err(|it| it.state), Err(state::QUERY_CANCELED), "{}", function.name);
     }
 }
+
+#[test]
+fn a_cancel_ends_the_quoting_and_the_encoding_of_one_value() {
+    let (context, long) = (Context::new(), "a".repeat(1 << 20));
+    let text = (Type::Text, Value::from(long.as_str()));
+    let bytes = (Type::Bytea, Value::Bytea(long.as_bytes().into()));
+    let word = |word: &str| (Type::Text, Value::from(word));
+    let mut calls = vec![
+        ("quote_literal", vec![text.clone()]),
+        ("quote_nullable", vec![text.clone()]),
+        ("quote_ident", vec![word(&long.to_uppercase())]),
+        ("like_escape", vec![text.clone(), word("#")]),
+        ("similar_to_escape", vec![text.clone()]),
+        ("ledgerline_digest", vec![bytes.clone(), word("sha1")]),
+        ("ledgerline_digest", vec![bytes.clone(), word("sha1"), bytes.clone()]),
+    ];
+    // A wrong last character ends these before they check their result's size, which is a checkpoint.
+    for encoding in ["hex", "base64", "escape"] {
+        calls.push(("decode", vec![word(&format!("{long}\\")), word(encoding)]));
+    }
+    let cancelled = |work: &dyn Fn() -> ledgerline_value::Result<()>| {
+        let flag = Arc::new(AtomicU8::new(0));
+        let outcome = Watch::new(flag.clone()).during(|| {
+            interruptible(|| {
+                flag.store(1, Ordering::Relaxed);
+                work()
+            })
+        });
+        outcome.is_err_and(|it| it.state == state::QUERY_CANCELED)
+    };
+    for (name, args) in calls {
+        let (types, args): (Vec<_>, Vec<_>) = args.into_iter().unzip();
+        let Body::Scalar(call) = builtin::function(name, &types).unwrap().target.body else {
+            unreachable!()
+        };
+        assert!(cancelled(&|| call(&context, &args).map(drop)), "{name}");
+    }
+    let write = || {
+        wire::to_text(&context, &bytes.1);
+        Ok(())
+    };
+    assert!(cancelled(&write));
+    assert!(cancelled(&|| wire::parse_text(&context, &Type::Bytea, &long).map(drop)));
+}

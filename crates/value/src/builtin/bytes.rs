@@ -8,7 +8,7 @@ use md5::{Digest, Md5};
 
 use super::text::{overlaid_range, wanted_range};
 use super::{Args, Registry};
-use crate::interrupt::checkpoint;
+use crate::interrupt::{checkpoint, in_pieces};
 use crate::value::check_size;
 use crate::{Result, SqlError, Value, bail, error, wire};
 
@@ -72,12 +72,9 @@ pub(super) fn register(r: &mut Registry) {
 }
 
 /// In pieces, so that a cancel need not wait for all of it.
-fn hash<Hash: Digest>(data: &[u8]) -> md5::digest::Output<Hash> {
+pub(super) fn hash<Hash: Digest>(data: &[u8]) -> md5::digest::Output<Hash> {
     let mut hash = Hash::new();
-    for piece in data.chunks(64 << 10) {
-        checkpoint();
-        hash.update(piece);
-    }
+    in_pieces(data).for_each(|piece| hash.update(piece));
     hash.finalize()
 }
 
@@ -133,10 +130,11 @@ fn encode(bytes: &[u8], encoding: &str) -> Result<Value> {
     match encoding.to_ascii_lowercase().as_str() {
         "hex" => text = wire::hex(bytes),
         "base64" => bytes.chunks(BASE64_LINE_BYTES).for_each(|line| {
+            checkpoint();
             STANDARD.encode_string(line, &mut text);
             text.extend((line.len() == BASE64_LINE_BYTES).then_some('\n'));
         }),
-        "escape" => bytes.iter().for_each(|&byte| match byte {
+        "escape" => in_pieces(bytes).flatten().for_each(|&byte| match byte {
             b'\\' => text.push_str("\\\\"),
             1..0x80 => text.push(byte.into()),
             _ => text.push_str(&format!("\\{byte:03o}")),
@@ -155,9 +153,12 @@ fn decode(text: &str, encoding: &str) -> Result<Vec<u8>> {
     match encoding.to_ascii_lowercase().as_str() {
         "hex" => wire::parse_hex(text),
         "escape" => wire::parse_bytea_escapes(text),
-        "base64" => LENIENT
-            .decode(text.replace([' ', '\t', '\n', '\r'], ""))
-            .map_err(|_| error!(INVALID_PARAMETER_VALUE, "invalid base64 sequence")),
+        "base64" => {
+            let digits = in_pieces(text.as_bytes()).flatten().copied();
+            LENIENT
+                .decode(digits.filter(|it| !b" \t\n\r".contains(it)).collect::<Vec<_>>())
+                .map_err(|_| error!(INVALID_PARAMETER_VALUE, "invalid base64 sequence"))
+        }
         _ => Err(unknown_encoding(encoding)),
     }
 }

@@ -1,9 +1,10 @@
 //! What the functions of the `pgcrypto` and `uuid-ossp` extensions call.
 
 use hmac::{Hmac, KeyInit, Mac};
-use sha2::Digest;
 
+use super::bytes::hash;
 use super::{Args, Registry};
+use crate::interrupt::in_pieces;
 use crate::{Result, SqlError, Value, bail};
 
 /// `pgcrypto`'s limit.
@@ -43,10 +44,11 @@ fn digest(data: &[u8], algorithm: &str, key: Option<&[u8]>) -> Result<Value> {
     macro_rules! by {
         ($hash:ty) => {
             Value::Bytea(match key {
-                None => <$hash>::digest(data)[..].into(),
+                None => hash::<$hash>(data)[..].into(),
                 Some(key) => {
-                    let mac = Hmac::<$hash>::new_from_slice(key).expect("HMAC takes any key");
-                    mac.chain_update(data).finalize().into_bytes()[..].into()
+                    let mut mac = Hmac::<$hash>::new_from_slice(key).expect("HMAC takes any key");
+                    in_pieces(data).for_each(|piece| mac.update(piece));
+                    mac.finalize().into_bytes()[..].into()
                 }
             })
         };

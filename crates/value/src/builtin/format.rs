@@ -6,6 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::text::{as_text, length};
 use super::{Args, Registry, out_of_range};
+use crate::interrupt::in_pieces;
 use crate::value::check_size;
 use crate::{Context, Result, Value, bail, error, wire};
 
@@ -53,12 +54,22 @@ pub fn quote_ident(name: &str) -> String {
     let plain = name.starts_with(|c: char| !c.is_ascii_digit())
         && name.bytes().all(|c| matches!(c, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !RESERVED.contains(name);
-    if plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+    if plain { name.into() } else { quoted("", name, b'"', b"\"") }
 }
 
 pub fn quote_literal(text: &str) -> String {
     let prefix = if text.contains('\\') { "E" } else { "" };
-    format!("{prefix}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+    quoted(prefix, text, b'\'', b"'\\")
+}
+
+fn quoted(prefix: &str, text: &str, quote: u8, doubled: &[u8]) -> String {
+    let mut out = [prefix.as_bytes(), &[quote]].concat();
+    for &byte in in_pieces(text.as_bytes()).flatten() {
+        out.extend(doubled.contains(&byte).then_some(byte));
+        out.push(byte);
+    }
+    out.push(quote);
+    String::from_utf8(out).expect("only ASCII was added")
 }
 
 /// Specifiers are `%[position$][-][width]type`, where a width of `*[position$]` is an argument.

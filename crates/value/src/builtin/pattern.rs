@@ -113,6 +113,7 @@ fn escape_char(text: &str) -> Result<Option<char>> {
 fn like_escape(pattern: &str, escape: Option<char>) -> String {
     let (mut out, mut escaped) = (String::new(), false);
     for c in pattern.chars() {
+        checkpoint();
         let escapes = !escaped && Some(c) == escape;
         match c {
             _ if escapes => out.push('\\'),
@@ -130,6 +131,7 @@ fn similar_to_regex(pattern: &str, escape: Option<char>) -> Result<String> {
     let (mut chars, mut brackets, mut markers) =
         (pattern.chars(), 0, ["){1,1}?(", "){1,1}(?:"].into_iter());
     while let Some(c) = chars.next() {
+        checkpoint();
         match c {
             _ if Some(c) == escape => match chars.next() {
                 Some('"') if brackets == 0 => out.push_str(markers.next().ok_or_else(|| {

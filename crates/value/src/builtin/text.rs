@@ -180,7 +180,8 @@ fn pad(args: &[Value]) -> Result<(&str, String)> {
     let width = args.int(1)?.max(0);
     check_size(width as usize)?;
     let (text, fill) = (chars(args.str(0)?, 0..width), args.optional_str(2).unwrap_or(" "));
-    Ok((text, fill.chars().cycle().take((width - length(text)) as usize).collect()))
+    let filling = fill.chars().cycle().take((width - length(text)) as usize);
+    Ok((text, filling.inspect(|_| checkpoint()).collect()))
 }
 
 fn initcap(text: &str) -> String {

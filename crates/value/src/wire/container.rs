@@ -3,7 +3,7 @@
 use super::{is_space, parse_field, parse_literal, show, to_text, trim, write_text};
 use crate::array::{MAX_DIMENSIONS, MAX_ITEMS, too_large};
 use crate::extent::Extent;
-use crate::interrupt::checkpoint;
+use crate::interrupt::{checkpoint, in_pieces};
 use crate::{Array, CompositeType, Context, Dimension, Record, Result, Type, Value, bail, error};
 
 pub(super) fn parse_array(
@@ -99,6 +99,7 @@ impl ArrayReader<'_> {
         let (mut text, mut kept, mut escaped) = (String::new(), 0, false);
         let mut chars = self.rest.chars();
         loop {
+            checkpoint();
             self.rest = chars.as_str();
             match chars.next()? {
                 '\\' => {
@@ -161,11 +162,11 @@ fn write_quoted(context: &Context, value: &Value, in_array: bool, out: &mut Vec<
     let text = &out[start..];
     if text.is_empty()
         || (in_array && text.eq_ignore_ascii_case(b"null"))
-        || text.iter().any(|&byte| special.contains(&byte) || is_space(byte.into()))
+        || in_pieces(text).flatten().any(|&byte| special.contains(&byte) || is_space(byte.into()))
     {
         let text = out.split_off(start);
         out.push(b'"');
-        for byte in text {
+        for &byte in in_pieces(&text).flatten() {
             if matches!(byte, b'"' | b'\\') {
                 out.push(if in_array { b'\\' } else { byte });
             }
@@ -204,6 +205,7 @@ fn split_record(text: &str, count: usize) -> Option<Vec<Option<String>>> {
     let mut chars = text.strip_prefix('(')?.chars().peekable();
     let (mut parts, mut part, mut quoted) = (Vec::new(), None::<String>, false);
     while parts.len() < count {
+        checkpoint();
         match chars.next()? {
             end @ (',' | ')') if !quoted => {
                 parts.push(part.take());

@@ -147,7 +147,7 @@ pub fn write_result(context: &Context, value: &Value, out: &mut Vec<u8>) -> Resu
         Ok(())
     };
     match value {
-        Value::Array(_) | Value::Record(_) | Value::Jsonb(_) => {
+        Value::Array(_) | Value::Record(_) | Value::Jsonb(_) | Value::Bytea(_) => {
             crate::interrupt::interruptible(write)
         }
         _ => write(),

@@ -1,6 +1,7 @@
 //! The text forms of integers, booleans, bytes and UUIDs.
 
 use super::{bad_syntax, split_sign, trim};
+use crate::interrupt::{checkpoint, in_pieces};
 use crate::{Result, Type, Value, bail, error};
 
 pub(super) fn parse_int(ty: &Type, text: &str) -> Result<i64> {
@@ -52,7 +53,7 @@ pub(crate) fn char_value(byte: u8) -> Value {
 
 pub(crate) fn hex(bytes: &[u8]) -> String {
     let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
-    bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect()
+    in_pieces(bytes).flatten().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect()
 }
 
 pub(crate) fn parse_hex(text: &str) -> Result<Vec<u8>> {
@@ -63,6 +64,7 @@ pub(crate) fn parse_hex(text: &str) -> Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(text.len() / 2);
     let mut chars = text.chars();
     while let Some(high) = chars.find(|c| !matches!(c, ' ' | '\t' | '\n' | '\r')) {
+        checkpoint();
         let high = nibble(high)?;
         let Some(low) = chars.next() else {
             bail!(INVALID_PARAMETER_VALUE, "invalid hexadecimal data: odd number of digits");
@@ -76,6 +78,7 @@ pub(crate) fn parse_bytea_escapes(text: &str) -> Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(text.len());
     let mut rest = text.as_bytes();
     loop {
+        checkpoint();
         let (byte, length) = match *rest {
             [] => return Ok(bytes),
             [b'\\', b'\\', ..] => (b'\\', 2),
