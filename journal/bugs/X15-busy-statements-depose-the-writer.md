@@ -24,7 +24,7 @@ that outnumber the cores run at the lowest priority. Each loop has at most four 
 Statements that do not yield use `threads` cores between them, where they could use all. A short request that arrives
 just behind a crowd still waits while the watchdog takes each member off the loop, for 2 to 4 ms each. In the case
 above, on a machine that was busy with other work, the first update waited 9 s, and no later one over 0.5 s.
-That wait is open as W180, with a script in `checks/known-bugs`.
+That wait is [W180](W180-commit-waited-behind-a-crowd.md).
 
 ## Test
 `statements_that_do_not_yield_take_turns` and `long_searches_of_regular_expressions_give_way`, in

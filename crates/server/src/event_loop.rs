@@ -76,6 +76,8 @@ struct Queue {
     /// Set while the loop waits for events with nothing to run.
     sleeper: Option<Waker>,
     is_closed: bool,
+    /// How many threads have had the loop.
+    holders: u64,
 }
 
 #[derive(Default)]
@@ -254,15 +256,19 @@ impl EventLoop {
 
     /// Returns when the loop is closed, or has been given to another thread.
     fn run(&self) {
+        // Each task that will not yield costs those behind it a hand-over, and there may be hundreds
+        // in the queue. So every other holder begins with the newest tasks, and the rest with the oldest.
+        let mut newest_first = self.queue.lock().count_holder().is_multiple_of(2);
         while self.wait_for_events() {
             let woke = Instant::now();
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
-                let Some(task) = self.queue.lock().ready.pop_front() else { break };
+                let Some(task) = self.queue.lock().take_ready(newest_first) else { break };
                 if !self.poll(task, &mut jumps) {
                     return;
                 }
             }
+            newest_first = false;
             let awake = woke.elapsed();
             self.cpu.note_awake(awake);
             if self.queue.lock().is_idle() {
@@ -322,6 +328,16 @@ impl EventLoop {
 }
 
 impl Queue {
+    fn count_holder(&mut self) -> u64 {
+        self.holders += 1;
+        self.holders
+    }
+
+    #[inline]
+    fn take_ready(&mut self, newest: bool) -> Option<Runnable> {
+        if newest { self.ready.pop_back() } else { self.ready.pop_front() }
+    }
+
     fn is_idle(&self) -> bool {
         self.ready.is_empty() && self.yielded.is_empty() && !self.is_closed
     }
@@ -339,5 +355,40 @@ impl Drop for EventLoop {
         if let Some(reactor) = self.reactor.take() {
             reactor.shutdown_background();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use parking_lot::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn a_task_behind_many_that_do_not_yield_waits_for_few_of_them_and_starves_none() {
+        const STUCK: usize = 8;
+        let event_loop = EventLoop::start("test", Arc::default()).unwrap();
+        let (gate, (sender, started)) = (Arc::new(RwLock::new(())), mpsc::channel());
+        let closed = gate.write();
+        let spawn_stuck = |number| {
+            let (gate, sender) = (gate.clone(), sender.clone());
+            event_loop.spawn(async move {
+                sender.send(number).unwrap();
+                drop(gate.read());
+            });
+        };
+        spawn_stuck(0);
+        started.recv().unwrap();
+        (1..=STUCK).for_each(spawn_stuck);
+        let next = |_| {
+            event_loop.hand_over(event_loop.turn()).unwrap();
+            started.recv().unwrap()
+        };
+        let order: Vec<_> = (0..STUCK).map(next).collect();
+        drop(closed);
+        event_loop.close();
+        assert_eq!(order, [8, 1, 7, 2, 6, 3, 5, 4]);
     }
 }
