@@ -14,10 +14,12 @@ joined rows computes it itself. A `CASE`, `COALESCE`, `AND`, `OR` or `FILTER` ta
 `UPDATE`'s assignments and in `RETURNING`, and so does each clause of a `MERGE`. Volatile expressions stay
 where they are, and so do those of a hundred nodes or more, and nothing leaves a `security_barrier` view.
 
-One form is still open. A subquery's outer values are computed before it runs, so a `CASE` inside it does not guard them.
+A subquery's outer values are computed before it runs, so at first a `CASE` or a `WHERE` inside it did not guard them. The planner now
+writes such a value's expression into the subquery, which takes the columns that it reads instead. A `WITH` query inside the subquery is
+shared and is not rewritten, so a value that it reads is still computed first.
 
 ## Cost
-As in PostgreSQL, such an expression is now computed for each row of a join, and for each branch that reads it.
+As in PostgreSQL, such an expression is now computed for each row of a join, and for each branch or row of a subquery that reads it.
 
 ## Test
 `crates/server/tests/scripts/late_columns.sql`.

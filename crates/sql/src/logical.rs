@@ -371,6 +371,52 @@ impl Logical {
         }
     }
 
+    /// Replaces columns in the expressions of the whole tree. The bodies of CTEs, which are shared,
+    /// stay as they are.
+    pub fn substitute(&mut self, value_of: &impl Fn(ColId) -> Option<Expr>) {
+        use Logical::*;
+        let mut pending = vec![self];
+        while let Some(node) = pending.pop() {
+            let replace = |expr: &mut Expr| *expr = expr.substitute(value_of);
+            match node {
+                Scan(_) | System { .. } | Cte { .. } | WorkTable { .. } => {}
+                Values { rows, .. } => rows.iter_mut().flatten().for_each(replace),
+                Filter { input, terms } => {
+                    terms.iter_mut().for_each(replace);
+                    pending.push(input);
+                }
+                Join { left, right, on, .. } => {
+                    on.iter_mut().for_each(replace);
+                    pending.extend([&mut **left, &mut **right]);
+                }
+                Compute { input, exprs }
+                | Aggregate { input, calls: exprs, .. }
+                | Window { input, calls: exprs, .. } => {
+                    exprs.iter_mut().map(|(_, expr)| expr).for_each(replace);
+                    pending.push(input);
+                }
+                Expand { input, calls, .. } => {
+                    calls.iter_mut().map(|it| &mut it.call).for_each(replace);
+                    pending.push(input);
+                }
+                Limit { input, count, offset, .. } => {
+                    count.iter_mut().chain(offset).for_each(replace);
+                    pending.push(input);
+                }
+                Sort { input, .. }
+                | FirstOfRun { input, .. }
+                | Barrier { input }
+                | Lock { input, .. } => pending.push(input),
+                Append { branches, .. } => {
+                    pending.extend(branches.iter_mut().map(|branch| &mut branch.query))
+                }
+                Recursive { branches, .. } => {
+                    pending.extend(branches.iter_mut().map(|branch| &mut branch.query))
+                }
+            }
+        }
+    }
+
     /// Whether running it again could give a row other values, or have an effect again.
     pub fn has_volatile_columns(&self) -> bool {
         let (mut is_volatile, mut pending) = (false, vec![self]);

@@ -46,3 +46,12 @@ MERGE INTO quote q USING unit u ON u.id = q.id
     WHEN MATCHED AND u.price > 1 THEN UPDATE SET price = q.price + u.price
     WHEN NOT MATCHED AND u.qty > 0 THEN INSERT VALUES (u.id, u.price);
 SELECT * FROM quote ORDER BY id;
+-- A subquery computes an outer row's column only where it reads it.
+SELECT sum((SELECT CASE WHEN qty > 0 THEN price + called END)) FROM lines;
+SELECT id, (SELECT price WHERE qty > 0), (SELECT max(price + s.id) FROM sale s WHERE s.id <= qty) FROM lines ORDER BY 1;
+SELECT id FROM lines WHERE (SELECT CASE WHEN qty > 0 THEN price END) > 1;
+SELECT id, (SELECT (SELECT CASE WHEN qty > 0 THEN price END) UNION ALL SELECT 0 ORDER BY 1 DESC LIMIT 1) FROM lines ORDER BY 1;
+SELECT id, 5 IN (SELECT price FROM sale WHERE sale.id = qty), ARRAY(SELECT price FROM generate_series(1, qty)) FROM lines ORDER BY 1;
+SELECT n, (SELECT CASE WHEN qty = 0 THEN -1 ELSE price END) FROM generate_series(1, 3) n LEFT JOIN lines ON id = n ORDER BY 1;
+SELECT id, (WITH w AS MATERIALIZED (SELECT price AS p) SELECT p + price FROM w) FROM lines WHERE qty > 0;
+SELECT (SELECT price) FROM lines;

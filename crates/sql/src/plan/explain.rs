@@ -102,6 +102,11 @@ impl<'p> Explain<'p> {
         self.names.get(id.0).cloned().unwrap_or_else(|| "?column?".into())
     }
 
+    fn give_name(&mut self, id: ColId, name: String) {
+        self.names.resize(self.names.len().max(id.0 + 1), "?column?".into());
+        self.names[id.0] = name;
+    }
+
     fn row(&self, node: &Node) -> Vec<String> {
         node.layout.iter().map(|id| self.name(*id)).collect()
     }
@@ -146,8 +151,7 @@ impl<'p> Explain<'p> {
                 self.range(&scan.range, &keys);
                 for (id, expr) in &scan.invariants {
                     let text = self.show(expr, &[]);
-                    self.names.resize(self.names.len().max(id.0 + 1), "?column?".into());
-                    self.names[id.0] = text;
+                    self.give_name(*id, text);
                 }
                 self.condition("Filter", scan.filter.as_ref(), &row);
             }
@@ -243,6 +247,12 @@ impl<'p> Explain<'p> {
             Kind::Routine(function) => call(&function.name),
             Kind::System(function) => call(function.name),
             Kind::Subplan(subplan) => {
+                // Columns that the planner has added have no names of their own.
+                for (id, value) in subplan.params.iter().rev().zip(args.iter().rev()) {
+                    if self.name(*id) == "?column?" {
+                        self.give_name(*id, value.clone());
+                    }
+                }
                 self.subplans.push(subplan);
                 format!("(SubPlan {})", subplan.id)
             }

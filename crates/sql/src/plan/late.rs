@@ -4,13 +4,15 @@
 //! neither for a row that joins nothing, nor for one that a `CASE` keeps it from. Here the operator
 //! that would compute the column stays where it is, and skips it when nothing above asks for it.
 
-use ledgerline_value::Comparison;
+use std::sync::Arc;
 
-use super::MAX_COPIED_NODES;
+use ledgerline_value::{Comparison, Type};
+
 use super::barrier::is_leakproof;
 use super::recheck::presence;
+use super::{MAX_COPIED_NODES, Planner};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
-use crate::logical::{JoinKind, Logical};
+use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
 use crate::stack::with_stack;
 
 /// Computed columns, each with an expression that gives its value further up.
@@ -33,10 +35,80 @@ pub(super) fn of_join(kind: JoinKind, sides: [&Logical; 2], wanted: &ColumnSet) 
 /// Puts the definitions of `input`'s columns in those parts of `expr` that may not be evaluated.
 pub(super) fn within_branches(expr: &Expr, input: &Logical) -> Expr {
     let Ok(replaced) = expr.rewrite::<std::convert::Infallible>(&mut |node| {
-        let branches = matches!(node.kind, Kind::Case | Kind::Coalesce | Kind::And | Kind::Or);
-        Ok(branches.then(|| within(node, input)))
+        Ok(match &node.kind {
+            Kind::Case | Kind::Coalesce | Kind::And | Kind::Or => Some(within(node, input)),
+            Kind::Subquery(query) => {
+                let (left, outer) = node.args.split_at(node.args.len() - query.params.len());
+                let mut found = movable_from_side(input, &ColumnSet::read_by(outer));
+                found.retain(|(_, value)| !is_leakproof(value));
+                let left = left.iter().map(|it| within_branches(it, input));
+                let args = left.chain(outer.iter().map(|it| substituted(it, &found)));
+                Some(node.with_kind(node.kind.clone(), args.collect()))
+            }
+            _ => None,
+        })
     });
     replaced
+}
+
+/// A subquery that computes some of its outer values itself.
+pub(super) struct Inlined {
+    /// The outer values that the original had.
+    given: Vec<Expr>,
+    query: Arc<Subquery>,
+    outer: Vec<Expr>,
+}
+
+impl Planner<'_> {
+    /// A subquery's outer values are computed before it runs. This puts those that could fail in the
+    /// places that read them instead. `None` if there are none, or `expr` is no subquery.
+    pub(super) fn within_subquery(&mut self, expr: &Expr) -> Option<(Arc<Subquery>, Vec<Expr>)> {
+        let Kind::Subquery(query) = &expr.kind else { return None };
+        let (left, given) = expr.args.split_at(expr.args.len() - query.params.len());
+        if !given.iter().any(is_worth_inlining) {
+            return None;
+        }
+        // An expression is planned many times, and its subquery must be planned only once.
+        let key = (query.id, matches!(query.test, SubqueryTest::Members));
+        let mut known = self.inlined.remove(&key).unwrap_or_default();
+        let at = known.iter().position(|it| it.given == given).unwrap_or_else(|| {
+            known.push(self.inline(query, given));
+            known.len() - 1
+        });
+        let found = (known[at].query.clone(), [left, &known[at].outer].concat());
+        self.inlined.insert(key, known);
+        Some(found)
+    }
+
+    fn inline(&mut self, query: &Subquery, given: &[Expr]) -> Inlined {
+        let mut params: Definitions = query.params.iter().copied().zip(given.to_vec()).collect();
+        let mut moved = params.clone();
+        moved.retain(|(_, value)| is_worth_inlining(value));
+        // New ids, since the body may make columns with the same ones, as by mentioning the same CTE.
+        let read = ColumnSet::read_by(moved.iter().map(|(_, value)| value));
+        let names: Vec<_> = read.iter().map(|id| (id, ColId(self.fresh_id()))).collect();
+        let name_of = |id| names.iter().find(|(old, _)| *old == id).map(|(_, new)| *new);
+        for (_, value) in &mut moved {
+            let Ok(renamed) = value.rewrite::<std::convert::Infallible>(&mut |node| {
+                Ok(node.as_column().and_then(name_of).map(|id| node.stored_in(id)))
+            });
+            *value = renamed;
+        }
+        params.extend(names.iter().map(|&(old, new)| (new, Expr::column(old, Type::Unknown))));
+
+        let mut body = query.body.clone();
+        body.query.substitute(&|id| Some(moved.iter().find(|(it, _)| *it == id)?.1.clone()));
+        let free = body.query.free();
+        let (params, outer) = params.into_iter().filter(|(id, _)| free.contains(*id)).unzip();
+        let (id, test, depth) = (self.fresh_id(), query.test.clone(), body.query.depth());
+        let query = Arc::new(Subquery { id, body, test, params, depth, ..*query });
+        Inlined { given: given.to_vec(), query, outer }
+    }
+}
+
+/// One that reads no column stays, since a subquery with no outer value is run only once.
+fn is_worth_inlining(value: &Expr) -> bool {
+    !is_leakproof(value) && !value.is_volatile() && !value.columns().is_empty()
 }
 
 /// Puts them anywhere in it.

@@ -58,6 +58,10 @@ fn as_search(expr: &Expr) -> Option<Expr> {
 impl Planner<'_> {
     pub(super) fn lower(&mut self, expr: &Expr, layout: &[ColId]) -> Result<Expr> {
         self.count_nodes(1)?;
+        if let Some((query, args)) = self.within_subquery(expr) {
+            let args = with_stack(|| self.lower_all(&args, layout))?;
+            return Ok(expr.with_kind(Kind::Subplan(self.subplan(&query)?), args));
+        }
         let kind = match &expr.kind {
             Kind::Column(id) => {
                 layout.iter().position(|other| other == id).map_or(Kind::Outer(*id), Kind::Slot)

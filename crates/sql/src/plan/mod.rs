@@ -65,6 +65,8 @@ pub struct Planner<'c> {
     depth: usize,
     /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
     subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
+    /// By the same key, one for each list of outer values that the subquery has been given.
+    inlined: FxHashMap<(usize, bool), Vec<late::Inlined>>,
     ctes: FxHashMap<usize, Arc<StoredQuery>>,
     system: FxHashMap<u32, Arc<StoredQuery>>,
 }
@@ -139,8 +141,8 @@ fn passed_on(id: ColId) -> (ColId, Expr) {
 impl<'c> Planner<'c> {
     /// `next_id` is above all the ids that the binder gave out.
     pub fn new(cx: &'c Context, next_id: usize) -> Planner<'c> {
-        let (subplans, ctes, system) = Default::default();
-        Planner { cx, next_id, effort: 0, nodes: 0, depth: 0, subplans, ctes, system }
+        let (subplans, inlined, ctes, system) = Default::default();
+        Planner { cx, next_id, effort: 0, nodes: 0, depth: 0, subplans, inlined, ctes, system }
     }
 
     fn count_nodes(&mut self, count: usize) -> Result<()> {
