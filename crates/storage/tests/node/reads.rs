@@ -1,9 +1,11 @@
 //! What page reads ask of the disk, and what a node does when it gets more than it can serve.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use ledgerline_log::PageId;
 use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal};
+use ledgerline_storage::inspect;
 
 use crate::fleet::{Fleet, simulate};
 use crate::model::{GROUPS, PAGES, group_of};
@@ -123,16 +125,31 @@ fn reads_wait_for_the_disk_side_by_side_and_those_that_have_waited_too_long_are_
     });
 }
 
+/// Takes the largest file that starts with a layer in use, as merges leave dead ones. Gives its name.
+async fn spoil_first_block_of_a_large_layer(fleet: &Fleet) -> String {
+    let machine = &fleet.machines[0];
+    let (drive, disk) = (machine.drive(), machine.start().disk());
+    let mut files = drive.files();
+    files.retain(|(name, _)| name.contains("layers"));
+    files.sort_by_key(|&(_, size)| Reverse(size));
+    for (name, _) in files {
+        drive.flip_bit(&name, 10, 0);
+        if inspect(&*disk, true).await.unwrap().bad_layers() == 1 {
+            machine.power_off();
+            return name;
+        }
+        drive.flip_bit(&name, 10, 0);
+    }
+    panic!("no file starts with a layer that is in use");
+}
+
 #[test]
 fn a_block_that_cannot_be_mended_costs_only_its_own_pages_and_stops_no_merge_above_it() {
     simulate(3, 1, async |fleet| {
         fill_and_restart(fleet).await;
         fleet.machines[0].power_off();
-        let drive = fleet.machines[0].drive();
-        let layer_files = drive.files().into_iter().filter(|(name, _)| name.contains("layers"));
-        let (largest, _) = layer_files.max_by_key(|&(_, size)| size).unwrap();
-        drive.flip_bit(&largest, 10, 0);
-        drive.flip_bit(&largest.replace("layers", "parity"), 0, 0);
+        let spoiled = spoil_first_block_of_a_large_layer(fleet).await;
+        fleet.machines[0].drive().flip_bit(&spoiled.replace("layers", "parity"), 0, 0);
         fleet.start_and_admit(0).await;
 
         for _ in 0..2 {
