@@ -16,7 +16,7 @@ use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::background::{flush, merge, predecessors, registration, room, scrub};
+use crate::background::{damage, flush, merge, predecessors, registration, room, scrub};
 use crate::door::Door;
 use crate::files::{
     self, IDENTITY, Identity, LoadError, Manifest, ORIGIN, read_small, replace_small,
@@ -545,4 +545,6 @@ fn spawn_tasks(store: &Arc<Store>, meta: &Arc<dyn meta::Store>) {
     store.spawn("sweeper", Priority::Background, predecessors::run(store.clone(), meta.clone()));
     store.spawn("room", Priority::Foreground, room::run(store.clone()));
     store.spawn("scrubber", Priority::Background, scrub::run(store.clone()));
+    store.spawn("damage-record", Priority::Background, damage::record(store.clone()));
+    store.spawn("damage-review", Priority::Background, damage::review(store.clone()));
 }

@@ -71,6 +71,9 @@ pub struct StoredLayer {
     pub file: u64,
     pub offset: u64,
     pub info: LayerInfo,
+    /// It was found to have a block that parity could not mend.
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub damaged: bool,
 }
 
 impl Identity {

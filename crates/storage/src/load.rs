@@ -124,7 +124,7 @@ async fn load_stack(
     files: &mut BTreeMap<u64, Arc<LayerFile>>,
 ) -> Result<Stack, LoadError> {
     let mut layers = Vec::new();
-    for &StoredLayer { file: number, offset, info } in stored {
+    for &StoredLayer { file: number, offset, info, damaged } in stored {
         let file = match files.entry(number) {
             Entry::Occupied(open) => open.get().clone(),
             Entry::Vacant(slot) => {
@@ -133,7 +133,7 @@ async fn load_stack(
         };
         let layer = Layer::open(file, offset, info);
         // The scrubber reads only as much as the file has.
-        if offset.saturating_add(info.bytes) > layer.file.bytes {
+        if damaged || offset.saturating_add(info.bytes) > layer.file.bytes {
             layer.mark_damaged();
         }
         layers.push(Arc::new(layer));

@@ -125,6 +125,8 @@ pub struct Store {
     pub stacks_changed: Notify,
     /// The same, for the task that looks at the disk's free space.
     pub files_changed: Notify,
+    /// Some layer may have been marked as damaged, or as sound again.
+    pub damage_changed: Notify,
     stopped: AtomicBool,
     tasks: Tasks,
 }
@@ -133,6 +135,19 @@ pub struct Store {
 struct Installed {
     replay_from: Place,
     files: BTreeSet<u64>,
+    /// Each damaged layer's file and offset.
+    damaged: BTreeSet<(u64, u64)>,
+}
+
+impl Installed {
+    fn of(manifest: &Manifest) -> Self {
+        let layers = || manifest.segments.iter().flat_map(|(_, layers)| layers);
+        Self {
+            replay_from: manifest.replay_from,
+            files: layers().map(|layer| layer.file).collect(),
+            damaged: layers().filter(|it| it.damaged).map(|it| (it.file, it.offset)).collect(),
+        }
+    }
 }
 
 impl Store {
@@ -144,7 +159,7 @@ impl Store {
         manifest: &Manifest,
         ring: Ring,
     ) -> Self {
-        let files = files_of(manifest);
+        let installed = Installed::of(manifest);
         Self {
             metrics: Metrics::new(&host.metrics),
             bad_frames: BadFrames::new(&host),
@@ -159,8 +174,8 @@ impl Store {
             ring: Mutex::new(ring),
             manifest_generation: AtomicU64::new(manifest.generation),
             orders_generation: AtomicU64::new(manifest.orders),
-            next_file: AtomicU64::new(files.last().map_or(1, |last| last + 1)),
-            installed: Installed { replay_from: manifest.replay_from, files }.into(),
+            next_file: AtomicU64::new(installed.files.last().map_or(1, |last| last + 1)),
+            installed: installed.into(),
             last_refusal: Mutex::default(),
             events: Queue::default(),
             queries: Queue::default(),
@@ -183,6 +198,7 @@ impl Store {
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),
             files_changed: Notify::new(),
+            damage_changed: Notify::new(),
             stopped: AtomicBool::new(false),
             tasks: Tasks::default(),
         }
@@ -319,8 +335,7 @@ impl Store {
             changed.into_values().for_each(|(segment, stack)| segment.set_stack(stack));
             self.ring.lock().release_before(manifest.replay_from);
             files.append(&mut installed.files);
-            *installed =
-                Installed { replay_from: manifest.replay_from, files: files_of(&manifest) };
+            *installed = Installed::of(&manifest);
             self.metrics.manifest_written.inc_by(bytes);
             self.measure();
             self.journal_freed.notify_one();
@@ -340,6 +355,17 @@ impl Store {
         }
         self.files_changed.notify_one();
         outcome.map(drop)
+    }
+
+    /// Writes the manifest again, unless it already says which layers are damaged.
+    pub async fn record_damage(&self) -> io::Result<()> {
+        let is_recorded = {
+            let installed = self.installed.lock().await;
+            let stacks = Vec::from_iter(self.segments().values().map(|it| it.stack()));
+            let mut layers = stacks.iter().flat_map(|stack| stack.layers());
+            layers.all(|layer| layer.is_damaged() == installed.damaged.contains(&layer.id()))
+        };
+        if is_recorded { Ok(()) } else { self.install(Vec::new(), None).await }
     }
 
     fn measure(&self) {
@@ -378,6 +404,7 @@ impl Store {
         let mended = stack.layers().iter().map(|layer| layer.file.take_mended()).sum();
         self.metrics.mended_blocks.inc_by(mended);
         if stack.damaged().is_some() {
+            self.damage_changed.notify_one();
             self.events.offer(Event::Damaged(segment.group), 1, self.limits.queue_bytes).ok();
         }
     }
@@ -416,11 +443,11 @@ impl Store {
 }
 
 fn stored_layers(stack: &Stack) -> Vec<StoredLayer> {
-    let stored =
-        |it: &Arc<Layer>| StoredLayer { file: it.file.number, offset: it.offset, info: it.info };
+    let stored = |it: &Arc<Layer>| StoredLayer {
+        file: it.file.number,
+        offset: it.offset,
+        info: it.info,
+        damaged: it.is_damaged(),
+    };
     stack.layers().iter().map(stored).collect()
-}
-
-fn files_of(manifest: &Manifest) -> BTreeSet<u64> {
-    manifest.segments.iter().flat_map(|(_, layers)| layers).map(|layer| layer.file).collect()
 }

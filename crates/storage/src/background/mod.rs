@@ -1,6 +1,7 @@
 //! Work that no commit waits for: sorting the journal into layers, merging and folding those, and
 //! checking them.
 
+pub mod damage;
 pub mod flush;
 mod fold;
 pub mod merge;

@@ -45,7 +45,7 @@ struct Scrubber {
 }
 
 pub async fn run(store: Arc<Store>) {
-    // The start may have found files that are cut short.
+    // The start may have found files that are cut short, or damage that an earlier boot recorded.
     store.segments().values().for_each(|segment| store.check_for_damage(segment));
     let place = read_small(&*store.disk, &store.identity.scrub_file()).await.unwrap_or_default();
     let now = store.host.now();

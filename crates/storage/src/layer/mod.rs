@@ -130,6 +130,11 @@ impl Layer {
         self.damaged.store(true, Relaxed);
     }
 
+    /// Only once all of it has been checked again.
+    pub fn mark_sound(&self) {
+        self.damaged.store(false, Relaxed);
+    }
+
     pub fn bad<E>(&self, _cause: E) -> BadBlock {
         self.mark_damaged();
         BadBlock

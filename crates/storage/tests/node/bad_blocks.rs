@@ -293,3 +293,47 @@ fn layer_files_that_have_been_cut_short_are_repaired_by_a_peer() {
         });
     }
 }
+
+async fn until_damaged_segments_are(fleet: &Fleet, count: u64) {
+    let is_so = || (fleet.metric(0, "storage_damaged_segments") == count).then_some(());
+    fleet.until(&format!("{count} damaged segments"), || {}, is_so).await;
+}
+
+#[test]
+fn a_node_that_restarts_still_knows_of_its_damaged_layers() {
+    simulate(8, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        spoil(fleet, "layers", u64::MAX, 64);
+        until_damaged_segments_are(fleet, 4).await;
+        fleet.sim.sleep(Duration::from_secs(1)).await;
+        for _ in 0..2 {
+            fleet.machines[0].power_off();
+            // A pass then takes a minute, as that of a large disk takes a day.
+            fleet.limits.least_scrub_bytes_per_second = 1;
+            fleet.start(0).await;
+            for _ in 0..10 {
+                assert_eq!(fleet.metric(0, "storage_damaged_segments"), 4);
+                fleet.sim.sleep(Duration::from_secs(1)).await;
+            }
+        }
+    });
+}
+
+#[test]
+fn layers_that_read_well_again_are_given_to_a_peer() {
+    simulate(9, 2, async |fleet| {
+        fleet.machines[1].kill();
+        fill(fleet, &[0]).await;
+        // The second time puts every bit back, as when a controller has been reset.
+        spoil(fleet, "layers", u64::MAX, 64);
+        until_damaged_segments_are(fleet, 4).await;
+        spoil(fleet, "layers", u64::MAX, 64);
+        fleet.start_and_admit(1).await;
+        fleet.until_caught_up(1, true).await;
+        until_damaged_segments_are(fleet, 0).await;
+
+        fleet.sim.sleep(Duration::from_secs(1)).await;
+        let disk = fleet.machines[0].process().unwrap().disk();
+        assert_eq!(inspect(&*disk, false).await.unwrap().bad_layers(), 0);
+    });
+}
