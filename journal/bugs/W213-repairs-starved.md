@@ -17,6 +17,7 @@ The number of places became `Limits::copies`, still eight, so that a test with f
 
 ## Cost
 Segments now become whole later: after 50 s, 49 of 639 damaged ones were, against 366 of 656 before. All were after about 100 s, as before.
+[W277](W277-one-hopeless-layer-held-up-its-segment.md) has since let a repair that succeeds keep its turn.
 The pending repairs are sorted each time they are looked over. No format or message changes.
 
 ## Test

@@ -38,6 +38,10 @@ pub struct Holes {
     contacts: BTreeMap<NodeId, Contact>,
     holes: BTreeMap<GroupId, Hole>,
     repairs: BTreeMap<GroupId, Repair>,
+    /// The peer that last replaced a layer. Where few are sound, it is the likeliest for the next.
+    last_mender: Option<NodeId>,
+    /// A repair has succeeded since the last look, so its place need not wait for a timer.
+    has_mended: bool,
     copying: BTreeSet<GroupId>,
     /// Nothing is to be done before this.
     due: Option<Instant>,
@@ -64,8 +68,9 @@ struct Hole {
 }
 
 struct Repair {
+    /// Picks the peer, and once all have been tried, the segment's next damaged layer.
     tries: u32,
-    /// Since when it may start. Only a start moves this, so it keeps its turn while places are taken.
+    /// Since when it may start. Only a failed try moves this on, so it keeps its turn while places are taken.
     ready: Instant,
     /// When to look for a free place again.
     due: Instant,
@@ -98,7 +103,19 @@ impl Holes {
         // Before the node answers anyone: the start may have found files that are cut short.
         store.count_damaged_segments();
         let (peers, contacts, holes, repairs, copying) = Default::default();
-        Self { store, inbox, peers, contacts, holes, repairs, copying, due: None }
+        let (last_mender, has_mended, due) = Default::default();
+        Self {
+            store,
+            inbox,
+            peers,
+            contacts,
+            holes,
+            repairs,
+            last_mender,
+            has_mended,
+            copying,
+            due,
+        }
     }
 
     pub fn due(&self) -> Option<Instant> {
@@ -202,6 +219,16 @@ impl Holes {
                 }
             }
         }
+        let peers = self.peer_count(group);
+        if let Some(repair) = self.repairs.get_mut(&group).filter(|_| outcome.is_ok()) {
+            if self.store.segment(group).is_some_and(|it| it.stack().damaged().is_none()) {
+                tracing::info!("the bad layer of group {} has been replaced", group.0);
+            }
+            // It goes first, so that one segment after another becomes whole.
+            repair.ready = Instant::default();
+            repair.tries = repair.tries.saturating_sub(1) / peers * peers;
+            (self.last_mender, self.has_mended) = (Some(source), true);
+        }
         if outcome == Err(CopyError::Silent) {
             self.suspect(source);
         }
@@ -247,6 +274,11 @@ impl Holes {
         Some(*choices.get((turn as usize).checked_rem(choices.len())?)?.0)
     }
 
+    /// At least one.
+    fn peer_count(&self, group: GroupId) -> u32 {
+        self.peers.get(&group).map_or(0, Vec::len).max(1) as u32
+    }
+
     pub fn groups(&self) -> Vec<GroupId> {
         self.holes.keys().copied().collect()
     }
@@ -273,12 +305,16 @@ impl Holes {
         });
         open.sort_by_key(|&(patient, rank, ..)| (patient, rank));
 
-        self.repair(now);
+        self.repair(now, self.repairs.values().any(|repair| repair.due <= now));
         let mut pulls = BTreeMap::<NodeId, Vec<(GroupId, Lsn)>>::new();
         for (_, _, segment, end) in open {
             if let Some(peer) = self.advance(segment, end, now) {
                 pulls.entry(peer).or_default().push((segment.group, end));
             }
+        }
+        // Only now, so that a run of repairs leaves places to the segments that are behind.
+        if std::mem::take(&mut self.has_mended) {
+            self.repair(now, true);
         }
         for (id, groups) in pulls {
             if let Some(peer) = self.peer(id) {
@@ -317,20 +353,20 @@ impl Holes {
 
     /// Whichever repair is due, free places go to those that have waited longest. Otherwise a few
     /// layers that no peer can give would take them every time.
-    fn repair(&mut self, now: Instant) {
+    fn repair(&mut self, now: Instant, may_start: bool) {
         let mut repairs = Vec::from_iter(std::mem::take(&mut self.repairs));
-        let any_due = repairs.iter().any(|(_, repair)| repair.due <= now);
         repairs.sort_by_key(|(_, repair)| repair.ready);
         for (group, mut repair) in repairs {
             let Some(segment) = self.store.segment(group) else { continue };
-            let Some(range) = segment.stack().damaged().map(|it| (it.info.after, it.info.upto))
-            else {
-                tracing::info!("the bad layer of group {} has been replaced", group.0);
+            let Some(range) = damaged_range(&segment, repair.tries / self.peer_count(group)) else {
                 continue;
             };
-            if any_due
+            let is_peer = |id: &NodeId| self.peers.get(&group).is_some_and(|it| it.contains(id));
+            let likeliest = self.last_mender.filter(is_peer);
+            let turn = repair.tries % self.peer_count(group);
+            if may_start
                 && repair.ready <= now
-                && let Some(source) = self.choose(group, &[], repair.tries, now)
+                && let Some(source) = self.choose(group, likeliest.as_slice(), turn, now)
                 && self.start_copy(&segment, source, Some(range))
             {
                 let next = now + REPAIR_RETRY;
@@ -366,4 +402,12 @@ impl Holes {
         self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, others, damaged });
         true
     }
+}
+
+/// The range of one of the segment's damaged layers, each in its `turn`.
+fn damaged_range(segment: &Segment, turn: u32) -> Option<(Lsn, Lsn)> {
+    let stack = segment.stack();
+    let damaged = Vec::from_iter(stack.layers().iter().filter(|layer| layer.is_damaged()));
+    let info = damaged[(turn as usize).checked_rem(damaged.len())?].info;
+    Some((info.after, info.upto))
 }

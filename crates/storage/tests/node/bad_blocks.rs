@@ -337,3 +337,53 @@ fn layers_that_read_well_again_are_given_to_a_peer() {
         assert_eq!(inspect(&*disk, false).await.unwrap().bad_layers(), 0);
     });
 }
+
+/// Leaves each segment with many layers, which cover the same ranges on every node.
+async fn fill_without_merges(fleet: &mut Fleet, nodes: &[usize], layers: usize) {
+    (fleet.limits.layers, fleet.limits.merge_bytes) = (100, 1 << 30);
+    for &node in nodes {
+        fleet.machines[node].kill();
+        fleet.start_and_admit(node).await;
+    }
+    for _ in 0..layers {
+        fleet.churn(10, nodes).await;
+        for &node in nodes {
+            fleet.fresh_ack(node).await;
+        }
+        for &node in nodes {
+            fleet.until_flushed(node).await;
+        }
+    }
+}
+
+#[test]
+fn a_layer_that_no_peer_can_give_does_not_hold_up_the_repair_of_later_ones() {
+    simulate(10, 2, async |fleet| {
+        fill_without_merges(fleet, &[0, 1], 6).await;
+        let (peer, first) = (fleet.machines[1].drive(), &fleet.files(1, "layers")[0]);
+        let size = peer.image().read(first).unwrap().len() as u64;
+        (0..size).step_by(16).for_each(|offset| peer.flip_bit(first, offset, 3));
+        let later = fleet.files(0, "layers").split_off(3);
+        spoil(fleet, "layers", u64::MAX, 16);
+        let replaced = || later.iter().all(|name| fleet.files(0, name).is_empty()).then_some(());
+        fleet.until("the repair of the later layers", || {}, replaced).await;
+        assert!(fleet.metric(0, "storage_damaged_segments") > 0);
+    });
+}
+
+#[test]
+fn a_repair_goes_on_at_once_with_the_peer_that_has_sound_layers() {
+    simulate(11, 4, async |fleet| {
+        fleet.limits.copies = 2;
+        // The other two answer, and have nothing to give.
+        fill_without_merges(fleet, &[0, 2], 12).await;
+        spoil(fleet, "layers", u64::MAX, 16);
+        until_damaged_segments_are(fleet, 4).await;
+        let began = fleet.host.now();
+        until_scrubbed(fleet).await;
+        until_damaged_segments_are(fleet, 0).await;
+        // A try on each timer would take over half a minute.
+        let took = fleet.host.now().since(began);
+        assert!(took < Duration::from_secs(8), "the repairs took {took:?}");
+    });
+}
