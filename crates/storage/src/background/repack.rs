@@ -20,6 +20,11 @@ type Tenants = Vec<(Arc<Segment>, Arc<Layer>)>;
 /// Rewrites one file without its dead layers. False if there is none that is worth it, and fits.
 pub async fn repack_one(store: &Store) -> io::Result<bool> {
     let Some(tenants) = choose(store, store.disk.free_bytes().await?) else { return Ok(false) };
+    rewrite(store, tenants).await
+}
+
+/// Moves layers to a new file as they are. False if one of them has a bad block.
+pub async fn rewrite(store: &Store, tenants: Tenants) -> io::Result<bool> {
     let mut output = Output::new(store, &store.metrics.merge_written, || true).replacing(u64::MAX);
     match write(store, &mut output, &tenants).await {
         Ok(Some(additions)) => store.install(additions, None).await.map(|()| true),
@@ -33,12 +38,6 @@ pub async fn repack_one(store: &Store) -> io::Result<bool> {
 
 /// The layers of the file that has the most dead bytes.
 fn choose(store: &Store, free_bytes: u64) -> Option<Tenants> {
-    let mut files = BTreeMap::<u64, Tenants>::new();
-    for segment in store.segments().values() {
-        for layer in segment.stack().layers() {
-            files.entry(layer.file.number).or_default().push((segment.clone(), layer.clone()));
-        }
-    }
     let with_gain = |tenants: Tenants| {
         let live: u64 = tenants.iter().map(|(_, layer)| layer.info.bytes).sum();
         let (all, needed) = (tenants[0].1.file.bytes, store.identity.stripe.with_parity(live));
@@ -47,7 +46,18 @@ fn choose(store: &Store, free_bytes: u64) -> Option<Tenants> {
         let is_sound = tenants.iter().all(|(_, layer)| !layer.is_damaged());
         (dead > all / DEAD_SHARE && fits && is_sound).then_some((dead, tenants))
     };
-    files.into_values().filter_map(with_gain).max_by_key(|(dead, _)| *dead).map(|(_, it)| it)
+    let gains = tenants_by_file(store).into_values().filter_map(with_gain);
+    gains.max_by_key(|(dead, _)| *dead).map(|(_, it)| it)
+}
+
+pub fn tenants_by_file(store: &Store) -> BTreeMap<u64, Tenants> {
+    let mut files = BTreeMap::<u64, Tenants>::new();
+    for segment in store.segments().values() {
+        for layer in segment.stack().layers() {
+            files.entry(layer.file.number).or_default().push((segment.clone(), layer.clone()));
+        }
+    }
+    files
 }
 
 /// `None` if a layer has a bad block.

@@ -5,13 +5,14 @@
 //! end within [`crate::Limits::scrub_period`], and its place is saved, so that a node which often
 //! restarts still reaches its last file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::repack;
 use crate::files::{read_small, replace_small, synced};
 use crate::layer::{Layer, LayerFile, ReadFrom, Stripe, Unsound};
 use crate::store::Store;
@@ -41,7 +42,7 @@ struct Scrubber {
     saved: Instant,
     /// When the next stripe should be read, if the pass is to keep its pace.
     due: Instant,
-    journal_checked: Instant,
+    names_checked: Instant,
 }
 
 pub async fn run(store: Arc<Store>) {
@@ -49,11 +50,11 @@ pub async fn run(store: Arc<Store>) {
     store.segments().values().for_each(|segment| store.check_for_damage(segment));
     let place = read_small(&*store.disk, &store.identity.scrub_file()).await.unwrap_or_default();
     let now = store.host.now();
-    let mut scrubber = Scrubber { store, place, saved: now, due: now, journal_checked: now };
+    let mut scrubber = Scrubber { store, place, saved: now, due: now, names_checked: now };
     while !scrubber.store.is_stopped() {
         scrubber.pass().await;
         scrubber.store.host.sleep(scrubber.store.limits.scrub_pause).await;
-        scrubber.check_journal().await;
+        scrubber.check_names().await;
     }
 }
 
@@ -169,8 +170,8 @@ impl Scrubber {
         if self.due.max(now).since(self.saved) >= limits.scrub_period / SAVES_PER_PERIOD {
             self.save().await;
         }
-        if now.since(self.journal_checked) >= limits.scrub_pause {
-            self.check_journal().await;
+        if now.since(self.names_checked) >= limits.scrub_pause {
+            self.check_names().await;
         }
         if self.due.since(now) >= LEAST_REST {
             host.runtime.sleep_until(self.due).await;
@@ -186,11 +187,38 @@ impl Scrubber {
         }
     }
 
-    /// A journal that is open can still be written and synced after it has been removed, but
-    /// nothing in it would be found again.
-    async fn check_journal(&mut self) {
+    /// A file that is open can still be used after it has been removed, but nothing in it would be
+    /// found again.
+    async fn check_names(&mut self) {
+        self.check_journal().await;
+        self.rescue_removed_layers().await;
+        self.names_checked = self.store.host.now();
+    }
+
+    /// Stopping would lose them, and the same may have been done to every other copy.
+    async fn rescue_removed_layers(&self) {
         let store = &*self.store;
-        self.journal_checked = store.host.now();
+        // In this order, a file that the node itself makes or removes meanwhile is not taken for one.
+        let numbers = Vec::from_iter(self.files().into_keys());
+        let Ok(names) = store.disk.list().await.map(BTreeSet::from_iter) else { return };
+        for number in numbers {
+            let name = store.identity.layer_file(number);
+            if names.contains(&name) {
+                continue;
+            }
+            let mut tenants = repack::tenants_by_file(store).remove(&number).unwrap_or_default();
+            tenants.retain(|(_, layer)| !layer.is_damaged());
+            if !tenants.is_empty() {
+                tracing::error!("{name} has been removed from the data folder; writing it again");
+                if let Err(error) = repack::rewrite(store, tenants).await {
+                    store.write_refused(&error);
+                }
+            }
+        }
+    }
+
+    async fn check_journal(&self) {
+        let store = &*self.store;
         let opened = store.disk.open(&store.identity.journal_file()).await;
         let gone = opened.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
         if gone && !store.is_stopped() {

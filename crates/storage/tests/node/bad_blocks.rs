@@ -387,3 +387,21 @@ fn a_repair_goes_on_at_once_with_the_peer_that_has_sound_layers() {
         assert!(took < Duration::from_secs(8), "the repairs took {took:?}");
     });
 }
+
+#[test]
+fn layer_files_that_are_removed_under_a_running_node_are_written_again() {
+    simulate(12, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        let (id, disk) = (fleet.id(0), fleet.machines[0].process().unwrap().disk());
+        for name in fleet.files(0, "layers") {
+            disk.remove(&name).await.unwrap();
+        }
+        disk.sync_names().await.unwrap();
+        until_scrubbed(fleet).await;
+        fleet.machines[0].power_off();
+        fleet.start(0).await;
+        assert_eq!(fleet.id(0), id, "the disk was condemned");
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+    });
+}
