@@ -213,3 +213,32 @@ fn copies_that_do_not_fit_the_disk_together_take_turns() {
         });
     }
 }
+
+#[test]
+fn a_copy_is_not_begun_without_room_for_the_manifest_that_would_name_it() {
+    simulate(0, 2, async |fleet| {
+        fleet.churn(1000, &[0, 1]).await;
+        fleet.until_flushed(0).await;
+        fleet.churn(1000, &[1]).await;
+        fleet.until_flushed(1).await;
+        fleet.sim.sleep(3 * SECOND).await;
+        let disk = fleet.machines[1].process().unwrap().disk();
+        let offered: u64 =
+            inspect(&*disk, false).await.unwrap().segments.iter().map(|it| it.bytes).sum();
+
+        // The room grows so slowly that each copy is tried when it only just fits.
+        let drive = fleet.machines[0].drive().clone();
+        let mut capacity: u64 = drive.files().iter().map(|(_, size)| size).sum();
+        let (head, most) = (fleet.model.head(), capacity + 2 * offered);
+        while !fleet.has(0, head) {
+            assert!(capacity < most, "the node does not catch up");
+            drive.change_conditions(|disk| disk.capacity = Some(capacity));
+            capacity += 128;
+            fleet.fresh_ack(0).await;
+            fleet.catch_up(0, head, true);
+            fleet.sim.sleep(SECOND / 4).await;
+        }
+        let fetched = fleet.fresh_ack(0).await.health.copied_bytes;
+        assert!(fetched <= offered, "{fetched} bytes were fetched for {offered}");
+    });
+}

@@ -43,6 +43,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const RESUMED_PATIENCE: Duration = Duration::from_secs(5);
 /// How soon a copy that does not fit beside the others looks again.
 const ROOM_RETRY: Duration = Duration::from_millis(20);
+/// More than the manifest takes for a layer, or a copy's plan for one.
+const MANIFEST_BYTES_PER_LAYER: u64 = 192;
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -194,7 +196,8 @@ impl Copier {
         let layers = loop {
             let is_alone = self.store.claims.is_empty();
             let free_bytes = self.store.disk.free_bytes().await.unwrap_or(u64::MAX);
-            holdings.room = self.store.claims.claim(bytes, free_bytes);
+            let left = free_bytes.saturating_sub(self.manifest_bytes(&transfer.plan));
+            holdings.room = self.store.claims.claim(bytes, left);
             if holdings.room.is_some() {
                 if self.is_large(&transfer.plan.layers) {
                     transfer.output.make_resumable();
@@ -215,6 +218,12 @@ impl Copier {
             transfer.output.discard().await;
         }
         layers
+    }
+
+    /// A copy that is whole is still thrown away if the manifest that would name it does not fit.
+    fn manifest_bytes(&self, plan: &CopyPlan) -> u64 {
+        let layers = self.store.metrics.layers.get() as usize + plan.layers.len();
+        (layers + self.store.limits.copies) as u64 * MANIFEST_BYTES_PER_LAYER
     }
 
     async fn choose_offer(
