@@ -28,7 +28,7 @@ deletions get `53100` in the meantime. With `journal_mb` under 32, merges write 
 Two limits stay open as W131. One batch publishes a commit, so removals that do not fit it must be copied ahead, and there is no room
 for that. And if something else has taken the reserve, a deletion's records would use the last room that a `DROP` needs, with no merge able to fold them.
 
-A node whose disk is quite full cannot write the records and the merge that would empty it (W133). The writer prevents that on four
+A node whose disk is quite full cannot write the records and the merge that would empty it ([W133](W133-full-disk-not-emptied-by-a-drop.md)). The writer prevents that on four
 copies of each group only. Protecting all six would let one small disk stop every insert.
 
 ## Test

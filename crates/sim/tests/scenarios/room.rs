@@ -178,8 +178,28 @@ fn truncating_again_and_again_does_not_fill_nearly_full_disks() {
     });
 }
 
-/// A known limit (W133): a node has to write in order to drop anything, and the writer keeps room for that
-/// only on four copies.
+#[test]
+fn a_disk_that_has_no_room_to_flush_is_emptied_by_a_drop() {
+    play_times(2, small_journals, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        insert(stage, tree, 0..50, 200_000).await.unwrap();
+        stage.wait(10 * SECOND).await;
+        let drive = stage.of_kind(Kind::Storage)[0].drive().clone();
+        let used = || drive.files().iter().map(|(_, size)| size).sum::<u64>();
+        let capacity = used() + (16 << 10);
+        drive.change_conditions(|disk| disk.capacity = Some(capacity));
+        for first in (1000..7000).step_by(500) {
+            insert(stage, tree, first..first + 500, 1000).await.unwrap();
+        }
+        stage.wait(10 * SECOND).await;
+        drop_tree(stage, tree).await;
+        stage.until("the full disk is emptied", || used() < DISK_BYTES / 8).await;
+        stage.demand_six_copies().await;
+    });
+}
+
+/// A known limit (W133): a node has to write a little in order to drop anything, and the writer keeps room
+/// for that only on four copies.
 #[test]
 #[should_panic(expected = "the full disk keeps what was dropped")]
 fn a_disk_that_is_quite_full_is_emptied_by_a_drop() {

@@ -48,7 +48,10 @@ impl StripeShape {
     /// About what a layer file of this size takes together with its parity file.
     pub fn with_parity(&self, bytes: u64) -> u64 {
         let record_bytes = Stripe::whole(*self, 0, 0).record_bytes() as u64;
-        bytes.saturating_add(self.stripes_of(0..bytes).end.saturating_mul(record_bytes))
+        let (whole, rest) = (bytes / self.stripe_bytes(), (bytes % self.stripe_bytes()) as usize);
+        let last = Stripe { length: rest, ..Stripe::whole(*self, 0, 0) };
+        let last_bytes = if rest == 0 { 0 } else { last.record_bytes() as u64 };
+        bytes.saturating_add(whole.saturating_mul(record_bytes)).saturating_add(last_bytes)
     }
 
     fn row_bytes(&self) -> usize {

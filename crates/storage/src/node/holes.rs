@@ -28,6 +28,8 @@ const REPAIR_RETRY: Duration = Duration::from_millis(500);
 const SUSPICION: Duration = Duration::from_secs(2);
 /// Peers flush at different moments, so the next one may still have the slices in memory.
 const PEERS_BEFORE_COPY: u32 = 3;
+/// How soon a full disk asks for its next segment, after a peer had no smaller copy of one.
+const SHRINK_RETRY: Duration = Duration::from_millis(100);
 const MAX_URGENT_COPIES: usize = 24;
 
 pub struct Holes {
@@ -42,6 +44,7 @@ pub struct Holes {
     last_mender: Option<NodeId>,
     /// A repair has succeeded since the last look, so its place need not wait for a timer.
     has_mended: bool,
+    shrinking: Shrinking,
     copying: BTreeSet<GroupId>,
     /// Nothing is to be done before this.
     due: Option<Instant>,
@@ -76,6 +79,15 @@ struct Repair {
     due: Instant,
 }
 
+/// A full disk's search for smaller copies of its segments, one at a time.
+#[derive(Default)]
+struct Shrinking {
+    /// Picks the segment, and once all have been tried, the next peer.
+    tries: usize,
+    group: Option<GroupId>,
+    ready: Instant,
+}
+
 /// What came of asking a peer for one group.
 #[derive(Clone, Copy)]
 pub enum Yield {
@@ -103,7 +115,7 @@ impl Holes {
         // Before the node answers anyone: the start may have found files that are cut short.
         store.count_damaged_segments();
         let (peers, contacts, holes, repairs, copying) = Default::default();
-        let (last_mender, has_mended, due) = Default::default();
+        let (last_mender, has_mended, shrinking, due) = Default::default();
         Self {
             store,
             inbox,
@@ -113,6 +125,7 @@ impl Holes {
             repairs,
             last_mender,
             has_mended,
+            shrinking,
             copying,
             due,
         }
@@ -218,6 +231,9 @@ impl Holes {
                     hole.due = hole.due.max(now + 4 * GRACE);
                 }
             }
+        }
+        if self.shrinking.group.take_if(|it| *it == group).is_some() && outcome.is_err() {
+            self.shrinking.ready = now + SHRINK_RETRY;
         }
         let peers = self.peer_count(group);
         if let Some(repair) = self.repairs.get_mut(&group).filter(|_| outcome.is_ok()) {
@@ -337,7 +353,7 @@ impl Holes {
         let enough = if end == Lsn::ZERO { 1 } else { PEERS_BEFORE_COPY };
         if let Some((donor, _)) = hole.donor.filter(|&(_, asked)| asked >= enough) {
             // If every place is taken, the end of a copy brings us back here.
-            self.start_copy(segment, donor, None);
+            self.start_copy(segment, donor, None, None);
             return None;
         }
         if hole.due > now {
@@ -367,7 +383,7 @@ impl Holes {
             if may_start
                 && repair.ready <= now
                 && let Some(source) = self.choose(group, likeliest.as_slice(), turn, now)
-                && self.start_copy(&segment, source, Some(range))
+                && self.start_copy(&segment, source, Some(range), None)
             {
                 let next = now + REPAIR_RETRY;
                 repair = Repair { tries: repair.tries + 1, ready: next, due: next };
@@ -379,11 +395,31 @@ impl Holes {
         }
     }
 
+    /// For a disk that has no room to flush a drop, and so cannot merge away what was dropped. Its
+    /// peers can, and taking their layers in place of ours needs room only for what is left.
+    pub fn shrink(&mut self, now: Instant) {
+        if self.shrinking.group.is_some() || now < self.shrinking.ready {
+            return;
+        }
+        let (segments, tries) = (self.store.segments(), self.shrinking.tries);
+        let Some(segment) = segments.values().nth(tries % segments.len().max(1)) else { return };
+        self.shrinking.tries += 1;
+        let (stack, turn) = (segment.stack(), (tries / segments.len()) as u32);
+        let (all, half) = ((Lsn::ZERO, stack.upto()), stack.bytes() / 2);
+        if half > 0
+            && let Some(source) = self.choose(segment.group, &[], turn, now)
+            && self.start_copy(segment, source, Some(all), Some(half))
+        {
+            self.shrinking.group = Some(segment.group);
+        }
+    }
+
     fn start_copy(
         &mut self,
         segment: &Arc<Segment>,
         source: NodeId,
-        damaged: Option<(Lsn, Lsn)>,
+        replaced: Option<(Lsn, Lsn)>,
+        most_bytes: Option<u64>,
     ) -> bool {
         let urgent = segment.urgent.load(Relaxed);
         let places = if urgent { MAX_URGENT_COPIES } else { self.store.limits.copies };
@@ -399,7 +435,8 @@ impl Holes {
         let others = peers.into_iter().filter(|&id| id != source.id);
         let others = others.filter_map(|id| self.peer(id)).collect();
         self.copying.insert(segment.group);
-        self.store.copy_jobs.push(CopyJob { segment: segment.clone(), source, others, damaged });
+        let segment = segment.clone();
+        self.store.copy_jobs.push(CopyJob { segment, source, others, replaced, most_bytes });
         true
     }
 }

@@ -201,6 +201,9 @@ impl Node {
             self.holes.groups().into_iter().for_each(|group| self.intake.resume(group));
             self.holes.act(now);
         }
+        if self.admitted && self.store.disk_full() {
+            self.holes.shrink(now);
+        }
     }
 
     async fn save(&mut self) {

@@ -1,4 +1,5 @@
-//! Copies a peer's layers, for a hole below what peers have in memory or in place of a damaged one.
+//! Copies a peer's layers, for a hole below what peers have in memory, in place of a damaged one, or in
+//! place of larger ones on a disk that is too full to merge them.
 //!
 //! Only layers past our own are taken, so a node that was briefly away copies little, and a copy
 //! that falls behind under load is followed by a shorter one. Nothing counts until it is synced and
@@ -52,8 +53,10 @@ pub struct CopyJob {
     pub source: Peer,
     /// The group's other peers.
     pub others: Vec<Peer>,
-    /// The range to replace, if this is a repair.
-    pub damaged: Option<(Lsn, Lsn)>,
+    /// The range to replace, if this fills no hole.
+    pub replaced: Option<(Lsn, Lsn)>,
+    /// If the copy is only to make room, the most that it is worth taking.
+    pub most_bytes: Option<u64>,
 }
 
 impl CopyJob {
@@ -113,7 +116,7 @@ pub async fn run(store: Arc<Store>) {
             };
             let Some(job) = job else { continue };
             let fills_hole =
-                |it: &Interrupted| it.plan.segment == job.segment.id && job.damaged.is_none();
+                |it: &Interrupted| it.plan.segment == job.segment.id && job.replaced.is_none();
             let earlier = interrupted.iter().position(fills_hole).map(|at| interrupted.remove(at));
             store.spawn("copy", Priority::Foreground, copier.clone().copy(job, earlier));
         }
@@ -154,7 +157,7 @@ impl Copier {
         let output = self.output(job);
         let plan = CopyPlan { segment: job.segment.id, source: job.source.id, pin, layers };
         // Which layers are damaged is forgotten at a restart, so a repair would not be taken up.
-        if job.damaged.is_none() && self.is_large(&plan.layers) {
+        if job.replaced.is_none() && self.is_large(&plan.layers) {
             holdings.saved = plan.save(store, output.number()).await.ok().map(|()| output.number());
         }
         let transfer = Transfer { copier: self, job, plan, output, invested: Duration::ZERO };
@@ -205,7 +208,7 @@ impl Copier {
                 break transfer.run(source, pinned).await;
             }
             if is_alone && self.store.claims.is_empty() {
-                break Err(self.refused(&std::io::ErrorKind::StorageFull.into()));
+                break Err(self.refused(transfer.job, &std::io::ErrorKind::StorageFull.into()));
             }
             // The source may forget the copy meanwhile.
             pinned = false;
@@ -232,7 +235,7 @@ impl Copier {
         pin: u64,
     ) -> Result<(Offer, Drawing<'_>), CopyError> {
         let store = &*self.store;
-        let (after, until) = job.damaged.unwrap_or((job.segment.stack().upto(), Lsn::MAX));
+        let (after, until) = job.replaced.unwrap_or((job.segment.stack().upto(), Lsn::MAX));
         let (group, Known { durable, digest, .. }) = (job.segment.group, store.known());
         let open = CopyStep::Open { pin, group, after, until, durable, digest };
         let first = sources::ask_for_offer(store, &job.source, open).await?;
@@ -260,16 +263,17 @@ impl Copier {
         bytes_of(layers) >= LARGE_STRIPES * self.store.identity.stripe.stripe_bytes()
     }
 
-    /// Whether the layers are durable, and would take the segment further or replace its damage.
+    /// Whether the layers are durable, and would take the segment further or replace what they should.
     fn is_of_use(&self, job: &CopyJob, layers: &[Offered]) -> bool {
         let known = self.store.known();
-        let after = job.damaged.map_or_else(|| job.segment.stack().upto(), |(after, _)| after);
-        let helps = |end| match job.damaged {
+        let after = job.replaced.map_or_else(|| job.segment.stack().upto(), |(after, _)| after);
+        let helps = |end| match job.replaced {
             Some((_, until)) => end >= until,
             None => end > job.segment.end(),
         };
         // A plan from an earlier boot may hold commits that the volume has lost since (R13).
         !layers.iter().any(|layer| known.history.is_annulled(layer.info.upto))
+            && job.most_bytes.is_none_or(|most| bytes_of(layers) <= most)
             && covered_from(after, layers).is_some_and(|end| end <= known.durable && helps(end))
     }
 
@@ -278,8 +282,11 @@ impl Copier {
         assigned && !self.store.is_stopped()
     }
 
-    fn refused(&self, error: &std::io::Error) -> CopyError {
-        self.store.write_refused(error);
+    fn refused(&self, job: &CopyJob, error: &std::io::Error) -> CopyError {
+        // One that is made because the disk counts as full must not be what keeps it so.
+        if job.most_bytes.is_none() {
+            self.store.write_refused(error);
+        }
         CopyError::Failed
     }
 
@@ -304,7 +311,10 @@ impl Copier {
             .collect();
         let installed = match additions.is_empty() {
             true => Ok(()),
-            false => store.install(additions, None).await.map_err(|error| self.refused(&error)),
+            false => store.install(additions, None).await.map_err(|error| {
+                store.write_refused(&error);
+                CopyError::Failed
+            }),
         };
         for Finished { job, layers, holdings } in copies {
             let outcome = layers.and(installed);

@@ -55,7 +55,7 @@ impl Transfer<'_> {
         let whole = self.plan.whole_layers(self.output.position());
         match outcome {
             Err(Stop::Needless) => Err(CopyError::Failed),
-            Err(Stop::Disk(error)) => Err(self.copier.refused(&error)),
+            Err(Stop::Disk(error)) => Err(self.copier.refused(self.job, &error)),
             Err(Stop::Source(error)) if whole == 0 => Err(error),
             // Any source can go on from the end of a whole layer.
             Ok(()) | Err(Stop::Source(_)) => self.finish(whole).await,
@@ -104,7 +104,7 @@ impl Transfer<'_> {
         let whole = self.plan.whole_layers(self.output.position());
         let Some(next) = self.plan.layers.get(whole) else { return Ok(()) };
         let (pin, group) = (self.plan.pin, self.job.segment.group);
-        let until = self.job.damaged.map_or(Lsn::MAX, |(_, until)| until);
+        let until = self.job.replaced.map_or(Lsn::MAX, |(_, until)| until);
         let DurablePoint { lsn: durable, digest } = self.copier.store.known().durable_point();
         let open = CopyStep::Open { pin, group, after: next.info.after, until, durable, digest };
         let offer = sources::ask_for_offer(&self.copier.store, source, open).await;
@@ -181,7 +181,7 @@ impl Transfer<'_> {
             Ok(()) => self.output.finish().await,
             Err(error) => Err(error),
         };
-        let file = finished.map_err(|error| self.copier.refused(&error))?;
+        let file = finished.map_err(|error| self.copier.refused(self.job, &error))?;
         let (mut layers, mut offset) = (Vec::new(), 0);
         for offered in &self.plan.layers {
             let layer = Layer::load(file.clone(), offset, offered.info).await;
