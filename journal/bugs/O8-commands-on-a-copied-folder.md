@@ -15,11 +15,11 @@ A busy or paused original may not answer in time, so the tools also refuse if th
 another folder and that node's ports are taken.
 
 At first only `--dir` was guarded, and `--config COPY/cluster.toml` still led to the original. A file of that name is now held to the same
-check if the folder's `run` lies beside it. A file that was copied out with only the secrets, to manage the cluster from elsewhere, is not.
+check if the folder's `run`, `data` or `logs` lies beside it, since a backup may well leave `run` out. A file that was copied out with only the secrets, to manage the cluster from elsewhere, is not.
 
 ## Cost
 A tool that is given `--dir` asks the nodes once more before it begins, which takes 0.8 s if one is paused.
 
 ## Test
 `commands_on_a_copied_folder_leave_the_original_alone` and `a_copied_folder_is_known_for_one_while_the_original_is_silent`
-in the cluster suite's `slips.rs`, and the test after those for `--config`.
+in the cluster suite's `slips.rs`, and the two tests after those for `--config`.

@@ -212,7 +212,8 @@ impl Locate {
     pub fn local_folder_of_file(&self) -> Option<PathBuf> {
         let file = self.config.as_ref()?.canonicalize().ok()?;
         let dir = file.parent()?;
-        (file.ends_with(LOCAL_FILE) && dir.join("run").is_dir()).then(|| dir.to_owned())
+        let has_run = ["run", "data", "logs"].iter().any(|part| dir.join(part).is_dir());
+        (file.ends_with(LOCAL_FILE) && has_run).then(|| dir.to_owned())
     }
 
     pub fn cluster(self) -> anyhow::Result<Cluster> {

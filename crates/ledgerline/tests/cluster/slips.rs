@@ -75,6 +75,21 @@ async fn the_file_of_a_copied_folder_does_not_lead_to_the_original() {
     succeed(ledgerline("status --config").arg(cluster.dir.join("cluster.toml"))).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_file_of_a_backup_without_process_records_does_not_lead_to_the_original() {
+    let cluster = Cluster::up(SMALL).await;
+    cluster.until_healthy().await;
+    let copy = copy_of(&cluster).await;
+    std::fs::remove_dir_all(copy.join("run")).unwrap();
+    // With only the secrets beside it, the file is for managing the cluster from elsewhere.
+    succeed(ledgerline("status --config").arg(copy.join("cluster.toml"))).await;
+
+    std::fs::create_dir(copy.join("data")).unwrap();
+    let mut drain = ledgerline("drain store-a1 --cancel --config");
+    let said = complaint(drain.arg(copy.join("cluster.toml"))).await;
+    assert!(said.contains("runs at the addresses"), "{said}");
+}
+
 /// Replaces the first `old` that follows `after` in the cluster's file.
 fn edit_file(cluster: &Cluster, after: &str, old: &str, new: &str) {
     let path = cluster.dir.join("cluster.toml");
