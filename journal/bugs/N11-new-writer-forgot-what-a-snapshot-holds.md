@@ -15,7 +15,7 @@ snapshots by the writer's rule. It has seen the whole life of those, so this hol
 A replica that takes over goes on from its count.
 
 A replica does not learn the size of batches that it skips, as it does when it is over 64 MB behind or misses the last ones
-of a dead writer. Those are counted only by the nodes that had them, and by none once those have restarted (W164, open).
+of a dead writer. It reads that [from the volume](W164-skipped-log-was-counted-by-nobody.md).
 
 ## Cost
 

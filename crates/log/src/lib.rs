@@ -5,6 +5,7 @@ mod lsn;
 pub mod page;
 pub mod port;
 pub mod prefetch;
+pub mod tally;
 pub mod varint;
 
 pub use batch::{BatchHeader, Record, Records, Slice, Slices};

@@ -6,7 +6,8 @@
 //! one whose replica has lost its lease: it gets "snapshot too old", and never a newer page.
 //!
 //! A new writer may know nothing of the log before it. So each replica counts what it follows too,
-//! ends its own snapshots by the same rule, and goes on from that count if it takes over.
+//! ends its own snapshots by the same rule, and goes on from that count if it takes over. What it
+//! skips it learns from the volume (`skipped.rs` in `ledgerline-volume`).
 
 use std::collections::VecDeque;
 use std::time::Duration;

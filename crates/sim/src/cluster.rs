@@ -361,7 +361,7 @@ impl World {
             creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
             fan_out,
             repair,
-            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
+            snapshot_log_bytes: self.plan.snapshot_log_bytes,
         };
         let host = process.host();
         let volume = Volume::new(host.clone(), self.store_for(node, &host), config);

@@ -39,6 +39,7 @@ pub struct Plan {
     pub group_bytes: u64,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
+    pub snapshot_log_bytes: u64,
     pub limits: Limits,
     /// Every third storage node has a journal of sixteen times the size.
     pub uneven_journals: bool,
@@ -65,6 +66,7 @@ impl Plan {
             group_bytes: 10 << 30,
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
+            snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
             limits: Limits::tiny(),
             uneven_journals: false,
             engine: ledgerline_engine::Config::default(),

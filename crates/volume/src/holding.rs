@@ -461,6 +461,7 @@ impl Holding<'_> {
         self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
         self.gauges.counting.observe(now.since(decided));
         self.room.take(batch.encoded_len() as u64);
+        self.node.points.note_durable(&point);
         self.replica.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));

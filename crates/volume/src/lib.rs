@@ -24,6 +24,7 @@ mod reader;
 mod recorder;
 mod replica;
 mod restore;
+mod skipped;
 
 use std::io;
 use std::sync::Arc;
@@ -113,6 +114,7 @@ impl Volume {
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
         node.host.spawn(provenance::watch_clocks(node.clone()));
+        node.host.spawn(skipped::end_snapshots_over_the_limit(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;
             let mut replica = Replica::new(node.clone(), compute);

@@ -84,6 +84,7 @@ impl Replica {
         if self.freshness.is_ahead(to.lsn) {
             tracing::debug!(to = %to.lsn, cache_kept = changed.is_some(), "skipping ahead");
             let point = self.move_to(to);
+            self.node.points.note_skip(point.lsn());
             self.compute.skip(point, changed);
         }
     }
@@ -114,6 +115,8 @@ impl Replica {
 
     fn move_to(&mut self, tails: Tails) -> ReadPoint {
         self.freshness.handle_applied(self.node.host.now(), tails.lsn);
-        self.point.insert(self.node.points.issue(tails)).clone()
+        let point = self.node.points.issue(tails);
+        self.node.points.note_durable(&point);
+        self.point.insert(point).clone()
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::page::frees_page;
 use ledgerline_log::port::Log;
+use ledgerline_log::tally::{self, Tally};
 use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
 
@@ -51,6 +52,7 @@ pub(super) struct Applier {
     notes: Arc<LeafNotes>,
     helpers: Vec<Helper>,
     next_lsn: Lsn,
+    tally: Tally,
     /// The last batch shipped.
     point: ReadPoint,
     last_close: Instant,
@@ -84,6 +86,7 @@ impl Applier {
             log,
             notes: Arc::default(),
             next_lsn: first,
+            tally: Tally::default(),
             point: cut.point.clone(),
             last_close: Instant::default(),
             last_commits: 0,
@@ -353,10 +356,19 @@ impl Applier {
     fn append(&mut self, records: &[Record<'_>]) -> Lsn {
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
-        self.point = self.log.append(lsn, records);
+        let bytes: usize = records.iter().map(|record| record.change.len()).sum();
+        let with_headers = bytes + records.len() * RECORD_HEADER_BYTES;
+        match self.tally.add(lsn.epoch(), with_headers as u64) {
+            None => self.point = self.log.append(lsn, records),
+            Some(change) => {
+                let note = [Record { page: tally::PAGE, change: &change }];
+                self.point = self.log.append(lsn, &[records, &note].concat());
+                self.cache.apply_unheld(lsn, &note);
+            }
+        }
         let counters = &self.writer.counters;
         counters.batches.inc();
-        counters.log_bytes.inc_by(records.iter().map(|record| record.change.len() as u64).sum());
+        counters.log_bytes.inc_by(bytes as u64);
         lsn
     }
 

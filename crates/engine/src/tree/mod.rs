@@ -66,7 +66,7 @@ pub(crate) const CATALOG_STAMP: PageId = PageId(5);
 const SPACE_HEADER: PageId = PageId(6);
 /// Touched by a batch that would otherwise be empty.
 pub(crate) const EMPTY_STAMP: PageId = PageId(7);
-/// The first bitmap, the roots of the built-in trees, the three pages above, and spares.
+/// The first bitmap, the roots of the built-in trees, the three pages above, the log's tally, and spares.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 const NO_TREE: u64 = 0;

@@ -21,6 +21,7 @@ mod rivals;
 mod rollback;
 mod room;
 mod seeds;
+mod snapshots;
 mod stage;
 mod stewardship;
 mod storms;
