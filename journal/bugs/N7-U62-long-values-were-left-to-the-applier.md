@@ -24,8 +24,8 @@ place in the order. One that finds a quarter of its leaves spoiled or replaced s
 
 What small commits have spoiled even then is still the applier's to merge, and later commits wait for that. Those leaves are
 charged before the commit is ordered, as far as they exceed a quarter of the cache, and the commit fails with 53200 if the budget
-lacks the room. The leaves of a spill are not charged; a spill has 192 kB of rows, unless its transaction buffers much else.
-The wait and the spill's leaves are still open, as W162 and W163.
+lacks the room. [W162](W162-spoiled-leaves-held-up-later-commits.md) has since shortened that wait, and
+[W163](W163-leaves-of-a-spill-outgrew-the-cache.md) has bounded the leaves of a spill.
 
 ## Cost
 

@@ -64,8 +64,11 @@ impl Commit {
         Box::new(Self { writes, large, changes_catalog, large_values, spilled_tree: None })
     }
 
+    /// It counts as large whatever its size, so that a stand-in takes its place in the history.
     pub fn spill(tree: TreeId, writes: Writes) -> Box<Self> {
         let mut commit = Self::new(writes);
+        let Self { writes, large, .. } = &mut *commit;
+        large.get_or_insert_with(|| Box::new(Large { sorted: writes.sort(), ..Large::default() }));
         commit.spilled_tree = Some(tree);
         commit
     }
@@ -116,7 +119,7 @@ impl Chunk {
     pub fn join_order(mut self, first: u64) -> Arc<Self> {
         self.first = first;
         let spilled_tree = self.commits(self.len()).next().and_then(|commit| commit.spilled_tree);
-        if let Some(tree) = spilled_tree.filter(|_| self.is_large()) {
+        if let Some(tree) = spilled_tree {
             // One write is enough for those who ask whether anything in the tree has changed.
             let mut writes = Writes::default();
             writes.push(RowKey::new(tree, &[]), None, Hint::default());

@@ -261,7 +261,7 @@ impl Writer {
         let writes = commit.writes.all().len();
         let weight = (1 + writes + (bytes + task_bytes) / BYTES_PER_WEIGHT) as u64;
         let (large, changes_catalog) = (commit.large.is_some(), commit.changes_catalog);
-        let has_stand_in = large && commit.spilled_tree.is_some();
+        let has_stand_in = commit.spilled_tree.is_some();
 
         let mut order = self.order.lock();
         if order.refusing {

@@ -224,18 +224,24 @@ impl Writes {
         taken
     }
 
+    /// A copy of the writes at these rising positions, with their stamps.
+    pub fn copy(&self, positions: impl IntoIterator<Item = usize>) -> Self {
+        let mut copy = Self::default();
+        for write in positions.into_iter().map(|at| &self.writes[at]) {
+            let Row { tree, key, value, hint } = self.row(write);
+            copy.next_stamp = write.stamp;
+            copy.push(RowKey { tree, key, hash: write.hash }, value, hint);
+        }
+        copy
+    }
+
     /// Takes out at least the writes from position `first` on. A table that is rewritten beside a
     /// large buffer spills often, and must not copy that buffer each time.
     fn take_from(&mut self, first: usize) -> Self {
         if first <= self.writes.len() / 2 {
             return std::mem::take(self);
         }
-        let mut tail = Self::default();
-        for write in &self.writes[first..] {
-            let Row { tree, key, value, hint } = self.row(write);
-            tail.next_stamp = write.stamp;
-            tail.push(RowKey { tree, key, hash: write.hash }, value, hint);
-        }
+        let tail = self.copy(first..self.writes.len());
         self.truncate(tail.writes.first().map_or(self.next_stamp, |write| write.stamp));
         tail
     }
@@ -256,14 +262,18 @@ impl Writes {
     /// The position of each key's last write, in order of tree and key.
     pub fn sort(&mut self) -> Vec<u32> {
         self.ordered = FxHashMap::default();
+        self.last_in_order((0..self.writes.len() as u32).collect())
+    }
+
+    /// The same for some of the writes.
+    pub fn last_in_order(&self, mut positions: Vec<u32>) -> Vec<u32> {
         let compare = |left: u32, right: u32| {
             self.compare(&self.writes[left as usize], &self.writes[right as usize])
         };
-        let mut sorted: Vec<u32> = (0..self.writes.len() as u32).collect();
         // A key's last write comes first, and so is the one that stays.
-        sorted.sort_by(|&left, &right| compare(left, right).then(right.cmp(&left)));
-        sorted.dedup_by(|left, right| compare(*left, *right).is_eq());
-        sorted
+        positions.sort_by(|&left, &right| compare(left, right).then(right.cmp(&left)));
+        positions.dedup_by(|left, right| compare(*left, *right).is_eq());
+        positions
     }
 
     fn find_ascending(&self, row: RowKey<'_>) -> Option<&Write> {

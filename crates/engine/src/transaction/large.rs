@@ -31,6 +31,9 @@ const MIN_STAGED_BYTES: usize = 2 << 20;
 const MIN_STAGED_LEAVES: usize = 1024;
 /// A commit is also staged if its leaves would take this fraction of the cache.
 const STAGED_CACHE_SHARE: usize = 4;
+/// The leaves of a spill may take this fraction of the cache. Each may split, and two spills are in flight.
+const SPILL_CACHE_SHARE: usize = 8;
+const MIN_LEAVES_PER_SPILL: usize = 8;
 /// A commit is staged again if the applier would have to merge this fraction of its leaves.
 const SPOILED_SHARE: usize = 4;
 /// The page, and its record or the page that takes its place.
@@ -105,9 +108,47 @@ impl Transaction {
         Ok((Need::of(commit, unstaged, steps.bytes), turn))
     }
 
-    /// The same for a spill of one tree's writes, whose leaves are few. They stay buffered meanwhile.
-    pub(super) async fn prepare_spill(&self, tree: TreeId) -> Result<Option<Box<LoggedValues>>> {
-        let writes = &self.writes;
+    /// Divides a tree's writes so that the applier holds only a share of the cache for each part. A part has
+    /// the rising positions of its keys' last writes. There are none if the writes need no dividing.
+    pub(super) async fn divide_spill(&mut self, tree: TreeId) -> Result<Vec<Vec<usize>>> {
+        let share = self.view.base.cache.capacity_in_pages() / SPILL_CACHE_SHARE;
+        let most_leaves = share.max(MIN_LEAVES_PER_SPILL);
+        let all = (0..).zip(self.writes.all());
+        let positions: Vec<u32> = all.filter(|(_, it)| it.tree == tree).map(|(at, _)| at).collect();
+        if positions.len() <= most_leaves {
+            return Ok(Vec::new());
+        }
+        // The leaves that the last spill makes count too.
+        let last_spill = self.trees.as_ref().map_or(0, |trees| trees.last_spill());
+        self.writer()?.progress.applied(last_spill).await?;
+        let positions = self.writes.last_in_order(positions);
+        let (mut parts, mut start) = (Vec::new(), 0);
+        while start < positions.len() {
+            self.pause().await?;
+            self.refresh()?;
+            let (sorted, mut end) = (Sorted { writes: &self.writes, positions: &positions }, start);
+            for _ in 0..most_leaves {
+                if end < positions.len() {
+                    end = sorted.leaf_at(end, &self.view.base).await?.1.end;
+                }
+            }
+            if end - start == positions.len() {
+                break;
+            }
+            let mut part = Vec::from_iter(positions[start..end].iter().map(|&at| at as usize));
+            part.sort_unstable();
+            parts.push(part);
+            start = end;
+        }
+        Ok(parts)
+    }
+
+    /// Logs the long values of a spill of `tree` ahead, if they are large.
+    pub(super) async fn prepare_spill(
+        &self,
+        writes: &Writes,
+        tree: TreeId,
+    ) -> Result<Option<Box<LoggedValues>>> {
         let mut long = long_writes(writes, writes.all().iter().filter(|write| write.tree == tree));
         long.retain(|(write, _)| {
             let row = RowKey { tree, key: writes.key(write), hash: write.hash };

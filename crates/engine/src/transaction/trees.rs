@@ -146,24 +146,40 @@ impl Transaction {
         self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
     }
 
+    /// If this fails, all the rows stay buffered, and hide whichever of them have spilled.
     async fn spill_now(&mut self, tree: TreeId) -> Result<()> {
+        let parts = self.divide_spill(tree).await?;
+        if parts.is_empty() {
+            self.order_spill(tree, None).await?;
+        } else {
+            for part in parts {
+                self.client.check_cancelled()?;
+                self.order_spill(tree, Some(self.writes.copy(part))).await?;
+            }
+            self.discard_writes(tree);
+        }
+        let trees = self.trees.as_mut().expect("the tree is its own");
+        trees.own.insert(tree, Some(0));
+        trees.waiting_to_spill -= 1;
+        Ok(())
+    }
+
+    /// Spills a copy of some of the tree's writes, or else takes them all out of the buffer.
+    async fn order_spill(&mut self, tree: TreeId, part: Option<Writes>) -> Result<()> {
         let handle = self.writer()?.clone();
+        let trees = self.trees.as_ref().expect("the tree is its own");
+        let bytes = part.as_ref().map_or(trees.own[&tree].unwrap_or(0), Writes::memory);
         // Two spills at a time, so that a load cannot use up the room of other commits.
-        let earlier = self.trees.as_ref().expect("the tree is its own").spills[0];
-        handle.wait_for_durable(earlier).await?;
-        let logged = self.prepare_spill(tree).await?;
+        handle.wait_for_durable(trees.spills[0]).await?;
+        let logged = self.prepare_spill(part.as_ref().unwrap_or(&self.writes), tree).await?;
         handle.room().await?;
-        // The rows stay buffered if they are refused.
-        let buffered = self.trees.as_ref().and_then(|trees| trees.own[&tree]).unwrap_or(0);
-        let number = handle.within_room(Need::Growth(buffered as u64), || {
-            let mut spill = Commit::spill(tree, self.writes.extract(tree));
+        let number = handle.within_room(Need::Growth(bytes as u64), || {
+            let mut spill = Commit::spill(tree, part.unwrap_or_else(|| self.writes.extract(tree)));
             spill.writes.logged = logged;
             handle.writer.order(spill, || Ok(()))
         })?;
         let trees = self.trees.as_mut().expect("the tree is its own");
         trees.spills = [trees.spills[1], number];
-        trees.own.insert(tree, Some(0));
-        trees.waiting_to_spill -= 1;
         Ok(())
     }
 }

@@ -419,9 +419,7 @@ fn leaves_that_small_commits_keep_spoiling_hold_up_no_later_commit() {
     });
 }
 
-/// W163.
 #[test]
-#[should_panic(expected = "beyond the cache and the budget")]
 fn the_leaves_of_a_spill_stay_within_the_cache_or_are_charged() {
     simulate(async |sim, volume| {
         let (writer, mut rng) = (tiny_writer(volume), StdRng::seed_from_u64(1));

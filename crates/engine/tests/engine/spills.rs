@@ -94,3 +94,45 @@ async fn spills_do_not_push_out_the_commits_that_serializable_transactions_are_c
     let locked = latecomer.lock_row(own, &5u32.to_be_bytes(), RowLock::Update, Wait::No).await;
     assert_eq!(locked, Err(Error::ConcurrentUpdate));
 }
+
+#[tokio::test]
+async fn a_spill_that_is_refused_after_some_of_its_parts_loses_no_row() {
+    let volume = MemoryVolume::new();
+    let writer = tiny_writer(&volume);
+    let mut loader = begin(&writer);
+    let tree = loader.create_tree().await.unwrap();
+    let mut model = std::collections::BTreeMap::new();
+    let mut write = async |loader: &mut Transaction, row: u32, bytes: usize| {
+        let (key, value) = (row.to_be_bytes().to_vec(), vec![row as u8; bytes]);
+        loader.write_unlocked(tree, &key, (bytes > 0).then_some(&value[..])).await.unwrap();
+        if bytes > 0 {
+            model.insert(key, value)
+        } else {
+            model.remove(&key)
+        };
+    };
+    for row in 0..2000 {
+        write(&mut loader, 2 * row, 1500).await;
+    }
+    loader.spill(tree).await.unwrap();
+    writer.connect(0).position().await.unwrap();
+
+    for row in (0..4000).step_by(7) {
+        write(&mut loader, row, 10).await;
+        write(&mut loader, row, [0, 2000, 9000][row as usize % 3]).await;
+    }
+    volume.set_room(ledgerline_log::port::Room { for_growth: 1 << 20, for_upkeep: 1 << 20 });
+    let before = writer.stats().commits_ordered;
+    assert_eq!(loader.spill(tree).await, Err(ledgerline_engine::Error::DiskFull));
+    assert!(writer.stats().commits_ordered > before + 1, "no parts have spilled");
+
+    volume.set_short_of_room(false);
+    for row in (0..4000).step_by(35) {
+        write(&mut loader, row, [8, 0][row as usize % 2]).await;
+    }
+    loader.spill(tree).await.unwrap();
+    assert!(loader.buffered_bytes() < 1 << 10);
+    commit(loader).await;
+    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+    assert!(rows.into_iter().eq(model));
+}
