@@ -19,7 +19,8 @@ use super::writer::Closed;
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
 use crate::tree::{
-    CATALOG_STAMP, EMPTY_STAMP, Hint, LeafNotes, Merger, Plan, Records, Shares, Space, Watch,
+    CATALOG_STAMP, EMPTY_STAMP, Extent, Hint, LeafNotes, Merger, Plan, Records, Shares, Space,
+    Staged, Watch,
 };
 use crate::{Error, Result, TreeId};
 
@@ -203,6 +204,10 @@ impl Applier {
         for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
             for pages in commit.reservations() {
                 space.claim(pages).await?;
+            }
+            let staged = commit.large.iter().flat_map(|large| &large.staged);
+            for page in staged.flat_map(Staged::abandoned_pages) {
+                space.free(Extent::single(page));
             }
         }
         // Those that were linked have been claimed.

@@ -34,8 +34,8 @@ const STAGED_CACHE_SHARE: usize = 4;
 /// The leaves of a spill may take this fraction of the cache. Each may split, and two spills are in flight.
 const SPILL_CACHE_SHARE: usize = 8;
 const MIN_LEAVES_PER_SPILL: usize = 8;
-/// A commit is staged again if the applier would have to merge this fraction of its leaves.
-const SPOILED_SHARE: usize = 4;
+/// A commit gives up staging again once a pass has spared the applier less than this fraction of its work.
+const GAIN_SHARE: usize = 4;
 /// The page, and its record or the page that takes its place.
 const BYTES_PER_UNSTAGED_LEAF: usize = 2 * PAGE_SIZE;
 /// Long values for which the applier finds pages at a time, while other commits wait.
@@ -98,11 +98,16 @@ impl Transaction {
         }
         // The commit's batch stamps the new pages, so it must not be the one that makes them.
         self.writer()?.progress.applied(steps.last()).await?;
-        let staged = large.staged.iter().flat_map(|staged| &staged.leaves);
-        let mut staged: Vec<_> = staged.map(|leaf| leaf.id).collect();
-        staged.sort_unstable();
-        leaves.retain(|leaf| staged.binary_search(leaf).is_err());
-        let unstaged = leaves.len().max(large.staged.as_ref().map_or(0, Staged::left_to_applier));
+        let left = large.staged.as_ref().map_or(0, Staged::left_to_applier);
+        if let Some(staged) = &large.staged {
+            // Spoiled leaves are fetched too, unless they would only push each other out.
+            let are_few = left <= self.view.base.cache.capacity_in_pages().min(MAX_PINNED_LEAVES);
+            let spared = staged.leaves.iter().filter(|leaf| !are_few || staged.is_unchanged(leaf));
+            let mut spared: Vec<_> = spared.map(|leaf| leaf.id).collect();
+            spared.sort_unstable();
+            leaves.retain(|leaf| spared.binary_search(leaf).is_err());
+        }
+        let unstaged = leaves.len().max(left);
         self.fetch_leaves(leaves, true).await?;
         self.charge_for_unstaged(large)?;
         Ok((Need::of(commit, unstaged, steps.bytes), turn))
@@ -194,9 +199,9 @@ impl Transaction {
         Ok((!long.is_empty()).then_some(logged))
     }
 
-    /// Another large commit may have changed or replaced most of the leaves, since the writes or since
-    /// they were staged. Such commits take turns from here on, so one more try is enough. That is for
-    /// the leaves that the rows go to now, which take the place of `leaves`.
+    /// Other commits may have changed or replaced many of the leaves, since the writes or since they were
+    /// staged. Large ones take turns from here on, and small ones spoil less during each shorter pass. A
+    /// pass is for the leaves that the rows go to now, which take the place of `leaves`.
     async fn stage_again_if_spoiled(
         &mut self,
         writes: &Writes,
@@ -217,10 +222,15 @@ impl Transaction {
                 None => self.client.check_cancelled()?,
             }
         };
-        handle.progress.applied(handle.last_commit()).await?;
-        if staged.left_to_applier() >= many.max(staged.leaves.len() / SPOILED_SHARE) {
+        let mut worth_a_pass = many..usize::MAX;
+        loop {
+            handle.progress.applied(handle.last_commit()).await?;
+            let left = large.staged.as_ref().map_or(0, Staged::left_to_applier);
+            if !worth_a_pass.contains(&left) {
+                return Ok(Some(turn));
+            }
+            worth_a_pass.end = left - left / GAIN_SHARE;
             tracing::debug!("staging a commit's leaves again");
-            large.staged = None;
             leaves.clear();
             let (sorted, mut next) = (Sorted { writes, positions: &large.sorted }, 0);
             while next < large.sorted.len() {
@@ -234,7 +244,6 @@ impl Transaction {
             }
             self.stage(writes, large, leaves, steps).await?;
         }
-        Ok(Some(turn))
     }
 
     /// The applier pins all the leaves that it merges in a round. Those that the cache cannot spare
@@ -284,7 +293,8 @@ impl Transaction {
             || leaves >= self.many_leaves()
     }
 
-    /// Merges the other rows into copies of `leaves`, or plans their records.
+    /// Merges the other rows into copies of `leaves`, or plans their records. Keeps what is still good of
+    /// an earlier pass.
     async fn stage(
         &mut self,
         writes: &Writes,
@@ -305,6 +315,9 @@ impl Transaction {
         let has_room = handle.has_room_for(Need::Growth(2 * (leaves.len() * PAGE_SIZE) as u64));
         let shares = Shares(handle.log.batch_bytes());
         let mut stager = Stager::new(watch, sorted, grafted, shares, has_room);
+        if let Some(earlier) = large.staged.take() {
+            stager.resume(earlier);
+        }
         while !stager.is_done() {
             self.pause().await?;
             self.refresh()?;

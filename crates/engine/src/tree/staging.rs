@@ -7,7 +7,8 @@
 //! ships the short records and points the parents at the new pages, and reads no leaf.
 //!
 //! What was prepared for a leaf is good only if no other commit changes that leaf first. Otherwise it
-//! is discarded, and the applier merges that leaf's rows as it does any others.
+//! is discarded, and the applier merges that leaf's rows as it does any others. A transaction that finds many
+//! such leaves makes another pass, which keeps what is still good and so is shorter.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -68,7 +69,7 @@ pub(crate) struct Staged {
     pub leaves: Vec<StagedLeaf>,
     watch: Arc<Watch>,
     records: Vec<u8>,
-    /// For each new page, the key that its parent's cell will have, and its summary.
+    /// For each new page of any pass, the key that its parent's cell will have, and its summary.
     separators: Vec<(Key, Encoded)>,
     /// The new pages, in the same order.
     pub pages: Arc<Reservation>,
@@ -116,6 +117,17 @@ impl Staged {
 
     pub(super) fn dropped_values(&self, leaf: &StagedLeaf) -> &[Extent] {
         &self.dropped[leaf.dropped.clone()]
+    }
+
+    /// The new pages of earlier passes that no leaf uses any more.
+    pub fn abandoned_pages(&self) -> Vec<PageId> {
+        let mut pages: Vec<_> = self.pages.0.lock().iter().copied().map(Some).collect();
+        for leaf in &self.leaves {
+            if let Outcome::Replacement(range) = &leaf.outcome {
+                pages[range.clone()].fill(None);
+            }
+        }
+        pages.into_iter().flatten().collect()
     }
 
     /// About what it adds to the batch that publishes it.
@@ -207,6 +219,9 @@ pub(crate) struct Stager<'r> {
     grafted: VecDeque<Range<usize>>,
     /// New pages that are still to be logged, in steps. Their records name no page yet.
     unlogged: VecDeque<Records>,
+    /// The leaves of the pass before that were unchanged when this one's watch had begun, and their records.
+    earlier_leaves: VecDeque<StagedLeaf>,
+    earlier_records: Vec<u8>,
 }
 
 impl<'r> Stager<'r> {
@@ -229,7 +244,19 @@ impl<'r> Stager<'r> {
             rest: 0..sorted.positions.len(),
             grafted,
             unlogged: VecDeque::new(),
+            earlier_leaves: VecDeque::new(),
+            earlier_records: Vec::new(),
         }
+    }
+
+    /// Makes this a further pass. Call it first: the two watches then leave no batch out between them.
+    pub fn resume(&mut self, mut earlier: Staged) {
+        let leaves = std::mem::take(&mut earlier.leaves).into_iter();
+        self.earlier_leaves = leaves.filter(|leaf| earlier.is_unchanged(leaf)).collect();
+        self.earlier_records = earlier.records;
+        self.staged.separators = earlier.separators;
+        self.staged.pages = earlier.pages;
+        self.staged.dropped = earlier.dropped;
     }
 
     pub fn is_done(&self) -> bool {
@@ -263,7 +290,9 @@ impl<'r> Stager<'r> {
             let is_grafted = self.meets_graft(&rows);
             if let Some(id) = leaf.filter(|id| !is_grafted && self.staged.watch.0.contains_key(id))
             {
-                window.push((id, rows, base.read_ahead(id)));
+                let earlier = self.take_earlier(id, &rows);
+                let ahead = if earlier.is_none() { base.read_ahead(id) } else { None };
+                window.push((id, rows, earlier, ahead));
             } else if leaf.is_some()
                 && !is_grafted
                 && !(self.sorted.writes.all().len() < MIN_STAGED_ROWS
@@ -272,7 +301,11 @@ impl<'r> Stager<'r> {
                 self.staged.skipped += 1;
             }
         }
-        for (id, rows, ahead) in window {
+        for (id, rows, earlier, ahead) in window {
+            if let Some(leaf) = earlier.and_then(|leaf| self.carry_over(leaf)) {
+                self.staged.leaves.push(leaf);
+                continue;
+            }
             let page = match ahead {
                 Some(ahead) => ahead.page().await?,
                 None => base.read(id, Page::clone).await?,
@@ -285,6 +318,39 @@ impl<'r> Stager<'r> {
             self.staged.leaves.push(StagedLeaf { rows, tree, id, as_of, outcome, dropped });
         }
         Ok(())
+    }
+
+    /// What the pass before made of this very leaf and these very rows.
+    fn take_earlier(&mut self, id: PageId, rows: &Range<usize>) -> Option<StagedLeaf> {
+        while self.earlier_leaves.pop_front_if(|leaf| leaf.rows.start < rows.start).is_some() {}
+        self.earlier_leaves.pop_front_if(|leaf| leaf.id == id && leaf.rows == *rows)
+    }
+
+    /// `None` if the leaf's record no longer fits the batch.
+    fn carry_over(&mut self, mut leaf: StagedLeaf) -> Option<StagedLeaf> {
+        if let Outcome::Record(range, _) = &mut leaf.outcome {
+            let start = self.staged.records.len();
+            self.staged.records.extend_from_slice(&self.earlier_records[range.clone()]);
+            *range = self.keep_record(start, leaf.rows.clone())?;
+        }
+        Some(leaf)
+    }
+
+    /// The range of the last record, which is for `rows`. It is taken back if it overruns its share.
+    fn keep_record(&mut self, start: usize, mut rows: Range<usize>) -> Option<Range<usize>> {
+        let avoids_copy = !self.has_room && rows.all(|at| self.sorted.row(at).value.is_none());
+        let Staged { records, leaves, watch, .. } = &mut self.staged;
+        let share = self.shares.staged_records() * (leaves.len() + 1) / watch.0.len();
+        let allowed = match avoids_copy {
+            true => self.shares.staged_removals(),
+            false => self.removal_bytes + share,
+        };
+        if records.len() > allowed {
+            records.truncate(start);
+            return None;
+        }
+        self.removal_bytes += if avoids_copy { records.len() - start } else { 0 };
+        Some(start..records.len())
     }
 
     fn meets_graft(&mut self, rows: &Range<usize>) -> bool {
@@ -303,12 +369,11 @@ impl<'r> Stager<'r> {
         let references: Vec<_> =
             rows.clone().filter_map(|at| sorted.logged_value(at)).map(External::encode).collect();
         let mut references = references.iter();
-        let avoids_copy = !self.has_room && rows.clone().all(|at| sorted.row(at).value.is_none());
         let detail = Detail::without_window(sorted.row(rows.start).hint.is_checked());
         let summary_of = |cells: &[Cell<'_>]| summarize(cells, detail, columns);
         let mut edits = Vec::with_capacity(rows.len());
         let (mut next, mut last_key) = (0, None);
-        for Row { key, value, .. } in rows.map(|at| sorted.row(at)) {
+        for Row { key, value, .. } in rows.clone().map(|at| sorted.row(at)) {
             // A key that is inserted and then deleted would give one edit, and pass the check below.
             if last_key.replace(key).is_some_and(|last| compare_keys(last, key).is_ge()) {
                 return Err(BAD_EDIT.into());
@@ -331,23 +396,16 @@ impl<'r> Stager<'r> {
         check_edits(page, &edits)?;
         let used = used_after(page, &edits);
         if (1..=CAPACITY).contains(&used) {
-            let Staged { records, leaves, watch, .. } = &mut self.staged;
-            let start = records.len();
-            write_in_place(page, &edits, &mut Change(records));
-            let share = self.shares.staged_records() * (leaves.len() + 1) / watch.0.len();
-            let allowed = match avoids_copy {
-                true => self.shares.staged_removals(),
-                false => self.removal_bytes + share,
-            };
-            if records.len() <= allowed {
-                self.removal_bytes += if avoids_copy { records.len() - start } else { 0 };
+            let start = self.staged.records.len();
+            write_in_place(page, &edits, &mut Change(&mut self.staged.records));
+            if let Some(record) = self.keep_record(start, rows) {
                 // The leaf may not be cached at the commit, and then no page would test the record.
-                page.clone().apply(page.lsn(), &records[start..]).map_err(|_| BAD_EDIT)?;
+                let change = &self.staged.records[record.clone()];
+                page.clone().apply(page.lsn(), change).map_err(|_| BAD_EDIT)?;
                 let summary = (changes_keys(&edits) || used > page.used())
                     .then(|| summary_of(&edited_cells(page, &edits))[..].into());
-                return Ok(Outcome::Record(start..records.len(), summary));
+                return Ok(Outcome::Record(record, summary));
             }
-            records.truncate(start);
         }
         Ok(Outcome::Replacement(self.replace(page, &edits, used, summary_of)))
     }

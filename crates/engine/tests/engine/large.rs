@@ -400,9 +400,7 @@ fn leaves_that_small_commits_keep_spoiling_are_charged_to_the_large_one() {
     }
 }
 
-/// W162.
 #[test]
-#[should_panic(expected = "later commits wait for the reads")]
 fn leaves_that_small_commits_keep_spoiling_hold_up_no_later_commit() {
     simulate(async |_, volume| {
         let writer = tiny_writer(volume);
@@ -412,6 +410,60 @@ fn leaves_that_small_commits_keep_spoiling_hold_up_no_later_commit() {
             large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
         }
         let _ordered = while_spoiled(&writer, tree, &model, large.commit()).await.unwrap();
+        let before = writer.stats().cache_misses;
+        put(&writer, tree, "later", "").await;
+        let reads = writer.stats().cache_misses - before;
+        assert!(reads < 20, "later commits wait for the reads of {reads} leaves");
+    });
+}
+
+/// Small commits spoil leaves while each pass is made, so later passes free what earlier ones made.
+#[test]
+fn a_commit_that_is_staged_in_several_passes_keeps_every_row_and_leaks_no_page() {
+    simulate(async |sim, volume| {
+        let writer = tiny_writer(volume);
+        let (tree, model) = even_keys(&writer, 4000, 1500).await;
+        let (mut large, mut rng) = (begin(&writer), StdRng::seed_from_u64(1));
+        let mut added = Model::new();
+        for row in (0..4000).filter(|row| row / 100 % 2 == 0 || row % 5 == 0) {
+            let bytes = if row / 100 % 2 == 0 { [1500, 9000][row as usize % 2] } else { 8 };
+            let (key, value) = (key(2 * row + 1), noise(&mut rng, bytes));
+            large.put(tree, &key, &value).await.unwrap();
+            added.insert(key, value);
+        }
+        while_spoiled(&writer, tree, &model, commit(large)).await;
+        let mut rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+        assert_eq!(rows.len(), model.len() + added.len());
+        rows.retain(|(key, _)| !model.contains_key(key));
+        assert!(rows.into_iter().eq(added));
+
+        let mut dropper = begin(&writer);
+        dropper.drop_tree(tree).await.unwrap();
+        commit(dropper).await;
+        sim.sleep(Duration::from_secs(10)).await;
+        assert!(volume.pages_with_contents() < 10, "{} pages", volume.pages_with_contents());
+    });
+}
+
+/// W162: no pass is shorter than the one before.
+#[test]
+#[should_panic(expected = "later commits wait for the reads")]
+fn leaves_that_are_spoiled_faster_than_they_are_staged_hold_up_no_later_commit() {
+    simulate(async |_, volume| {
+        let writer = tiny_writer(volume);
+        let (tree, model) = even_keys(&writer, 4000, 1500).await;
+        let mut large = begin(&writer);
+        for row in 0..4000 {
+            large.put(tree, &key(2 * row + 1), &[1; 1500]).await.unwrap();
+        }
+        let rows = Vec::from_iter(model);
+        let shares: Vec<Model> = rows.chunks(250).map(|it| it.iter().cloned().collect()).collect();
+        let spoil = |share| while_spoiled(&writer, tree, share, std::future::pending::<()>());
+        let _ordered = tokio::select! {
+            biased;
+            ordered = large.commit() => ordered.unwrap(),
+            _ = futures::future::join_all(shares.iter().map(spoil)) => unreachable!("they go on"),
+        };
         let before = writer.stats().cache_misses;
         put(&writer, tree, "later", "").await;
         let reads = writer.stats().cache_misses - before;
