@@ -27,6 +27,9 @@ deletions get `53100` in the meantime. With `journal_mb` under 32, merges write 
 
 Two limits stay open as W131. One batch publishes a commit, so removals that do not fit it must be copied ahead, and there is no room
 for that. And if something else has taken the reserve, a deletion's records would use the last room that a `DROP` needs, with no merge able to fold them.
+Three ways to narrow them were considered, and none was taken. A larger share for removals would gain less than a factor of two, out of the margin that keeps
+a batch within a journal. A bitmap of removed slots would be shorter, but is a new log record, and old volumes would no longer open. And letting a deletion pass like a drop,
+if it frees whole pages, would miss nearly every real one, whose index entries are scattered.
 
 A node whose disk is quite full cannot write the records and the merge that would empty it ([W133](W133-full-disk-not-emptied-by-a-drop.md)). The writer prevents that on four
 copies of each group only. Protecting all six would let one small disk stop every insert.

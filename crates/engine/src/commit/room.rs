@@ -10,7 +10,7 @@ use ledgerline_log::PAGE_SIZE;
 use ledgerline_log::port::Room;
 use parking_lot::Mutex;
 
-use super::{Commit, Writer};
+use super::{Commit, Writer, Writes};
 use crate::{Error, Result, TreeId};
 
 /// A commit whose rows take more than this grows the volume.
@@ -50,7 +50,16 @@ impl Need {
         if grows { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
     }
 
-    /// The same, unless the commit is little more than a drop.
+    /// For the writes to `tree`, which take `bytes`. Each leaf that they go to may be split or moved.
+    pub fn of_spill(writes: &Writes, tree: TreeId, bytes: usize) -> Self {
+        let own = writes.all().iter().filter(|write| write.tree == tree);
+        let mut leaves: Vec<_> = own.filter_map(|write| write.hint.leaf()).collect();
+        leaves.sort_unstable();
+        leaves.dedup();
+        Self::Growth((bytes + leaves.len() * PAGE_SIZE) as u64)
+    }
+
+    /// This, unless the commit is little more than a drop.
     pub fn unless_dropping(self, commit: &Commit) -> Self {
         let mut rows = commit.writes.all().iter().map(|write| commit.writes.row(write));
         let drops = rows.any(|row| row.tree == TreeId::DOOMED && row.value.is_some());

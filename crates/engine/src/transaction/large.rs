@@ -82,12 +82,13 @@ impl Transaction {
         if !self.writer()?.has_room_for(Need::of(commit, 0, 0).unless_dropping(commit)) {
             return Err(Error::DiskFull);
         }
-        let mut leaves = needed_leaves(&commit.writes);
+        let shares = Shares(self.writer()?.log.batch_bytes());
+        let mut leaves = needed_leaves(&commit.writes, shares);
         let Commit { writes, large: Some(large), .. } = commit else {
             return self.fetch_leaves(leaves, false).await.map(|()| (Need::Upkeep(0), None));
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
-        Shares(self.writer()?.log.batch_bytes()).check_commit(pages)?;
+        shares.check_commit(pages)?;
         let (mut steps, mut turn) = (Steps::new(self.writer()?.small_commits()), None);
         self.build_grafts(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {
@@ -393,9 +394,11 @@ fn long_writes<'w>(
 }
 
 /// The leaves that the writes go to, each once and sorted. Those that can be written blind are left out,
-/// unless the writes are so many that even that would hold the applier up.
-fn needed_leaves(writes: &Writes) -> Vec<PageId> {
-    let spares_blind = writes.all().len() < MIN_STAGED_ROWS;
+/// unless the writes are so many that even that would hold the applier up, or so large that it would run
+/// out of room in the batch, and read and move their leaves after all.
+fn needed_leaves(writes: &Writes, shares: Shares) -> Vec<PageId> {
+    let spares_blind =
+        writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_lane();
     let (mut leaves, mut demands) = (Vec::new(), FxHashMap::<PageId, Demand>::default());
     for write in writes.all() {
         let Some(leaf) = write.hint.leaf().filter(|leaf| leaves.last() != Some(leaf)) else {

@@ -171,9 +171,11 @@ impl Transaction {
         let bytes = part.as_ref().map_or(trees.own[&tree].unwrap_or(0), Writes::memory);
         // Two spills at a time, so that a load cannot use up the room of other commits.
         handle.wait_for_durable(trees.spills[0]).await?;
-        let logged = self.prepare_spill(part.as_ref().unwrap_or(&self.writes), tree).await?;
+        let writes = part.as_ref().unwrap_or(&self.writes);
+        let need = Need::of_spill(writes, tree, bytes);
+        let logged = self.prepare_spill(writes, tree).await?;
         handle.room().await?;
-        let number = handle.within_room(Need::Growth(bytes as u64), || {
+        let number = handle.within_room(need, || {
             let mut spill = Commit::spill(tree, part.unwrap_or_else(|| self.writes.extract(tree)));
             spill.writes.logged = logged;
             handle.writer.order(spill, || Ok(()))

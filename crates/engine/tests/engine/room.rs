@@ -74,6 +74,55 @@ async fn a_load_stops_at_the_reserve() {
 }
 
 #[tokio::test]
+async fn a_load_of_scattered_keys_stops_at_the_reserve_though_its_rows_would_fit() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let mut loader = begin(&writer);
+    let tree = loader.create_tree().await.unwrap();
+    for row in 0..16_000u32 {
+        loader.put(tree, &(2 * row).to_be_bytes(), &[row as u8; 1500]).await.unwrap();
+    }
+    loader.spill(tree).await.unwrap();
+    // The round of a later commit begins only once the leaves are in the writer's view.
+    writer.connect(0).position().await.unwrap();
+    tree_with(&writer, &[]).await;
+    volume.set_room(above_reserve(MB));
+    // Most leaves are then moved, and not changed in place.
+    volume.set_batch_bytes(256 << 10);
+
+    for leaf in 0..3000u32 {
+        loader.put(tree, &(8 * leaf + 1).to_be_bytes(), &[0; 30]).await.unwrap();
+    }
+    let outcome = loader.spill(tree).await;
+    writer.connect(0).position().await.unwrap();
+    assert!(volume.room().for_growth > 0, "{} bytes of reserve are left", volume.room().for_upkeep);
+    assert_eq!(outcome, Err(Error::DiskFull));
+}
+
+#[tokio::test]
+async fn blind_writes_that_are_too_many_for_one_batch_stop_at_the_reserve() {
+    let volume = MemoryVolume::new();
+    let loader = volume.writer();
+    let tree = tree_with(&loader, &[]).await;
+    commit(filling(&loader, tree, 16_000, 1500).await).await;
+    let writer = volume.writer();
+    volume.set_room(above_reserve(MB));
+    volume.set_batch_bytes(256 << 10);
+
+    let mut transaction = begin(&writer);
+    for leaf in 0..3000u32 {
+        let key = [&(4 * leaf).to_be_bytes()[..], b"beside"].concat();
+        transaction.write_unlocked(tree, &key, Some(&[0; 30])).await.unwrap();
+    }
+    assert!(writer.stats().cache_misses < 100, "the writes are not blind");
+    let outcome = transaction.commit().await;
+    writer.connect(0).position().await.unwrap();
+    assert!(outcome.as_ref().err().is_none_or(|error| *error == Error::DiskFull));
+    let Room { for_growth, for_upkeep } = volume.room();
+    assert!(for_growth > 0, "{for_upkeep} bytes of reserve are left");
+}
+
+#[tokio::test]
 async fn a_deletion_that_would_copy_its_leaves_is_refused_and_others_are_not() {
     const ROWS: u32 = 2_000_000;
     let volume = MemoryVolume::new();
