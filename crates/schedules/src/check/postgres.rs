@@ -84,12 +84,13 @@ fn allowance(
         unfinished && it.sent < request.sent && it.step.command.sql().contains(" concurrently ")
     });
     // PostgreSQL acts on what it found in its catalog before a wait. Within a transaction it may not
-    // notice a new function or a dropped type. With a plan that it has kept, it may not notice a
-    // revoked right, and it takes its snapshot before it waits for the table's rewrite.
+    // notice a new function, a new owner or a dropped type. With a plan that it has kept, it may not
+    // notice a revoked right, and it takes its snapshot before it waits for the table's rewrite.
     let keeps_plan = sql.contains("execute ") || sql.contains(" from update_");
     let met_old_catalog = they_say("XX000")
         || request.waited() && has_ddl(request) && (they_say("23505") || they_say("42710"))
         || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
+        || they_say("42501") && has_ddl(request) && meanwhile(|it| it.sql.contains(" owner to "))
         || keeps_plan && we_say("42501") && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)))
         || keeps_plan && request.waited() && meanwhile(|it| it.effect == Effect::Rewrites);
     // PostgreSQL checks an unchanged reference at a row's second update in one transaction.
@@ -160,6 +161,10 @@ fn allowance(
         ("PostgreSQL's snapshot before a wait", snapshot_before_wait),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
         ("an index that is not built", we_say("23505") && build_unfinished),
+        (
+            "a failed index that is not rebuilt",
+            they_say("23505") && build_unfinished && sql.contains(" type "),
+        ),
         ("a foreign key that is not valid", they_say("23503") && has_old_orphans),
         ("PostgreSQL's outdated catalog", met_old_catalog),
         (
