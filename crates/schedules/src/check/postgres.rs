@@ -84,13 +84,14 @@ fn allowance(
         unfinished && it.sent < request.sent && it.step.command.sql().contains(" concurrently ")
     });
     // PostgreSQL acts on what it found in its catalog before a wait. Within a transaction it may not
-    // notice a new function, a new owner or a dropped type. With a plan that it has kept, it may not
-    // notice a revoked right, and it takes its snapshot before it waits for the table's rewrite.
+    // notice a new function, sequence or owner, or a dropped type. With a plan that it has kept, it may
+    // not notice a revoked right, and it takes its snapshot before it waits for the table's rewrite.
     let keeps_plan = sql.contains("execute ") || sql.contains(" from update_");
     let met_old_catalog = they_say("XX000")
         || request.waited() && has_ddl(request) && (they_say("23505") || they_say("42710"))
         || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
         || they_say("42501") && has_ddl(request) && meanwhile(|it| it.sql.contains(" owner to "))
+        || they_say("42P01") && sql.contains("nextval") && meanwhile(Action::is_ddl)
         || keeps_plan && we_say("42501") && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)))
         || keeps_plan && request.waited() && meanwhile(|it| it.effect == Effect::Rewrites);
     // PostgreSQL checks an unchanged reference at a row's second update in one transaction.
