@@ -132,12 +132,16 @@ fn allowance(
     let retypes_deferred_key = sql.contains(" type ")
         && (they_say("23503") || we_say("55006"))
         && has_foreign_key(" deferrable");
-    // PostgreSQL refuses to lock a parent whose other unique key has changed since the snapshot.
+    // PostgreSQL refuses to lock a parent whose other unique key has changed since the snapshot, or
+    // whose key an upsert has assigned.
     let parent_changed = they_say("40001")
         && level != Level::ReadCommitted
         && ["commit", "set constraints", " c "].iter().any(|it| sql.contains(it))
         && has_foreign_key("")
-        && meanwhile(|it| it.sql.contains("update p set u ="));
+        && meanwhile(|it| {
+            it.sql.contains("update p set u =")
+                || it.sql.starts_with("insert into p") && it.sql.contains("do update set id =")
+        });
 
     // PostgreSQL tests a row's check on the version that it saw before its wait.
     let checked_old_balance = they_say("23514")
