@@ -36,7 +36,7 @@ The original may be paused or cut off just then, which looks like a dead machine
 `rebuild-metadata` takes addresses from the configuration. A node that is not listed there has none until it registers.
 
 **A copy of the files needs an operator's word.** If the original is silent to both the copy and the writer, nothing that runs can tell a copy from a move.
-But the file system can. A node writes its folder's fingerprint, the time of its birth or else its inode's number, into the file `origin`. With another
+But the file system can. A node writes its folder's fingerprint, the time of its birth or on NFS its inode's number ([W254](W254-folder-taken-for-a-copy-of-itself.md)), into the file `origin`. With another
 fingerprint *and* another address it stops, and changes nothing, until that file is removed. A new address alone, or a restore in place, needs no one.
 A cluster whose embedded store is one of its own nodes is exempt, as its copy has a store of its own.
 

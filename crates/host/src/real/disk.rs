@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags};
@@ -76,6 +77,17 @@ impl Folder {
         let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
         Ok(rustix::fs::openat(&self.handle, name, flags, mode)?.into())
     }
+}
+
+/// No tool can set a time of birth. Whether one is shown depends on the kernel and on a container's
+/// filter, and some file systems number their inodes anew at each mount, so the inode is no stand-in
+/// for it. On NFS the server gives the number, and it is used always.
+fn fingerprint(is_nfs: bool, born: Option<SystemTime>, inode: u64) -> Option<u64> {
+    if is_nfs {
+        return Some(inode);
+    }
+    let born = born?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+    (!born.is_zero()).then_some(born.as_nanos() as u64)
 }
 
 /// A folder whose own name is not durable would take all its synced files with it.
@@ -170,10 +182,8 @@ impl Disk for Folder {
 
     fn fingerprint(&self) -> Option<u64> {
         let folder = self.handle.metadata().ok()?;
-        // No tool can set a time of birth. Inode numbers are the second choice, as they repeat.
-        let born =
-            folder.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-        Some(born.filter(|it| !it.is_zero()).map_or(folder.ino(), |it| it.as_nanos() as u64))
+        let is_nfs = rustix::fs::fstatfs(&self.handle).ok()?.f_type == libc::NFS_SUPER_MAGIC;
+        fingerprint(is_nfs, folder.created().ok(), folder.ino())
     }
 
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
@@ -220,5 +230,23 @@ impl File for fs::File {
 
     fn random_reader(&self, cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
         Some(Arc::new(random_reads::Reader::over(self, cache)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_has_no_other_fingerprint_where_its_time_of_birth_is_not_shown() {
+        let born = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(1));
+        for is_nfs in [false, true] {
+            let usual = fingerprint(is_nfs, born, 7).unwrap();
+            for hidden in [None, Some(SystemTime::UNIX_EPOCH)] {
+                assert!(fingerprint(is_nfs, hidden, 7).is_none_or(|it| it == usual));
+            }
+        }
     }
 }
