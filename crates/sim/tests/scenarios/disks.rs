@@ -9,7 +9,7 @@ use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
-use ledgerline_sim::plan::Load;
+use ledgerline_sim::plan::{Load, Plan};
 use ledgerline_sim::rebuilding::lost_node;
 use ledgerline_simhost::{DiskConditions, DiskImage, FailedSync};
 use ledgerline_volume::admin::{self, Grounds};
@@ -557,6 +557,36 @@ fn a_disk_without_its_manifest_and_journal_makes_room_for_repair() {
         stage.boot(&node);
         stage.wait(20 * SECOND).await;
         assert!(makes_room(stage, &node, disk).await, "repair waits for an operator");
+    });
+}
+
+/// A copy asks for all its room before it writes, so the room that is left does not shrink.
+#[test]
+fn layers_that_are_set_aside_make_way_for_a_copy_that_is_refused() {
+    const JOURNAL_BYTES: u64 = 128 << 10;
+    let one_group = |plan: &mut Plan| (plan.groups, plan.limits.journal_bytes) = (1, JOURNAL_BYTES);
+    play_times(2, one_group, async |stage| {
+        let (node, peer) = (stage.named("a1"), stage.named("a2"));
+        let layers = format!("{:016x}-layers", stage.disk_of(&node).0);
+        let bytes = |node: &Node, kind: &str| -> u64 {
+            node.drive().files().iter().filter(|it| it.0.contains(kind)).map(|it| it.1).sum()
+        };
+        stage.commit_many(10).await;
+        stage.wait(5 * SECOND).await;
+        node.power_off();
+        damage(&node, "orders");
+        let mut pages = 0..20;
+        while bytes(&peer, "-layers") < 12 * JOURNAL_BYTES {
+            let lsn = stage.append(pages.clone());
+            stage.until("the batch is durable", || stage.is_kept(lsn)).await;
+            pages = pages.end..pages.end + 20;
+        }
+        stage.wait(10 * SECOND).await;
+        let capacity = bytes(&node, "") + 3 * JOURNAL_BYTES;
+        node.drive().change_conditions(|disk| disk.capacity = Some(capacity));
+        assert!(bytes(&node, &layers) > 0);
+        stage.boot(&node);
+        stage.until("the layers make way", || bytes(&node, &layers) == 0).await;
     });
 }
 

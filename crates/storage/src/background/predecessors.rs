@@ -99,7 +99,8 @@ impl Predecessor<'_> {
         Some(())
     }
 
-    /// Removes the layers once the disk has less room to spare than they take, if it is safe to.
+    /// Removes the layers once the disk has less room to spare than they take, or too little for a
+    /// write, if it is safe to. A copy that does not fit is refused before it has used any room.
     async fn make_room(&self, holdings: &Holdings) {
         let store = self.store;
         if !holdings.bounds_layers {
@@ -110,7 +111,7 @@ impl Predecessor<'_> {
                 if names.is_empty() {
                     return;
                 }
-                while store.spare_bytes() > bytes {
+                while store.spare_bytes() > bytes && !store.disk_full() {
                     store.host.sleep(LOOK_EVERY).await;
                 }
                 if !self.is_elsewhere(&holdings.durable).await {
