@@ -231,7 +231,7 @@ impl Process {
         };
         if let Some(former) = former.filter(|_| is_loss_accepted) {
             // What an error leaves is set aside.
-            files::remove_all(&**disk, former.id).await.ok();
+            files::remove_all(host, &**disk, former).await.ok();
         }
         namesake::note_origin(host, &**disk).await;
         let found = loaded.orders.reach(loaded.replayed.ring.position());

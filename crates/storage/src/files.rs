@@ -139,13 +139,19 @@ pub fn owner(name: &str) -> Option<NodeId> {
     kinds.iter().any(|kind| rest.starts_with(kind)).then_some(owner)
 }
 
-/// Removes the files of a former disk. The small ones go last: they say that the rest may go.
-pub async fn remove_all(folder: &dyn Disk, disk: NodeId) -> io::Result<()> {
+/// Removes the files of a former disk: the layers, the journal, and then the rest. Each says that
+/// those before it may go, so it must outlast them through a crash.
+pub async fn remove_all(host: &Host, folder: &dyn Disk, former: &Identity) -> io::Result<()> {
     let mut names = folder.list().await?;
-    names.retain(|name| owner(name) == Some(disk));
-    names.sort_by_key(|name| (name.contains("-orders"), name.contains("-manifest")));
-    for name in names {
-        folder.remove(&name).await?;
+    names.retain(|name| owner(name) == Some(former.id));
+    let (layers, rest): (Vec<_>, Vec<_>) =
+        names.into_iter().partition(|name| former.layer_file_number(name).is_some());
+    let (journal, rest) = rest.into_iter().partition(|name| *name == former.journal_file());
+    for names in [layers, journal, rest] {
+        for name in names {
+            folder.remove(&name).await?;
+        }
+        synced(host, folder.sync_names().await).await;
     }
     Ok(())
 }

@@ -32,7 +32,7 @@ pub struct Holdings {
     /// The manifest or the journal says how far the layers go.
     pub bounds_layers: bool,
     /// Nothing that could be read later has been overlooked, and the history covers every slice. An
-    /// epoch's number alone may have been used twice (R13).
+    /// epoch's number alone may have been used twice (R13). True as well if no log is left at all.
     pub is_certain: bool,
 }
 
@@ -92,6 +92,8 @@ impl Holdings {
         };
         let journaled = journaled.map_err(|error| note(LoadError::of_file(&name, error)));
         let journaled = journaled.ok().flatten();
+        let names = disk.list().await.map_err(|error| note(error.into())).unwrap_or_default();
+        let has_layers = names.iter().any(|name| identity.layer_file_number(name).is_some());
         told = told.max(journaled.unwrap_or_default());
         let end = told.max(highest);
 
@@ -112,7 +114,8 @@ impl Holdings {
         }
         let bounds_layers = !has_failed && (manifest.is_some() || journaled.is_some());
         let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
-        let is_certain = bounds_layers && end.epoch() <= known_epoch;
+        let is_empty = !has_failed && !has_layers && !names.contains(&name);
+        let is_certain = is_empty || bounds_layers && end.epoch() <= known_epoch;
         Self { durable, all, bounds_layers, is_certain }
     }
 }

@@ -560,6 +560,31 @@ fn a_disk_without_its_manifest_and_journal_makes_room_for_repair() {
     });
 }
 
+#[test]
+fn a_power_cut_at_any_step_of_erasing_a_damaged_disk_leaves_nothing_behind() {
+    for left in 1..10 {
+        play_times(2, six_nodes, async |stage| {
+            let node = stage.named("a1");
+            let old = format!("{:016x}", stage.disk_of(&node).0);
+            let files = || node.drive().files().iter().filter(|it| it.0.starts_with(&old)).count();
+            stage.commit_many(50).await;
+            stage.wait(15 * SECOND).await;
+            node.power_off();
+            damage(&node, "manifest");
+            node.drive().change_conditions(|disk| disk.latency = 2 * MILLISECOND..3 * MILLISECOND);
+            stage.boot(&node);
+            let end = stage.sim.now() + 60 * SECOND;
+            while files() > left {
+                assert!(stage.sim.now() < end, "the disk is not erased");
+                stage.wait(MILLISECOND).await;
+            }
+            node.power_off();
+            stage.heal_and_audit().await;
+            stage.until("the rest is erased", || files() == 0).await;
+        });
+    }
+}
+
 /// A copy asks for all its room before it writes, so the room that is left does not shrink.
 #[test]
 fn layers_that_are_set_aside_make_way_for_a_copy_that_is_refused() {

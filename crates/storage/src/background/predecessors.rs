@@ -83,7 +83,7 @@ impl Predecessor<'_> {
             store.host.sleep(RETRY_AFTER).await;
         }
         if holdings.is_certain && self.is_elsewhere(&holdings.all).await {
-            return files::remove_all(&*store.disk, id).await.ok();
+            return files::remove_all(&store.host, &*store.disk, &self.identity).await.ok();
         }
         tracing::warn!(
             "the files of disk {:016x} are set aside, as its log goes up to {}, and the volume may \
