@@ -29,7 +29,7 @@ pub struct Holdings {
     pub durable: Prefix,
     /// With the batches after that. A client may have been told of them before the disk was.
     pub all: Prefix,
-    /// The manifest or the journal says how far the layers go.
+    /// The manifest or the journal says how far the layers go, or the writer that sent them still runs.
     pub bounds_layers: bool,
     /// Nothing that could be read later has been overlooked, and the history covers every slice. An
     /// epoch's number alone may have been used twice (R13). True as well if no log is left at all.
@@ -112,10 +112,17 @@ impl Holdings {
             let last = slices.above.last().copied().unwrap_or_default();
             all.tails.insert(group, last.max(slices.last_durable));
         }
-        let bounds_layers = !has_failed && (manifest.is_some() || journaled.is_some());
+        // Layers hold only what is durable, and only a later claim can go on without that.
+        let is_same_writer = volume
+            .is_some_and(|it| it.history == all.history && it.history.opener(it.epoch).is_some());
+        let bounds_layers =
+            !has_failed && (manifest.is_some() || journaled.is_some() || is_same_writer);
+        // Without the manifest, nothing shows that the journal has not lost its end.
+        let is_all_read =
+            manifest.is_some() || journaled.is_some() && (is_same_writer || !has_layers);
         let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
-        let is_empty = !has_failed && !has_layers && !names.contains(&name);
-        let is_certain = is_empty || bounds_layers && end.epoch() <= known_epoch;
+        let is_empty = !has_layers && !names.contains(&name);
+        let is_certain = !has_failed && (is_empty || is_all_read && end.epoch() <= known_epoch);
         Self { durable, all, bounds_layers, is_certain }
     }
 }
