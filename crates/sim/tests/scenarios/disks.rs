@@ -540,24 +540,93 @@ async fn makes_room(stage: &Stage, node: &Node, disk: NodeId) -> bool {
     stage.within(20 * SECOND, || !has_layers()).await
 }
 
-/// A known limit: nothing says how far these layers go, so they may be the last copy of something.
-#[test]
-#[should_panic(expected = "repair waits for an operator")]
-fn a_disk_without_its_manifest_and_journal_makes_room_for_repair() {
+async fn lose_manifest_and_journal(node: &Node, disk: NodeId) {
+    node.kill();
+    let folder = node.start().disk();
+    for kind in ["manifest", "journal"] {
+        folder.remove(&format!("{:016x}-{kind}", disk.0)).await.unwrap();
+    }
+}
+
+fn make_room_without_manifest_and_journal(fails_over: bool) {
     play(six_nodes, async |stage| {
         let node = stage.named("a1");
         let disk = stage.disk_of(&node);
         stage.commit_many(50).await;
         stage.wait(15 * SECOND).await;
-        node.kill();
-        let folder = node.start().disk();
-        for kind in ["manifest", "journal"] {
-            folder.remove(&format!("{:016x}-{kind}", disk.0)).await.unwrap();
+        lose_manifest_and_journal(&node, disk).await;
+        if fails_over {
+            stage.writer().unwrap().kill();
+            stage.commit().await;
         }
         stage.boot(&node);
         stage.wait(20 * SECOND).await;
         assert!(makes_room(stage, &node, disk).await, "repair waits for an operator");
     });
+}
+
+#[test]
+fn a_disk_without_its_manifest_and_journal_makes_room_for_repair() {
+    make_room_without_manifest_and_journal(false);
+}
+
+/// A known limit: nothing says whether these layers go beyond the cut.
+#[test]
+#[should_panic(expected = "repair waits for an operator")]
+fn a_disk_without_its_manifest_and_journal_makes_room_after_a_failover() {
+    make_room_without_manifest_and_journal(true);
+}
+
+#[test]
+fn a_disk_without_its_manifest_and_journal_keeps_the_last_copy_of_a_commit() {
+    play(six_nodes, async |stage| {
+        let harm = |node: &Node| {
+            damage(node, "manifest");
+            damage_journal_from(node, 0);
+        };
+        let (disk, ..) = return_the_only_copy(stage, 15 * SECOND, harm).await;
+        assert!(!makes_room(stage, &stage.named("a1"), disk).await);
+    });
+}
+
+/// The frames that are left say nothing of how far the layers go.
+fn lose_manifest_and_end_of_journal(node: &Node) {
+    damage(node, "manifest");
+    damage_journal_from(node, 1);
+}
+
+/// A known limit: a whole journal looks the same, and a disk that has lost no more than its manifest
+/// must make room for its repair.
+#[test]
+#[should_panic(expected = "the only copy of a commit was given up")]
+fn layers_do_not_make_room_on_the_word_of_a_journal_that_has_lost_its_end() {
+    play(six_nodes, async |stage| {
+        let harm = lose_manifest_and_end_of_journal;
+        let (disk, ..) = return_the_only_copy(stage, 15 * SECOND, harm).await;
+        let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
+        assert!(!is_erased, "the only copy of a commit was given up");
+    });
+}
+
+#[test]
+fn layers_are_not_erased_on_the_word_of_a_journal_that_has_lost_its_end() {
+    play(six_nodes, async |stage| {
+        let harm = lose_manifest_and_end_of_journal;
+        let (_, newest, _) = return_the_only_copy(stage, 15 * SECOND, harm).await;
+        stage.heal_and_audit().await;
+        let image = stage.named("a1").drive().image();
+        let layers = Vec::from_iter(newest.names().filter(|name| name.contains("-layers-")));
+        let are_kept = layers.iter().all(|name| image.read(name) == newest.read(name));
+        assert!(!layers.is_empty() && are_kept, "the only copy of a commit was given up");
+    });
+}
+
+/// Damages every frame that starts in this block or a later one.
+fn damage_journal_from(node: &Node, first_block: u64) {
+    let block = ledgerline_storage::Limits::tiny().journal_block;
+    for (name, size) in node.drive().files().iter().filter(|it| it.0.ends_with("-journal")) {
+        (first_block..size / block).for_each(|at| node.drive().flip_bit(name, at * block + 8, 0));
+    }
 }
 
 #[test]
