@@ -337,6 +337,11 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_res
         stage.restart(&stage.all());
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without an acknowledged commit");
+
+        // The machines now have local marks again, which the disks fit.
+        stage.all().iter().for_each(KILL);
+        stage.restart(&stage.all());
+        stage.always("there is no writer", 30 * SECOND, || stage.writer().is_none()).await;
     });
 }
 
