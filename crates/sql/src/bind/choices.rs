@@ -13,6 +13,7 @@ use super::scope::is_star;
 use super::{Binder, strings};
 use crate::catalog::{ColumnId, Namer, Oid};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
+use crate::logical::SetCall;
 
 /// An offset in the text that was parsed.
 pub type Location = i32;
@@ -40,6 +41,22 @@ pub struct Choices {
     pub reads: Vec<Read>,
     /// The names of the columns that each star stands for.
     pub stars: BTreeMap<Location, Vec<String>>,
+    /// What the columns of the relations and functions in `FROM` are, whatever their ids.
+    origins: BTreeMap<ColId, Read>,
+}
+
+impl Choices {
+    /// [`Choices::reads`] for a query, whose columns get other ids when one of its sources gains any.
+    pub fn traced_reads(&self) -> Vec<Read> {
+        let trace = |read: &Read| match read {
+            Read::Columns(ids) => {
+                ids.iter().filter_map(|id| self.origins.get(id)).cloned().collect()
+            }
+            Read::WholeRow => Vec::new(),
+            other => vec![other.clone()],
+        };
+        self.reads.iter().flat_map(trace).collect()
+    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -47,7 +64,17 @@ pub enum Read {
     Columns(Vec<ColId>),
     /// It has whatever columns its relation has.
     WholeRow,
-    /// A field that is taken by name from a value of a relation's row type.
+    /// A column of a relation in `FROM`.
+    Column {
+        relation: Oid,
+        column: ColumnId,
+    },
+    /// Any other result of the functions in one item of `FROM`. The ordinality counts as a last call.
+    Output {
+        call: usize,
+        at: usize,
+    },
+    /// A field that is taken from a value of a relation's row type.
     Field {
         relation: Oid,
         column: ColumnId,
@@ -154,7 +181,11 @@ impl Binder<'_> {
         let by_name_alone = qualifier.last().and_then(|name| mention(&[name]));
         let Some(choices) = self.choices() else { return };
         let found: Vec<_> = found.into_iter().collect();
-        let is_whole_row = matches!(found[..], [row] if row.is_whole_row());
+        // On the nullable side of a join, a row is wrapped in a test of its presence.
+        let is_row = |it: &Expr| {
+            it.is_whole_row() || matches!(it.kind, Kind::Case) && it.args[1].is_whole_row()
+        };
+        let is_whole_row = matches!(found[..], [row] if is_row(row));
         let columns: Vec<_> = ColumnSet::default().and_read_by(found).iter().collect();
         choices.meanings.push(Meaning::Columns(columns.clone()));
         choices.reads.push(if is_whole_row { Read::WholeRow } else { Read::Columns(columns) });
@@ -165,14 +196,52 @@ impl Binder<'_> {
     /// Call when a field is taken from a value by its name.
     pub(super) fn note_named_field(&mut self, row_type: &Type, name: &str) {
         self.note_field(row_type, name, None);
+        let field = self.choices().is_some().then(|| self.field_read(row_type, name));
+        if let Some(choices) = self.choices() {
+            choices.reads.extend(field.flatten());
+        }
+    }
+
+    /// `None` unless the type is a relation's.
+    fn field_read(&self, row_type: &Type, name: &str) -> Option<Read> {
         let catalog = &self.cx.catalog;
+        let relation = catalog.relation(catalog.type_definition(row_type.oid())?.oid())?;
+        let column = relation.column_id(name)?;
+        Some(Read::Field { relation: relation.oid, column, ty: relation.columns[column].ty.oid() })
+    }
+
+    /// Call for each relation in `FROM`, with the ids of its columns.
+    pub(super) fn note_relation_columns(&mut self, relation: Oid, ids: &[ColId]) {
         let Some(choices) = self.choices() else { return };
-        let definition = catalog.type_definition(row_type.oid());
-        if let Some(relation) = definition.and_then(|it| catalog.relation(it.oid()))
-            && let Some(column) = relation.column_id(name)
-        {
-            let ty = relation.columns[column].ty.oid();
-            choices.reads.push(Read::Field { relation: relation.oid, column, ty });
+        for (column, id) in ids.iter().enumerate() {
+            choices.origins.entry(*id).or_insert(Read::Column { relation, column });
+        }
+    }
+
+    /// Call for each item of `FROM` that is made of functions.
+    pub(super) fn note_function_columns(&mut self, calls: &[SetCall], ordinality: Option<ColId>) {
+        if self.choices().is_none() {
+            return;
+        }
+        let mut origins = Vec::new();
+        for (call, SetCall { call: expr, columns, fields, .. }) in calls.iter().enumerate() {
+            for (at, id) in columns.iter().enumerate() {
+                let field = fields.as_ref().and_then(|it| self.field_read(&expr.ty, &it[at].name));
+                origins.push((*id, field.unwrap_or(Read::Output { call, at })));
+            }
+        }
+        origins.extend(ordinality.map(|id| (id, Read::Output { call: calls.len(), at: 0 })));
+        if let Some(choices) = self.choices() {
+            choices.origins.extend(origins);
+        }
+    }
+
+    /// Call with the two columns that `USING` or `NATURAL` compares.
+    pub(super) fn note_joined(&mut self, pair: &[Expr]) {
+        self.note_references(pair);
+        if let Some(choices) = self.choices() {
+            let columns = ColumnSet::default().and_read_by(pair);
+            choices.reads.push(Read::Columns(columns.iter().collect()));
         }
     }
 

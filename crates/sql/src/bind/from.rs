@@ -207,6 +207,7 @@ impl Binder<'_> {
                 (Logical::System { relation: relation.clone(), columns: columns.clone() }, columns)
             }
         };
+        self.note_relation_columns(relation.oid, &ids);
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }
@@ -312,6 +313,7 @@ impl Binder<'_> {
         let ordinality = source.ordinality.then(|| self.new_column("ordinality"));
         item.columns
             .extend(ordinality.map(|id| ("ordinality".to_owned(), Expr::column(id, Type::Int8))));
+        self.note_function_columns(&calls, ordinality);
         if let ([only], None) = (&calls[..], ordinality) {
             item.is_scalar = only.fields.is_none();
             item.row_type = Some(only.call.ty.clone())
@@ -396,7 +398,7 @@ impl Binder<'_> {
                 take_column(&mut rest[0], &name, "left")?,
                 take_column(&mut rest[1], &name, "right")?,
             ];
-            self.note_references(&pair);
+            self.note_joined(&pair);
             on.push(self.operator("=", pair.clone())?);
             let (mut pair, ty, typmod) = self.unify("JOIN/USING", pair)?;
             let value = match [left_nullable, right_nullable] {

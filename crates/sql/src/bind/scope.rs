@@ -153,11 +153,8 @@ impl Binder<'_> {
         };
         let fields = ty.fields.iter().enumerate().map(|(at, field)| {
             let value = field_at(record, at, field);
-            match self.forbids_subqueries {
-                // An expression that is stored with the star must go on having just these fields.
-                Some(_) => self.note_named_field(&record.ty, &field.name),
-                None => self.note_field(&record.ty, &field.name, None),
-            }
+            // SQL that is stored with the star must go on having just these fields.
+            self.note_named_field(&record.ty, &field.name);
             self.count_nodes(value.size())?;
             Ok((field.name.clone(), value))
         });
@@ -288,6 +285,11 @@ impl Binder<'_> {
         let found = self.resolve_column(reference)?;
         self.note_references([&found]);
         self.note_column(reference, [&found]);
+        if let (Kind::Field(at), [record]) = (&found.kind, &found.args[..])
+            && let (Kind::Param(_), Type::Composite(row)) = (&record.kind, &record.ty)
+        {
+            self.note_named_field(&record.ty, &row.fields[*at].name);
+        }
         Ok(found)
     }
 

@@ -40,7 +40,8 @@ pub(crate) enum Kind {
     ClassLiteral,
     Function,
     Type,
-    /// Also a column in `USING`, and a star for `NATURAL`; those have an empty span.
+    /// Also a column in `USING`, a star for `NATURAL`, and `alias.*` for a join that has an alias;
+    /// those have an empty span.
     Column,
 }
 
@@ -78,8 +79,7 @@ pub(crate) fn tokens_of(sql: &str) -> Result<Vec<ScanToken>> {
 /// Every name in one query or expression, in the order of the text.
 pub(crate) fn find(sql: &str, mode: Mode) -> Result<Vec<Mention>> {
     let tokens = tokens_of(sql)?;
-    let mut walk =
-        Walk { sql, tokens, ctes: Vec::new(), list_items: BTreeSet::new(), found: Vec::new() };
+    let mut walk = Walk { sql, tokens, ..Walk::default() };
     for statement in parse_with(sql, mode)? {
         // The tree has some 250 kinds of node and no visitor, but it can describe itself.
         with_walk_stack(statement.node.encoded_len(), || {
@@ -172,6 +172,7 @@ impl StoredSql {
     }
 }
 
+#[derive(Default)]
 struct Walk<'a> {
     sql: &'a str,
     tokens: Vec<ScanToken>,
@@ -179,6 +180,8 @@ struct Walk<'a> {
     ctes: Vec<String>,
     /// The locations of the column references that [`Walk::note_list_item`] has met.
     list_items: BTreeSet<i64>,
+    /// The locations of the relations in joins whose aliases rename their columns.
+    renamed: BTreeSet<i64>,
     found: Vec<Mention>,
 }
 
@@ -198,6 +201,7 @@ impl Walk<'_> {
                 "RangeVar" => self.relation(value),
                 // The table of a write, which only a function's body has.
                 "relation" if value["relname"].is_string() => self.relation(value),
+                "JoinExpr" => self.join(value),
                 "ColumnRef" => self.column(value),
                 "ResTarget" => self.note_list_item(&value["val"]),
                 "RowExpr" => items(&value["args"]).for_each(|item| self.note_list_item(item)),
@@ -239,7 +243,8 @@ impl Walk<'_> {
             return;
         }
         let alias = node["alias"]["aliasname"].as_str().map(str::to_owned);
-        let renames_columns = !names(&node["alias"]["colnames"]).is_empty();
+        let renames_columns = !names(&node["alias"]["colnames"]).is_empty()
+            || node["location"].as_i64().is_some_and(|at| self.renamed.contains(&at));
         self.add(Kind::Relation { alias, renames_columns }, parts, node);
         // Without inheritance `ONLY` means nothing, and it could not precede a subquery.
         if node["inh"] == false
@@ -247,6 +252,23 @@ impl Walk<'_> {
             && self.sql[..mention.span.start].ends_with("ONLY ")
         {
             mention.span.start -= "ONLY ".len();
+        }
+    }
+
+    /// A join with an alias has the columns of both sides, as a subquery with a star has.
+    fn join(&mut self, join: &Json) {
+        let Some(alias) = join["alias"]["aliasname"].as_str() else { return };
+        let parts = vec![alias.to_owned(), "*".to_owned()];
+        self.found.push(Mention { kind: Kind::Column, parts, span: 0..0, is_whole_row: false });
+        if names(&join["alias"]["colnames"]).is_empty() {
+            return;
+        }
+        let mut joins = vec![join];
+        while let Some(join) = joins.pop() {
+            for side in [&join["larg"]["node"], &join["rarg"]["node"]] {
+                self.renamed.extend(side["RangeVar"]["location"].as_i64());
+                joins.extend(side.get("JoinExpr"));
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use crate::parse::{Mode, parse};
 use crate::statement::{compile_bound, compile_stored};
 use crate::{Context, Plan, Variable, Variables};
 
-struct Parameters<'a>(&'a Function);
+pub(super) struct Parameters<'a>(pub &'a Function);
 
 impl Variables for Parameters<'_> {
     fn find(&self, label: Option<&str>, name: &str) -> Option<Variable> {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use ledgerline_value::{Result, SqlError, state};
 
+use super::bound_body::Parameters;
 use super::dependency::Item;
 use super::syntax::required;
 use super::trigger::Versions;
 use crate::bind::{Binder, Read};
-use crate::catalog::{Catalog, Namer, Object, Oid, StoredSql};
+use crate::catalog::{Catalog, Function, Namer, Object, Oid, StoredSql};
 use crate::parse::{parse, parse_expression};
 use crate::session::is_refusal;
 use crate::statement::compile_bound;
@@ -51,9 +52,9 @@ impl Changes {
         changes
     }
 
-    fn touch(&self, stored: &StoredSql) -> bool {
-        let mut literals = stored.sql.split('\'').skip(1);
-        stored.uses.iter().any(|oid| self.objects.contains(oid))
+    fn touch(&self, sql: &str, uses: &[Oid]) -> bool {
+        let mut literals = sql.split('\'').skip(1);
+        uses.iter().any(|oid| self.objects.contains(oid))
             || literals.any(|text| self.names.iter().any(|name| text.contains(name)))
     }
 }
@@ -111,9 +112,9 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let binder = binder.for_stored_sql(&stored.uses);
     if let Item::Relation(_) = item {
         let plan = compile_bound(cx, binder, &required(&parse(&stored.sql)?.pop())?.node)?;
-        let mut reads = required(&plan.choices)?.reads.clone();
-        // A query numbers its columns afresh, and `view.rs` keeps them from changing places.
-        reads.retain(|read| !matches!(read, Read::Columns(_) | Read::WholeRow));
+        let mut reads = required(&plan.choices)?.traced_reads();
+        // `view.rs` keeps these as they were, by subqueries that read more of them.
+        reads.retain(|read| !matches!(read, Read::Column { .. }));
         let outputs = plan.columns.iter().flatten().map(|column| column.ty.oid()).collect();
         return Ok(Sense { reads, outputs });
     }
@@ -121,6 +122,29 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let node = parse_expression(&stored.sql)?;
     let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
     Ok(Sense { reads: required(&scalar.choices)?.reads.clone(), outputs: Vec::new() })
+}
+
+/// The same for a `RETURN …` or `BEGIN ATOMIC` body. Nothing rewrites one, so more must stay.
+#[derive(Default, PartialEq)]
+struct BodySense {
+    reads: Vec<Read>,
+    /// The names that each star stands for.
+    stars: Vec<Vec<String>>,
+}
+
+fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
+    let function = *required(&cx.catalog.function(oid))?;
+    let (parameters, uses) = (Parameters(function), &required(&function.bound)?.uses);
+    let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
+    let mut sense = BodySense::default();
+    for statement in parse(&function.body)? {
+        let binder = Binder::new(cx, &types, Some(&parameters)).describing().calling_anything();
+        let plan = compile_bound(cx, binder.for_stored_sql(uses), &statement.node)?;
+        let choices = required(&plan.choices)?;
+        sense.reads.extend(choices.traced_reads());
+        sense.stars.extend(choices.stars.values().cloned());
+    }
+    Ok(sense)
 }
 
 /// Whether the error speaks of the moment, as a cancel does, and not of the text.
@@ -144,31 +168,50 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
             // A view's own columns are no part of its query.
             let is_query = item == Item::Relation(oid);
             let is_on_changed = changes.objects.contains(&oid) && !is_query;
-            if !is_on_changed && !changes.touch(new) {
+            if !is_on_changed && !changes.touch(&new.sql, &new.uses) {
                 continue;
             }
             cx.breathe().await?;
-            let was = match cx.with_catalog(before.clone(), |cx| sense(cx, item, old)) {
-                Err(error) if is_passing(&error) => return Err(error),
-                // What is broken already must not keep DDL from mending it.
-                Err(_) => continue,
-                Ok(was) => was,
-            };
             // Only `SET DEFAULT` and a column's new type change an expression's text otherwise.
             let is_redefined = !changes.renames && !is_query && old.sql != new.sql;
-            let why = match sense(cx, item, new) {
-                Ok(is) if is == was || is_redefined => continue,
-                Ok(_) => "It would mean something else.".to_owned(),
-                Err(error) if is_passing(&error) => return Err(error),
-                Err(error) => format!("It would fail: {}.", error.message),
-            };
-            let what = item.describe(&Namer::qualifying(before));
-            return Err(SqlError::unsupported(format_args!("changing what {what} refers to"))
-                .with_detail(why)
-                .with_hint(
-                    "Drop that first, and create it again afterwards, in one transaction.",
-                ));
+            let was = cx.with_catalog(before.clone(), |cx| sense(cx, item, old));
+            compare(before, item, was, is_redefined, || sense(cx, item, new))?;
+        }
+        if let Object::Function(function) = object
+            && let Function { body, bound: Some(bound), .. } = &**function
+            && before.function(oid).is_some_and(|old| old.body == *body)
+            && (changes.objects.contains(&oid) || changes.touch(body, &bound.uses))
+        {
+            cx.breathe().await?;
+            let was = cx.with_catalog(before.clone(), |cx| body_sense(cx, oid));
+            compare(before, Item::Function(oid), was, false, || body_sense(cx, oid))?;
         }
     }
     Ok(())
+}
+
+/// Fails unless the item's text still binds, and means what it did or `is_redefined`.
+fn compare<T: PartialEq>(
+    before: &Arc<Catalog>,
+    item: Item,
+    was: Result<T>,
+    is_redefined: bool,
+    now: impl FnOnce() -> Result<T>,
+) -> Result<()> {
+    let was = match was {
+        Err(error) if is_passing(&error) => return Err(error),
+        // What is broken already must not keep DDL from mending it.
+        Err(_) => return Ok(()),
+        Ok(was) => was,
+    };
+    let why = match now() {
+        Ok(is) if is == was || is_redefined => return Ok(()),
+        Ok(_) => "It would mean something else.".to_owned(),
+        Err(error) if is_passing(&error) => return Err(error),
+        Err(error) => format!("It would fail: {}.", error.message),
+    };
+    let what = item.describe(&Namer::qualifying(before));
+    Err(SqlError::unsupported(format_args!("changing what {what} refers to"))
+        .with_detail(why)
+        .with_hint("Drop that first, and create it again afterwards, in one transaction."))
 }

@@ -264,10 +264,16 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
     })?;
     let all = mentions::find(&view.original, Mode::Statements)?;
     view.query.sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
-        let Kind::Relation { alias, .. } = &mention.kind else { return Ok(None) };
+        let Kind::Relation { alias, renames_columns } = &mention.kind else { return Ok(None) };
         let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
         let source = *required(&view.sources.iter().find(named))?;
         let now = *required(&to.catalog.relation(source.relation))?;
+        // A view that an earlier build stored does not depend on all the columns under a join's aliases.
+        let was = from.catalog.relation(source.relation).unwrap_or(now);
+        let has_gone = |(id, _): &(usize, _)| now.columns[*id].dropped && !was.columns[*id].dropped;
+        if *renames_columns && source.columns.iter().any(has_gone) {
+            return Err(view_rows::refusal(now));
+        }
         let known_as = alias.as_deref().unwrap_or(&source.name);
         let whole_rows = view_rows::whole_rows(&all, &view.sources, source, known_as);
         let noticed = now.live_columns().any(|(id, column)| {
