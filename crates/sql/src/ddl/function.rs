@@ -70,10 +70,7 @@ pub(super) async fn create(
     }
     cx.look_up(|cx| Ok(namesake(cx, &function).map(|old| old.oid)))?;
     match namesake(cx, &function) {
-        None => {
-            refuse_capture(cx, &function)?;
-            function.oid = cx.new_oids(1)?;
-        }
+        None => function.oid = cx.new_oids(1)?,
         Some(_) if !statement.replace => return Err(duplicate(&function)),
         Some(old) => {
             cx.require_owner(&*old)?;
@@ -86,18 +83,6 @@ pub(super) async fn create(
     // Saved first, since its body may call it.
     cx.save(function.clone()).await?;
     crate::routine::validate(cx, &function)
-}
-
-/// These two kinds of stored SQL choose among all overloads, so a new one could take their calls.
-fn refuse_capture(cx: &Context, new: &Function) -> Result<()> {
-    let bodies = cx.catalog.functions().flat_map(|it| &it.bound).map(|body| &body.uses);
-    let queries =
-        cx.catalog.relations().filter_map(|it| it.materialized()).map(|it| &it.view.query.uses);
-    let mut used = bodies.chain(queries).flatten().filter_map(|oid| cx.catalog.function(*oid));
-    refuse(
-        used.any(|it| (it.schema, &it.name) == (new.schema, &new.name)),
-        "overloading a function that a materialized view or an unquoted body calls",
-    )
 }
 
 /// The function in the catalog that has the same schema, name and input types.
