@@ -255,7 +255,7 @@ pub async fn validate_foreign_key(
     let (mut reader, snapshot) = (TableReader::new(cx, child)?, cx.txn.latest().sql()?);
     while reader.advance(cx).await? {
         let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
-        let (tree, bytes) = foreign_key::locate_parent(cx, [child, parent], key, &values, true)?;
+        let (tree, bytes) = foreign_key::locate_parent(parent, key, &values)?;
         if cx.txn.get(&snapshot, tree, &bytes).await.sql()?.is_none() {
             return Err(violation::no_parent(cx, [child, parent], key, &values));
         }

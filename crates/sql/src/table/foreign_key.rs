@@ -14,7 +14,7 @@ use ledgerline_engine::{
 };
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Cast, Coercion, Result, SqlError, Type, Value};
+use ledgerline_value::{Result, SqlError, Type, Value};
 use rustc_hash::FxHashMap;
 
 use super::{AfterQueue, violation};
@@ -117,20 +117,19 @@ pub async fn find_parent(
 ) -> Result<Option<Obligation>> {
     let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
     let waits = cx.exec.deferred.defers_key(key);
-    if !waits && lock_parent(cx, child, key, &values, true, Wait::No).await? {
+    if !waits && lock_parent(cx, key, &values, Wait::No).await? {
         return Ok(None);
     }
     let cause = Cause::ChildWritten;
     Ok(Some(Obligation { child: key.child, constraint: key.oid, values, cause }))
 }
 
-/// The tree and the key at which a parent with these values would be.
+/// The tree and the key at which a parent with these values would be. A key joins only types that are
+/// encoded alike, so nothing is cast, which would cut a long text down to a `name`.
 pub fn locate_parent(
-    cx: &Context,
-    [child, parent]: [&Relation; 2],
+    parent: &Relation,
     key: &ForeignKey,
     values: &[Value],
-    in_child_types: bool,
 ) -> Result<(TreeId, Vec<u8>)> {
     let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
     let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
@@ -138,13 +137,8 @@ pub fn locate_parent(
     for part in &index.keys {
         let at = key.parent_columns.iter().position(|&id| Some(id) == part.column());
         let at = at.ok_or_else(broken)?;
-        let (from, mut value) = (&child.columns[key.columns[at]].ty, values[at].clone());
-        if in_child_types && *from != part.ty && !(from.is_integer() && part.ty.is_integer()) {
-            let cast = Cast::find(from, &part.ty, Coercion::Assignment).ok_or_else(broken)?;
-            value = cast.apply(&cx.env, value)?;
-        }
         let order = Order { descending: part.descending, nulls_first: part.nulls_first };
-        key::encode(&mut bytes, &value, order);
+        key::encode(&mut bytes, &values[at], order);
     }
     Ok((index.tree, bytes))
 }
@@ -152,14 +146,12 @@ pub fn locate_parent(
 /// Only a parent that the transaction can see counts: one that is being inserted is not waited for.
 async fn lock_parent(
     cx: &mut Context,
-    child: &Relation,
     key: &ForeignKey,
     values: &[Value],
-    in_child_types: bool,
     wait: Wait,
 ) -> Result<bool> {
     let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
-    let (tree, bytes) = locate_parent(cx, [child, parent], key, values, in_child_types)?;
+    let (tree, bytes) = locate_parent(parent, key, values)?;
     let rows = parent.table().map_or(tree, |table| table.tree);
     let (snapshot, txn) = (cx.txn.statement().sql()?, &mut cx.txn);
     let locked = match txn.lock_row_of(Some(&snapshot), tree, &bytes, RowLock::KeyShare, wait).await
@@ -259,9 +251,7 @@ pub async fn meet(
         }
     }
 
-    if action != ReferentialAction::Restrict
-        && lock_parent(cx, &child, key, values, from_child, Wait::Block).await?
-    {
+    if action != ReferentialAction::Restrict && lock_parent(cx, key, values, Wait::Block).await? {
         return Ok(());
     }
     let sql = ("SELECT FROM", format!("WHERE {matching} LIMIT 1 FOR KEY SHARE"));

@@ -224,9 +224,7 @@ impl Checker {
             let parent = cx.catalog.relation(key.parent);
             let parent = parent.ok_or_else(|| SqlError::internal("a foreign key has no parent"))?;
             let place = foreign_key::reference(cx, child, key, row).and_then(|values| {
-                let locate = |values: Vec<Value>| {
-                    foreign_key::locate_parent(cx, [child, parent], key, &values, true)
-                };
+                let locate = |values: Vec<Value>| foreign_key::locate_parent(parent, key, &values);
                 values.map(locate).transpose()
             });
             match place {
