@@ -39,6 +39,7 @@ use scope::{Item, Level};
 pub use select::Query;
 pub use spelling::{spell, spell_stored};
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
+pub use write::lacks_arbiter;
 
 use crate::catalog::{ColumnId, FIRST_USER_OID, Oid, Privileges, Relation, SearchPath};
 use crate::expr::{ColId, ColumnSet, Expr};

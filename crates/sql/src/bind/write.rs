@@ -22,6 +22,15 @@ use crate::logical::{
 use crate::plan::implies;
 use crate::table::{Target, affected_generated};
 
+const NO_ARBITER: &str =
+    "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+
+/// Whether an upsert found no index. PostgreSQL looks for one only when the statement is to run, so a
+/// function may be made before the index.
+pub fn lacks_arbiter(error: &SqlError) -> bool {
+    error.message == NO_ARBITER
+}
+
 /// `None` without `RETURNING`.
 type Returned = Option<Vec<(String, Expr)>>;
 
@@ -512,10 +521,7 @@ impl Binder<'_> {
         let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
         // A dump makes a routine before the indexes that its body will find when it runs.
         if arbiters.is_empty() && self.found.references.is_none() {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            );
+            bail!(INVALID_COLUMN_REFERENCE, "{NO_ARBITER}");
         }
         Ok(arbiters)
     }

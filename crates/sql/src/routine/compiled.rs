@@ -203,6 +203,7 @@ impl Routine {
             | Op::Run { query: Query::Static(fragment), .. } = &step.op
                 && let Err(error) = fragment.variant(cx, namespace, &mut frame)
                 && error.state != state::INSUFFICIENT_PRIVILEGE
+                && !crate::bind::lacks_arbiter(&error)
             {
                 return Err(in_body(error, self.title.clone()));
             }
