@@ -40,6 +40,7 @@ mod target;
 pub(crate) mod temporary;
 mod trigger;
 mod view;
+mod view_groups;
 mod view_rows;
 
 use futures::future::BoxFuture;

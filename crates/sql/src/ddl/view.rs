@@ -11,7 +11,7 @@ use super::pin::{alias_namesakes, confirm_same, pin};
 use super::stored;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
-use super::view_rows;
+use super::{view_groups, view_rows};
 use crate::Context;
 use crate::bind::{Binder, References};
 use crate::catalog::mentions::{self, Kind, Mention};
@@ -88,6 +88,11 @@ pub(super) fn define(
     let choices = required(&plan.choices)?;
     if !required(&plan.references)?.row_types().is_empty()
         && let Some(expanded) = view_rows::without_stars(query, choices)
+    {
+        return define(cx, &expanded, aliases);
+    }
+    if plan.uses.iter().any(|oid| cx.catalog.index(*oid).is_some())
+        && let Some(expanded) = view_groups::without_stars(query, choices)
     {
         return define(cx, &expanded, aliases);
     }
@@ -191,7 +196,8 @@ fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
         return deparse(&renamed);
     }
     let names: Vec<_> = columns.iter().map(|column| quote_ident(&column.name)).collect();
-    Ok(format!("SELECT * FROM ({}) AS view({})", deparse(query)?, names.join(", ")))
+    let names = names.join(", ");
+    Ok(format!("SELECT {names} FROM ({}) AS view({names})", deparse(query)?))
 }
 
 /// Call after changing the name of one of a view's own columns.
@@ -237,24 +243,29 @@ fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<
 /// Whether any column reference could reach a column of this name in `source`. It goes by
 /// spelling alone, and so errs towards yes.
 pub(super) fn may_read(mentions: &[Mention], source: &Mention, column: &str) -> bool {
-    let Kind::Relation { alias, renames_columns } = &source.kind else { return false };
-    let alias = alias.as_deref().unwrap_or(source.name());
-    let is_other_table = |qualifier: &str| {
-        mentions.iter().any(|other| match &other.kind {
-            Kind::Relation { alias, .. } => alias.as_deref().unwrap_or(other.name()) == qualifier,
-            _ => false,
-        })
-    };
+    let Kind::Relation { renames_columns, .. } = &source.kind else { return false };
     *renames_columns
         || mentions.iter().filter(|mention| mention.kind == Kind::Column).any(|mention| {
-            let (qualifier, name) = (mention.qualifier(), mention.name());
-            let reaches = qualifier == alias || !is_other_table(qualifier);
-            reaches && !mention.is_whole_row && (name == column || name == "*")
+            let name = mention.name();
+            !mention.is_whole_row
+                && (name == column || name == "*")
+                && may_reach(mentions, source, mention)
         })
 }
 
+/// False if the reference is qualified by the name of another relation than `source`.
+pub(super) fn may_reach(mentions: &[Mention], source: &Mention, reference: &Mention) -> bool {
+    let is_named = |relation: &Mention| match &relation.kind {
+        Kind::Relation { alias, .. } => {
+            alias.as_deref().unwrap_or(relation.name()) == reference.qualifier()
+        }
+        _ => false,
+    };
+    is_named(source) || !mentions.iter().any(is_named)
+}
+
 /// Derives the view's query again. A source that is no longer as the view first saw it is
-/// replaced by a subquery that has its old name and its old columns.
+/// replaced by a subquery that has its old name and its old columns, or is given those as aliases.
 pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Result<()> {
     view.original = mentions::rewrite(&view.original, Mode::Statements, |mention| {
         if matches!(mention.kind, Kind::Relation { .. }) {
@@ -263,7 +274,8 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         Ok(mentions::translate(mention, &view.query.uses, from, to)?.map(|(_, name)| name))
     })?;
     let all = mentions::find(&view.original, Mode::Statements)?;
-    view.query.sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
+    let mut aliased = Vec::new();
+    let sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
         let Kind::Relation { alias, renames_columns } = &mention.kind else { return Ok(None) };
         let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
         let source = *required(&view.sources.iter().find(named))?;
@@ -290,7 +302,9 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
             }
         });
         let mut text = to.relation(now);
-        if noticed {
+        if noticed && view_groups::needs_aliases(view, now, &all, mention) {
+            aliased.push((source, known_as.to_owned()));
+        } else if noticed {
             let kept = source.columns.iter().filter(|(id, _)| !now.columns[*id].dropped);
             let outputs = kept.map(|(id, old)| match &now.columns[*id].name {
                 new if new == old => quote_ident(old),
@@ -316,5 +330,6 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         }
         Ok(Some(text))
     })?;
+    view.query.sql = view_groups::alias_columns(sql, &aliased, &to.catalog)?;
     Ok(())
 }

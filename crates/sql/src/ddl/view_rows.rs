@@ -4,15 +4,13 @@
 //! a subquery. A row type has no name in the text to replace. So a change that would give such a
 //! view another meaning is refused.
 
-use std::collections::BTreeSet;
-
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Node, ResTarget};
+use pg_query::protobuf::Node;
 
 use super::dependency::Item;
-use super::pin;
 use super::view::may_read;
+use super::view_groups::expand_outputs;
 use crate::bind::{Choices, References};
 use crate::catalog::mentions::{self, Kind, Mention, with_walk_stack};
 use crate::catalog::{Catalog, Oid, Relation, View, ViewSource};
@@ -126,31 +124,6 @@ pub(super) fn without_stars(query: &NodeEnum, choices: &Choices) -> Option<NodeE
     let [Node { node: Some(NodeEnum::RangeFunction(_)) }] = &select.from_clause[..] else {
         return None;
     };
-    let star = |target: &Node| {
-        let NodeEnum::ResTarget(target) = target.node.as_ref()? else { return None };
-        let NodeEnum::ColumnRef(reference) = target.val.as_ref()?.node.as_ref()? else {
-            return None;
-        };
-        let names = choices.stars.get(&reference.location)?;
-        let are_distinct = names.iter().collect::<BTreeSet<_>>().len() == names.len();
-        let is_star = matches!(reference.fields.last()?.node, Some(NodeEnum::AStar(_)));
-        (are_distinct && is_star).then(|| (reference.clone(), names))
-    };
-    select.target_list.iter().find_map(star)?;
     let mut expanded = with_walk_stack(query.encoded_len(), || select.clone());
-    for target in std::mem::take(&mut expanded.target_list) {
-        let Some((reference, names)) = star(&target) else {
-            expanded.target_list.push(target);
-            continue;
-        };
-        for name in names {
-            let mut column = reference.clone();
-            column.fields.pop();
-            column.fields.push(pin::name(name));
-            let val = Some(Box::new(Node { node: Some(NodeEnum::ColumnRef(column)) }));
-            let target = ResTarget { val, ..Default::default() };
-            expanded.target_list.push(Node { node: Some(NodeEnum::ResTarget(Box::new(target))) });
-        }
-    }
-    Some(NodeEnum::SelectStmt(expanded))
+    expand_outputs(&mut expanded, choices).then_some(NodeEnum::SelectStmt(expanded))
 }
