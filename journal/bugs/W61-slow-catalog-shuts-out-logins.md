@@ -14,9 +14,7 @@ One task reads the catalog on behalf of all logins, and is never dropped (`serve
 cannot wait for it still gets 57P03, which sends libpq to its next host, but a later one finds the catalog in memory.
 
 ## Cost
-Each login waits for one more task. While DDL commits more often than such a node can read the catalog, each login
-still needs a newer one than it has, and is refused. That ends with the DDL. This remainder is open as W64: its cure is to
-read only the objects that a commit changed, which needs a list of those in the stored catalog.
+Each login waits for one more task. That any DDL made a node read the whole catalog again was mended later, as W64.
 
 ## Test
 `a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_out`, in

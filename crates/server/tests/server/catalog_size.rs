@@ -109,15 +109,46 @@ async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_
     until(async || connect(&replica.dsn()).await.is_ok()).await;
 }
 
-/// Known bug W64: after any DDL a node reads the whole catalog again, and a login must wait for that.
 #[tokio::test]
-#[should_panic(expected = "the login was kept out")]
 async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
     let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
+    let reads = || replica.engine.stats().cache_misses;
+    let whole = reads();
     admin.batch_execute("CREATE TABLE small ()").await.unwrap();
-    if let refused @ Err(_) = connect(&replica.dsn()).await {
-        // It is 57P03, unless a busy machine lets the whole login time out first.
-        panic!("the login was kept out: {}", code(refused));
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
+    // A busy machine can make any login late, so what counts is how much it had to wait for.
+    assert!(reads() - whole < whole / 10, "{} pages were read, of {whole}", reads() - whole);
+}
+
+#[tokio::test]
+async fn a_node_that_has_missed_any_amount_of_ddl_finds_all_of_it() {
+    let node = Node::writer();
+    let replica = node.replica();
+    let (admin, reader) = (node.client().await, replica.client().await);
+    let tables = async |client: &Client| -> String {
+        let list = "SELECT string_agg(relname || relnatts, ' ' ORDER BY relname) FROM pg_class
+            WHERE relnamespace = 'public'::regnamespace";
+        client.query_one(list, &[]).await.unwrap().get(0)
+    };
+    admin.batch_execute("CREATE TABLE t0 ()").await.unwrap();
+    let mut last = 0;
+    // The header lists 64 commits, or 256 objects.
+    for (commits, each) in [(1, 1), (3, 2), (64, 1), (65, 1), (1, 300), (3, 100), (1, 1)] {
+        for _ in 0..commits {
+            let mut sql = format!("BEGIN; ALTER TABLE t{last} ADD a int;");
+            if last % 3 == 0 {
+                sql += &format!("DROP TABLE t{last};");
+            }
+            for _ in 0..each {
+                last += 1;
+                sql += &format!("CREATE TABLE t{last} ();");
+            }
+            sql += &format!("SAVEPOINT s; DROP TABLE t{last}; ROLLBACK TO s; COMMIT");
+            admin.batch_execute(&sql).await.unwrap();
+        }
+        // A new node has read the whole catalog.
+        let expected = tables(&node.replica().client().await).await;
+        assert_eq!([tables(&reader).await, tables(&admin).await], [&*expected; 2]);
     }
 }

@@ -9,7 +9,7 @@ use ledgerline_value::Result;
 use super::encoding::plain_bytes;
 use super::load::{differences, needs_linking};
 use super::size::Growth;
-use super::store::{HEADER_KEY, Header, Origin};
+use super::store::{HEADER_KEY, Header, Origin, decode_header};
 use super::{Catalog, CatalogCache, Claim, Index, Object, Oid, Position};
 use crate::EngineResult;
 
@@ -144,16 +144,21 @@ impl CatalogCache {
         catalog: &Catalog,
         first_draw: Option<Position>,
     ) -> Result<()> {
-        txn.lock_row(TreeId::CATALOG, HEADER_KEY, RowLock::NoKeyUpdate, Wait::Block).await.sql()?;
+        let locked = txn.lock_row(TreeId::CATALOG, HEADER_KEY, RowLock::NoKeyUpdate, Wait::Block);
+        let previous = decode_header(locked.await.sql()?.as_deref())?;
         // New versions then come no faster than they can be read, so no queue of readers builds up.
         let newest = self.newest(txn).await?;
         if let Some(changes) = &catalog.changes {
             changes.growth.check(&newest)?;
         }
-        let header = {
+        let next = {
             let oids = self.oids.lock();
             first_draw.map_or(Ok(()), |first| oids.confirm_recent(first))?;
-            Header::new(oids.position())
+            oids.position()
+        };
+        let header = match &catalog.changes {
+            Some(it) => previous.followed_by(next, it.objects.iter().copied().collect()),
+            None => Header::new(next),
         };
         txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()
     }

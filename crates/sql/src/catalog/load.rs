@@ -1,6 +1,8 @@
-//! Reading a committed catalog. Only the objects that differ from one already in memory are decoded.
+//! Reading a committed catalog. Only the objects that differ from one already in memory are decoded,
+//! and if that one is recent, no others are read.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -22,7 +24,10 @@ pub(super) async fn load(
     header: Header,
     known: &Catalog,
 ) -> Result<Catalog> {
-    let stored = read_stored(txn, snapshot, &known.stored).await?;
+    let stored = match header.changed_since(known.header.generation) {
+        Some(changed) => read_changed(txn, snapshot, &known.stored, changed).await?,
+        None => read_stored(txn, snapshot, &known.stored).await?,
+    };
     let changed = differences(&known.stored, &stored);
     let mut catalog = known.clone();
     // A name may have passed from one object to another, so all go before any comes back.
@@ -43,6 +48,23 @@ pub(super) async fn load(
     (catalog.header, catalog.stored) = (header, Arc::new(stored));
     catalog.outdate_plans(known, &changed);
     Ok(catalog)
+}
+
+/// Takes all but the `changed` objects from `known`.
+async fn read_changed(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    known: &Stored,
+    changed: BTreeSet<Oid>,
+) -> Result<Stored> {
+    let mut stored: Stored =
+        known.iter().filter(|(oid, _)| !changed.contains(oid)).cloned().collect();
+    for oid in changed {
+        let bytes = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+        stored.extend(bytes.map(|bytes| (oid, Arc::from(&*bytes))));
+    }
+    stored.sort_by_key(|(oid, _)| *oid);
+    Ok(stored)
 }
 
 /// Shares the bytes of `known` wherever they are the same.

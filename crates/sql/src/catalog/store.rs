@@ -1,5 +1,6 @@
 //! The catalog in the volume: one key for each object, and a header that each commit of DDL rewrites.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
@@ -17,8 +18,11 @@ use crate::EngineResult;
 
 /// Sorts before every object, whose key is its oid.
 pub(super) const HEADER_KEY: &[u8] = &[0];
+/// These keep the header, which every commit of DDL writes, to a kilobyte or two.
+const MAX_RECENT_STEPS: usize = 64;
+const MAX_RECENT_OBJECTS: usize = 256;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Header {
     /// Drawn at random for each change, so that a rolled-back version is never mistaken for the
@@ -28,21 +32,56 @@ pub(super) struct Header {
     /// How often the counter of oids has gone round.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     oid_laps: u32,
+    /// The last commits of DDL, the newest first, with none missing between them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recent: Vec<Step>,
+}
+
+/// What one commit did to the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Step {
+    /// The generation that it replaced.
+    from: u64,
+    /// The objects that it saved or erased.
+    objects: Vec<Oid>,
 }
 
 impl Header {
     pub(super) fn new(next: Position) -> Header {
-        Header { generation: rand::random(), next_oid: next.oid(), oid_laps: next.laps() }
+        Header {
+            generation: rand::random(),
+            next_oid: next.oid(),
+            oid_laps: next.laps(),
+            recent: Vec::new(),
+        }
+    }
+
+    /// The header that replaces this one when a change to these objects commits.
+    pub(super) fn followed_by(self, next: Position, objects: Vec<Oid>) -> Header {
+        let mut listed = 0;
+        let steps = [Step { from: self.generation, objects }].into_iter().chain(self.recent);
+        let recent = steps.take(MAX_RECENT_STEPS).take_while(|step| {
+            listed += step.objects.len();
+            listed <= MAX_RECENT_OBJECTS
+        });
+        Header { recent: recent.collect(), ..Header::new(next) }
+    }
+
+    /// The objects that may differ from those of an earlier generation, if that is a recent one.
+    pub(super) fn changed_since(&self, generation: u64) -> Option<BTreeSet<Oid>> {
+        let last = self.recent.iter().position(|step| step.from == generation)?;
+        Some(self.recent[..=last].iter().flat_map(|step| &step.objects).copied().collect())
     }
 
     /// That of the counter of oids.
-    pub(super) fn position(self) -> Position {
+    pub(super) fn position(&self) -> Position {
         Position::new(self.oid_laps, self.next_oid)
     }
 
     /// The version comes first and by itself, so that any build can tell which one it has met.
-    pub(super) fn to_bytes(self) -> Vec<u8> {
-        [vec![CATALOG_VERSION], encode(&self)].concat()
+    pub(super) fn to_bytes(&self) -> Vec<u8> {
+        [vec![CATALOG_VERSION], encode(self)].concat()
     }
 }
 
@@ -258,7 +297,11 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
 }
 
 pub(super) async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
-    let Some(bytes) = txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()? else {
+    decode_header(txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.as_deref())
+}
+
+pub(super) fn decode_header(stored: Option<&[u8]>) -> Result<Header> {
+    let Some(bytes) = stored else {
         bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
     };
     let (&format, header) = bytes.split_first().unwrap_or((&0, &[]));
