@@ -185,6 +185,17 @@ impl Engine {
         }
     }
 
+    /// Call before a writer stops with no hand-over, so that its counters skip nothing.
+    pub async fn return_unused_steps(&self) {
+        let writer = match &self.views.current().state {
+            State::Writer(writer) => writer.clone(),
+            _ => return,
+        };
+        if let Some(commit) = writer.return_unused_steps() {
+            _ = writer.wait_for_durable(commit).await;
+        }
+    }
+
     /// Cheaper than [`Self::role`].
     #[inline]
     pub fn is_writer(&self) -> bool {

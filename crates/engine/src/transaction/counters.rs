@@ -3,12 +3,14 @@
 //! The writer logs a value some steps ahead, and hands out the steps up to it from memory. Whoever
 //! gets one depends on that commit (R2), so no value that a client saw is given out again.
 
+use std::sync::Arc;
+
 use ledgerline_log::Malformed;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use crate::commit::{Commit, Handle, RowKey, Writes};
+use crate::commit::{Commit, RowKey, Writer, Writes};
 use crate::tree::Hint;
 use crate::{Padded, Result, TreeId};
 
@@ -38,11 +40,36 @@ struct Sequence {
     commit: u64,
     /// A later commit, and the number of steps that it covers beyond those.
     further: Option<(u64, u32)>,
+    /// Whether some transaction has dropped it. Logging its position could then bring it back.
+    may_be_dropped: bool,
 }
 
 impl Sequences {
     fn shard(&self, id: u64) -> &Mutex<FxHashMap<u64, Sequence>> {
         &self.0[id as usize % SHARDS]
+    }
+}
+
+impl Writer {
+    /// Logs the counters' exact positions, so that the next term skips nothing. Gives the last commit
+    /// that this took.
+    ///
+    /// No step is covered from then on, so whoever takes another logs ahead again, in a later commit.
+    pub(crate) fn return_unused_steps(self: &Arc<Self>) -> Option<u64> {
+        let mut last = None;
+        for shard in &self.sequences.0 {
+            let (mut shard, mut writes) = (shard.lock(), Vec::new());
+            for (id, sequence) in shard.iter_mut().filter(|(_, it)| !it.may_be_dropped) {
+                let is_ahead = sequence.covered > 0 || sequence.further.is_some();
+                writes.extend(sequence.current.filter(|_| is_ahead).map(|at| (*id, at)));
+                (sequence.covered, sequence.stride, sequence.further) = (0, 0, None);
+            }
+            if !writes.is_empty() {
+                writes.sort_unstable_by_key(|(id, _)| *id);
+                last = log(self, &writes).ok().or(last);
+            }
+        }
+        last
     }
 }
 
@@ -73,7 +100,7 @@ impl Transaction {
                 let stride = (sequence.stride * 2).clamp(STEPS_AHEAD[0], STEPS_AHEAD[1]);
                 let steps = 1..sequence.covered + stride;
                 let ahead = steps.fold(next, |at, _| step(Some(at)).unwrap_or(at));
-                sequence.further = Some((log(&handle, id, ahead)?, stride));
+                sequence.further = Some((log(&handle.writer, &[(id, ahead)])?, stride));
                 sequence.stride = stride;
             }
             if let Some(further) = sequence.further.take_if(|_| sequence.covered == 0) {
@@ -91,7 +118,7 @@ impl Transaction {
         let handle = self.writer()?.clone();
         handle.admit().await?;
         let mut shard = handle.sequences.shard(id).lock();
-        let commit = log(&handle, id, to)?;
+        let commit = log(&handle.writer, &[(id, to)])?;
         shard.insert(id, Sequence { current: Some(to), commit, ..Sequence::default() });
         self.seen.add_commit(commit);
         Ok(())
@@ -110,6 +137,9 @@ impl Transaction {
 
     /// Takes effect at commit. The id must not be used again.
     pub async fn drop_counter(&mut self, id: u64) -> Result<()> {
+        if let Some(sequence) = self.writer()?.sequences.shard(id).lock().get_mut(&id) {
+            sequence.may_be_dropped = true;
+        }
         self.write_unlocked(TreeId::COUNTERS, &id.to_be_bytes(), None).await
     }
 
@@ -126,9 +156,15 @@ impl Transaction {
     }
 }
 
-fn log(handle: &Handle, id: u64, counter: Counter) -> Result<u64> {
-    let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
+fn log(writer: &Arc<Writer>, counters: &[(u64, Counter)]) -> Result<u64> {
     let mut writes = Writes::default();
-    writes.push(RowKey::new(TreeId::COUNTERS, &id.to_be_bytes()), Some(&value), Hint::default());
-    handle.writer.order(Commit::new(writes), || Ok(()))
+    for (id, counter) in counters {
+        let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
+        writes.push(
+            RowKey::new(TreeId::COUNTERS, &id.to_be_bytes()),
+            Some(&value),
+            Hint::default(),
+        );
+    }
+    writer.order(Commit::new(writes), || Ok(()))
 }

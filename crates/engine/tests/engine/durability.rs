@@ -179,6 +179,46 @@ async fn a_counter_never_repeats_a_value_after_a_failover() {
 }
 
 #[tokio::test]
+async fn a_counter_skips_nothing_after_an_orderly_end_of_the_term() {
+    let volume = MemoryVolume::new();
+    let mut last = 0;
+    for (term, steps) in [1, 31, 32, 33, 993, 5000, 1, 1].into_iter().enumerate() {
+        let writer = volume.writer();
+        let mut transaction = begin(&writer);
+        for _ in 0..steps {
+            last += 1;
+            let next = transaction.next_counter(9, |at| Some(at.map_or(1, |at| at.last + 1))).await;
+            assert_eq!(next, Ok(Some(last)));
+        }
+        transaction.rollback().wait().await.unwrap();
+        match term % 2 {
+            0 => writer.drain().await,
+            _ => writer.return_unused_steps().await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_step_that_follows_the_return_of_unused_ones_is_not_given_again() {
+    let volume = MemoryVolume::new();
+    let mut last = 0;
+    for steps in [1, 32, 5000, 1] {
+        let writer = volume.writer();
+        let mut transaction = begin(&writer);
+        for step in 0..=steps {
+            if step == steps {
+                writer.return_unused_steps().await;
+            }
+            let next = transaction.next_counter(9, |at| Some(at.map_or(1, |at| at.last + 1))).await;
+            let next = next.unwrap().unwrap();
+            assert!(next > last);
+            last = next;
+        }
+        transaction.rollback().wait().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn the_catalog_version_moves_with_the_catalog_and_nothing_else() {
     let volume = MemoryVolume::new();
     let nodes = [volume.writer(), volume.replica()];

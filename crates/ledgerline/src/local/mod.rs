@@ -204,9 +204,15 @@ pub async fn down_except(dir: &Path, spared: &[Process]) -> anyhow::Result<()> {
     // This explains a folder that holds no cluster better than the lock would.
     Cluster::read_local(dir)?;
     let _locked = lock(dir)?;
+    let cluster = Cluster::read_local(dir)?;
+    let databases = cluster.with_role(Role::Db).filter_map(|node| Process::find(dir, &node.name));
+    let databases: Vec<_> = databases.collect();
     let processes = processes(dir)?.into_iter().filter(|process| !spared.contains(process));
+    // The writer goes first, while storage can still take the positions of its sequences.
+    let (first, rest) = processes.partition(|process| databases.contains(process));
     // SIGINT rather than SIGTERM, as there is nobody to hand over to.
-    stop(processes.collect(), Signal::INT).await
+    let stopped = stop(first, Signal::INT).await;
+    stop(rest, Signal::INT).await.and(stopped)
 }
 
 /// Returns once the node answers, or has at least stayed alive for a while: it may be waiting for

@@ -30,6 +30,7 @@ use crate::{console, metadata};
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
 /// A successor that takes longer has gained nothing from being spared the lease.
 const RELEASE_LIMIT: Duration = Duration::from_millis(500);
+const RETURN_LIMIT: Duration = Duration::from_secs(1);
 const RETIRE_POLL: Duration = Duration::from_millis(5);
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// While logins are refused, so that they are let in again promptly.
@@ -174,6 +175,11 @@ impl Db {
             timeout(RELEASE_LIMIT, followed).await.ok();
         }
         timeout(RETIRE_STEP_LIMIT, self.server.shutdown()).await.ok();
+    }
+
+    /// Spares the sequences a gap, if this is still the writer and storage answers promptly.
+    pub async fn return_unused_values(&self) {
+        timeout(RETURN_LIMIT, self.engine.return_unused_steps()).await.ok();
     }
 
     fn export(self: &Arc<Self>, metrics: &Metrics) {

@@ -93,9 +93,15 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         graceful = signals.next() => graceful,
     };
     // Storage and metadata have nothing to finish: all that they acknowledged is on disk.
-    if let Some(db) = controls.db.get().filter(|_| graceful) {
+    if let Some(db) = controls.db.get() {
+        let finish = async {
+            if graceful {
+                db.retire().await;
+            }
+            db.return_unused_values().await;
+        };
         tokio::select! {
-            () = db.retire() => {}
+            () = finish => {}
             _ = signals.next() => {}
         }
     }

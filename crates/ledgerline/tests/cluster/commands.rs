@@ -23,6 +23,23 @@ async fn commands_finish_although_nobody_reads_their_output() {
 }
 
 #[tokio::test]
+async fn a_sequence_goes_on_from_where_it_was_after_down_and_up() {
+    let cluster = Cluster::up(SMALL).await;
+    let ask = async |sql: &str| query(&cluster.writer().await, sql).await.unwrap();
+    ask("CREATE SEQUENCE s").await;
+    // The writer does not wait long for storage as it stops, so a busy machine can leave a gap.
+    for _ in 0..5 {
+        let expected = ask("SELECT nextval('s') + 1").await;
+        cluster.run("down").await;
+        cluster.run("up --detach").await;
+        if ask("SELECT nextval('s')").await == expected {
+            return;
+        }
+    }
+    panic!("every stop left a gap");
+}
+
+#[tokio::test]
 async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
     let site = Site::reserve().await;
     let status = format!("status --etcd http://127.0.0.1:{} --insecure", site.spare_port(0));
