@@ -361,6 +361,13 @@ async fn copy_constraints(
     let includes = |part: u32| what & part != 0;
     let ids: Vec<ColumnId> =
         model.columns.iter().map(|column| table.column_id(&column.name).unwrap_or(0)).collect();
+    let checks = model.table().into_iter().flat_map(|it| &it.checks).map(|it| &it.expression);
+    let keys = model.indexes().flat_map(|index| index.expressions());
+    let checks = checks.filter(|_| includes(including::CONSTRAINTS));
+    for copied in checks.chain(keys.filter(|_| includes(including::INDEXES))) {
+        let takes_whole_row = stored::takes_whole_row(cx, model, copied)?;
+        refuse(takes_whole_row, "copying a check or an index on the whole row")?;
+    }
     let mut model = model.clone();
     for expression in model.expressions_mut() {
         expression.columns.iter_mut().for_each(|id| *id = ids[*id]);
