@@ -22,4 +22,4 @@ Such DDL is refused with `0A000`, where PostgreSQL follows it. DDL that leaves t
 may be affected twice.
 
 ## Test
-Five schedules in `crates/server/tests/schedules/stored_sql_under_ddl.txt`, whose names begin with "a bound body keeps" and "a view keeps".
+Six schedules in `crates/server/tests/schedules/stored_sql_under_ddl.txt`, whose names begin with "a bound body keeps" and "a view keeps".

@@ -80,6 +80,8 @@ pub enum Read {
         column: ColumnId,
         ty: Oid,
     },
+    /// The names in the whole row of a join or a subquery.
+    Names(Vec<String>),
     /// What a literal names.
     Object(Oid),
 }
@@ -186,6 +188,11 @@ impl Binder<'_> {
             it.is_whole_row() || matches!(it.kind, Kind::Case) && it.args[1].is_whole_row()
         };
         let is_whole_row = matches!(found[..], [row] if is_row(row));
+        if let [Expr { ty: Type::Composite(row), .. }] = found[..]
+            && row.oid == Type::Record.oid()
+        {
+            choices.reads.push(Read::Names(row.fields.iter().map(|it| it.name.clone()).collect()));
+        }
         let columns: Vec<_> = ColumnSet::default().and_read_by(found).iter().collect();
         choices.meanings.push(Meaning::Columns(columns.clone()));
         choices.reads.push(if is_whole_row { Read::WholeRow } else { Read::Columns(columns) });
