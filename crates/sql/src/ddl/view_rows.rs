@@ -4,9 +4,10 @@
 //! a subquery. A row type has no name in the text to replace. So a change that would give such a
 //! view another meaning is refused.
 
+use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
-use pg_query::protobuf::Node;
+use pg_query::protobuf::{Node, ScanToken};
 
 use super::dependency::Item;
 use super::view::may_read;
@@ -60,11 +61,27 @@ pub(super) fn confirm_dependent(
     doomed: &[Item],
 ) -> Result<()> {
     let Some(view) = catalog.relation(view).and_then(|it| it.definition()) else { return Ok(()) };
-    let Some(source) = view.sources.iter().find(|it| it.relation == table) else { return Ok(()) };
-    let mentions = mentions::find(&view.original, Mode::Statements)?;
+    let mut sources = view.sources.iter().chain(&view.row_sources);
+    let Some(source) = sources.find(|it| it.relation == table) else { return Ok(()) };
+    let mut mentions = mentions::find(&view.original, Mode::Statements)?;
+    // The star that a join's alias implies names no column.
+    let is_join_alias = |it: &mut Mention| it.span.is_empty() && it.parts.len() == 2;
+    let mut depends_on_all = mentions.extract_if(.., is_join_alias).count() > 0;
     let doomed_columns =
         || source.columns.iter().filter(|(id, _)| doomed.contains(&Item::Column(table, *id)));
-    let mut depends_on_all = false;
+    if view.row_sources.iter().any(|it| it.relation == table) {
+        // A field may be taken anywhere in the text, and not only by a column reference.
+        let tokens = mentions::tokens_of(&view.original)?;
+        let word = |it: &ScanToken| &view.original[it.start as usize..it.end as usize];
+        let is_doomed = |word: &str| doomed_columns().any(|(_, name)| quote_ident(name) == word);
+        if tokens.iter().map(word).any(is_doomed)
+            || view.original.contains(".*")
+            || mentions.iter().any(|it| it.name() == "*")
+        {
+            return Ok(());
+        }
+        depends_on_all = true;
+    }
     for mention in &mentions {
         let Kind::Relation { alias, renames_columns } = &mention.kind else { continue };
         if mention.qualifier() != source.schema || mention.name() != source.name {
