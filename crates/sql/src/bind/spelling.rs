@@ -16,8 +16,8 @@ use crate::stack::with_stack;
 
 /// Syntax that binding turns into plain calls, or drops.
 #[rustfmt::skip]
-const LOST: [Token; 22] = [
-    Token::At, Token::Collate, Token::CurrentCatalog, Token::CurrentDate, Token::CurrentRole,
+const LOST: [Token; 21] = [
+    Token::Collate, Token::CurrentCatalog, Token::CurrentDate, Token::CurrentRole,
     Token::CurrentSchema, Token::CurrentTimestamp, Token::CurrentUser, Token::EqualsGreater,
     Token::Extract, Token::Localtime, Token::Localtimestamp, Token::Nullif, Token::Overlaps,
     Token::Overlay, Token::Position, Token::SessionUser, Token::Substring, Token::Trim,
@@ -89,7 +89,10 @@ fn is_clear(parent: &Expr, at: usize) -> bool {
 
 impl Speller<'_> {
     fn bind_and_write(&self, binder: Binder<'_>, sql: &str) -> Option<String> {
-        if pg_query::scan_tokens(sql).ok()?.iter().any(|token| LOST.contains(&token.token())) {
+        let tokens: Vec<_> = pg_query::scan_tokens(sql).ok()?.iter().map(|it| it.token()).collect();
+        // By itself, `at` is a name.
+        let is_zone = |pair: &[Token]| matches!(pair, [Token::At, Token::Time | Token::Local]);
+        if tokens.iter().any(|token| LOST.contains(token)) || tokens.windows(2).any(is_zone) {
             return None;
         }
         let mut binder = Binder { keeps_casts: true, ..binder.storing() };

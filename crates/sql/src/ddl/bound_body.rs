@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use ledgerline_value::{NO_TYPMOD, Result, SqlError};
+use pg_query::protobuf::ScanToken;
 use pg_query::{Node, NodeEnum};
 
 use super::deparse::{deparse, deparse_expression};
@@ -13,7 +14,7 @@ use super::pin::{confirm_same, pin};
 use super::stored::{all_uses, freeze};
 use super::syntax::{refuse, required};
 use crate::bind::Binder;
-use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid};
+use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid, mentions};
 use crate::parse::{Mode, parse};
 use crate::statement::{compile_bound, compile_stored};
 use crate::{Context, Plan, Variable, Variables};
@@ -81,18 +82,24 @@ pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) 
         let all = catalog.relation(oid).into_iter().flat_map(|it| it.live_columns());
         all.map(|(_, column)| (column.name.clone(), column.ty.oid())).collect()
     };
-    // It goes by spelling alone, and so errs towards yes.
-    let body = function.body.to_lowercase().replace("count(*)", "");
-    let reads_all = body.contains('*') || body.contains("natural ");
+    // It goes by spelling alone, and so errs towards yes. `meaning.rs` then binds what passes.
+    let body = function.body.to_lowercase();
+    let names = |column: &str| -> Result<bool> {
+        let mentions = mentions::find(&function.body, Mode::Statements)?;
+        let word = |it: &ScanToken| &function.body[it.start as usize..it.end as usize];
+        let is_it = |word: &str| word.trim_matches('"') == column;
+        Ok(mentions.iter().any(|it| it.name() == "*")
+            || column.contains('"')
+            || mentions::tokens_of(&function.body)?.iter().map(word).any(is_it))
+    };
     for &oid in function.bound.iter().flat_map(|bound| &bound.uses) {
         let (old, new) = (columns(&from.catalog, oid), columns(&to.catalog, oid));
-        let mut changed = old.symmetric_difference(&new);
         let by_position = body.contains("insert ") && !old.is_subset(&new);
-        if from.object(oid) != to.object(oid)
-            || changed.any(|(column, _)| {
-                reads_all || by_position || body.contains(&column.to_lowercase())
-            })
-        {
+        let mut is_affected = by_position || from.object(oid) != to.object(oid);
+        for (column, _) in old.symmetric_difference(&new) {
+            is_affected = is_affected || names(column)?;
+        }
+        if is_affected {
             let what = format!("changing what the body of {} refers to", to.function(function));
             return Err(SqlError::unsupported(what)
                 .with_hint("Drop that first, and create it again afterwards."));
