@@ -53,3 +53,6 @@ stops random seeds after their faults, and rebuilds without each zone and node i
 the cluster is started on one. `a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild` is in `rebuilding.rs` beside
 it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above, the two that need
 `--disks-suffice` included.
+
+Seeds 8900158, 8900927 and 8901160 of the faults' first edition still end in that refusal. They are run by
+`the_metadata_is_rebuilt_unaided_just_after_a_repair_or_after_nodes_have_joined`, in `seeds.rs`, which is expected to fail.

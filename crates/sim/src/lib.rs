@@ -16,5 +16,5 @@ mod run;
 pub mod wire;
 pub mod workload;
 
-pub use run::{Outcome, run_seed};
+pub use run::{Outcome, run_plan, run_seed};
 pub use violation::{Check, Violation};

@@ -9,8 +9,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
-use ledgerline_sim::plan::{HUGE_EVERY, LARGE_EVERY};
-use ledgerline_sim::{Outcome, run_seed};
+use ledgerline_sim::plan::{EDITION, HUGE_EVERY, LARGE_EVERY, Plan};
+use ledgerline_sim::{Outcome, run_plan, run_seed};
 use parking_lot::Mutex;
 use tracing::Level;
 
@@ -52,6 +52,9 @@ enum Cli {
         /// `warn` shows the faults; `trace` shows every message.
         #[arg(long, default_value_t = Level::INFO)]
         level: Level,
+        /// Of the faults. `seeds-that-failed.txt` gives it for each of its seeds.
+        #[arg(long, default_value_t = EDITION)]
+        edition: u32,
     },
     /// Prints each seed's outcome as a line of JSON, and dies at the first that fails.
     #[command(hide = true)]
@@ -95,8 +98,9 @@ fn main() -> ExitCode {
                 return ExitCode::FAILURE;
             }
         }
-        Cli::Replay { seed, level } => {
-            let Outcome { fingerprint, simulated, failovers, counts } = run_seed(seed, Some(level));
+        Cli::Replay { seed, level, edition } => {
+            let plan = Plan { edition, ..Plan::draw(seed) };
+            let Outcome { fingerprint, simulated, failovers, counts } = run_plan(plan, Some(level));
             counts.iter().for_each(|(what, count)| println!("{count:10} {what}"));
             println!(
                 "passed: {failovers} failovers in {simulated:.1?}, fingerprint {fingerprint:016x}"

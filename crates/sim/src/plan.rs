@@ -16,6 +16,9 @@ pub const LARGE_EVERY: u64 = 200;
 pub const HUGE_EVERY: u64 = 5000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
+/// Raised by each change to the faults that would give a seed another story. A seed that is kept for
+/// what it once found is run in the edition that found it.
+pub const EDITION: u32 = 2;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,8 @@ pub enum Load {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
+    /// See [`EDITION`].
+    pub edition: u32,
     pub nodes_by_zone: [usize; 3],
     pub databases: usize,
     /// How many of those, from the first, are writers of last resort.
@@ -59,6 +64,7 @@ impl Plan {
     pub fn scripted(seed: u64) -> Self {
         Self {
             seed,
+            edition: EDITION,
             nodes_by_zone: [2; 3],
             databases: 3,
             last_resorts: 0,

@@ -20,8 +20,8 @@ use crate::run::{choose_absentees, vouch_when_asked};
 const LONGEST_ABSENCE: Duration = Duration::from_secs(6);
 
 /// Rebuilds the metadata from every set of disks that P1 covers, and starts the cluster on one.
-pub fn run_seed_and_rebuild(seed: u64, shown: Option<Level>) {
-    let cluster = Cluster::start(Plan::draw(seed), shown);
+pub fn run_and_rebuild(plan: Plan, shown: Option<Level>) {
+    let cluster = Cluster::start(plan, shown);
     let chaos = Chaos::new(&cluster);
     let background = select(Box::pin(chaos.supervise()), Box::pin(vouch_when_asked(&chaos)));
     cluster.sim.run(select(Box::pin(phases(&chaos)), background));

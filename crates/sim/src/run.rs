@@ -49,7 +49,11 @@ pub struct Outcome {
 
 /// Log events at the level `shown` or above are printed.
 pub fn run_seed(seed: u64, shown: Option<Level>) -> Outcome {
-    let cluster = Cluster::start(Plan::draw(seed), shown);
+    run_plan(Plan::draw(seed), shown)
+}
+
+pub fn run_plan(plan: Plan, shown: Option<Level>) -> Outcome {
+    let cluster = Cluster::start(plan, shown);
     cluster.events.show(Level::INFO, format_args!("{:?}", cluster.plan));
     let chaos = Chaos::new(&cluster);
     let background = select(Box::pin(chaos.supervise()), Box::pin(vouch_when_asked(&chaos)));

@@ -97,6 +97,9 @@ const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
 ];
 const PAST_CHANCE: f64 = 0.25;
 
+/// The faults that came after the first edition, each with the edition that brought it.
+const LATER_FAULTS: &[(&str, u32)] = &[("restart_store_and_claimant", 2)];
+
 /// What lasts from one fault to the next.
 pub struct Chaos {
     pub world: Arc<World>,
@@ -140,6 +143,9 @@ impl Chaos {
         let sim = &self.world.sim;
         let (mut rng, end) = (sim.rng(), sim.now() + self.world.plan.chaos);
         let mut faults = [FAULTS, FAULTS_OF_THE_PAST].concat();
+        for &(later, _) in LATER_FAULTS.iter().filter(|it| it.1 > self.world.plan.edition) {
+            faults.retain(|&(name, _)| name != later);
+        }
         rng.shuffle(&mut faults);
         let lanes = if rng.chance(PAST_CHANCE) {
             faults.truncate(rng.below(3));

@@ -40,7 +40,7 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
     world.referee().stopped_clocks.insert(node.id());
     let silence = strike.rng.chance(0.7).then(|| world.sim.net().tamper(node.id(), |_| None));
     node.pause_with_clock();
-    if strike.rng.chance(0.7) {
+    if world.plan.edition >= 2 && strike.rng.chance(0.7) {
         // Its reads can be stale only once another has committed, and a write of its own would hold them up.
         world.within(FAILOVER_PATIENCE, || world.writer().is_some_and(|it| it != node)).await;
         world.workloads.burst(world.sim.now() + 3 * LONGEST_BURST);

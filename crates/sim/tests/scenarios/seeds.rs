@@ -2,8 +2,9 @@
 
 use std::thread::Builder;
 
-use ledgerline_sim::rebuilding::run_seed_and_rebuild;
-use ledgerline_sim::run_seed;
+use ledgerline_sim::plan::{EDITION, Plan};
+use ledgerline_sim::rebuilding::run_and_rebuild;
+use ledgerline_sim::{run_plan, run_seed};
 use parking_lot::Mutex;
 
 const THREADS: usize = 4;
@@ -23,33 +24,55 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn every_seed_that_once_failed_passes() {
-    let lines = ONCE_FAILED.lines().filter(|line| !line.starts_with('#'));
-    run_side_by_side(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+    let (mut edition, mut plans) = (EDITION, Vec::new());
+    for line in ONCE_FAILED.lines().filter(|line| !line.starts_with('#')) {
+        match line.strip_prefix("edition ") {
+            Some(number) => edition = number.parse().unwrap(),
+            None => {
+                plans.extend(line.split_whitespace().map(|it| plan(it.parse().unwrap(), edition)))
+            }
+        }
+    }
+    run_side_by_side(plans.into_iter());
 }
 
 #[test]
 fn the_first_two_hundred_seeds_pass() {
-    run_side_by_side(0..200);
+    run_side_by_side((0..200).map(Plan::draw));
 }
 
 /// `REBUILD_SEEDS` asks for more.
 #[test]
 fn the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised_to_suffice() {
     let count = std::env::var("REBUILD_SEEDS").map_or(20, |count| count.parse().unwrap());
-    run_each(0..count, |seed| run_seed_and_rebuild(seed, None));
+    run_each((0..count).map(Plan::draw), |plan| run_and_rebuild(plan, None));
 }
 
-fn run_side_by_side(seeds: impl Iterator<Item = u64> + Send) {
-    run_each(seeds, |seed| _ = run_seed(seed, None));
+/// A known issue (V7): these disks have every commit, but only an operator can say so.
+#[test]
+#[should_panic(expected = "no rebuild without")]
+fn the_metadata_is_rebuilt_unaided_just_after_a_repair_or_after_nodes_have_joined() {
+    for seed in [8_900_158, 8_900_927, 8_901_160] {
+        run_and_rebuild(plan(seed, 1), None);
+    }
+}
+
+fn plan(seed: u64, edition: u32) -> Plan {
+    Plan { edition, ..Plan::draw(seed) }
+}
+
+fn run_side_by_side(plans: impl Iterator<Item = Plan> + Send) {
+    run_each(plans, |plan| _ = run_plan(plan, None));
 }
 
 /// A seed that fails is named by its thread.
-fn run_each(seeds: impl Iterator<Item = u64> + Send, story: fn(u64)) {
-    let seeds = Mutex::new(seeds);
-    let run = |seed| Builder::new().name(format!("seed {seed}")).spawn(move || story(seed));
+fn run_each(plans: impl Iterator<Item = Plan> + Send, story: fn(Plan)) {
+    let plans = Mutex::new(plans);
     let work = || {
-        while let Some(seed) = { seeds.lock().next() } {
-            assert!(run(seed).unwrap().join().is_ok(), "seed {seed} failed");
+        while let Some(plan) = { plans.lock().next() } {
+            let name = format!("seed {} of edition {}", plan.seed, plan.edition);
+            let run = Builder::new().name(name.clone()).spawn(move || story(plan));
+            assert!(run.unwrap().join().is_ok(), "{name} failed");
         }
     };
     std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(work)));
