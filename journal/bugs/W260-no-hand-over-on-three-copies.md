@@ -16,7 +16,7 @@ for a failover: the writer has said so for two seconds, to it or to the storage 
 
 ## Cost
 An operator's `switchover` now also goes ahead during a stall on three copies. As with any change of writer, the commits that were waiting
-then have an unknown outcome, and the successor asks for `vouch` if one of the three nodes has restarted without its check being recorded.
+then have an unknown outcome. A successor that would need `vouch`, or has no disk for the fourth copy, [does not claim](W263-a-takeover-for-repair-needed-an-operator.md).
 
 ## Test
 `a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over`, in `crates/sim/tests/scenarios/handover.rs`.

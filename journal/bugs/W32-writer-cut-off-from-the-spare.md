@@ -17,6 +17,7 @@ group has fewer than four voters that do, and a node which could take one of its
 It does not if any such group has a newcomer in the recorded layout, unless that one is known not to hear the holder either. So a repair that is
 under way is never interrupted, however long it takes, and two nodes that each reach a spare of their own do not oust each other. A holder that has
 a spare records a newcomer after two seconds, and the replica waits for more than four. No message has changed, and no promise rests on the rule.
+Nor does a replica take over if it [would then need an operator](W263-a-takeover-for-repair-needed-an-operator.md).
 
 ## Cost
 During a stall, replicas also question the nodes that have no vote. A node that answers replicas and is heard by no holder, for whatever reason,

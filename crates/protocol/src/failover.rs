@@ -12,6 +12,7 @@ use ledgerline_log::Epoch;
 
 use crate::doubt::replies_needed;
 use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
+use crate::metadata::{Registration, VolumeState};
 use crate::placement::Placer;
 use crate::status::{Blockage, Reason};
 use crate::{History, Layout, NodeId};
@@ -58,6 +59,37 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
     usual * (1 << epoch.0.saturating_sub(opened + 1).min(MOST_DOUBLINGS))
 }
 
+/// Whether a successor that these nodes answer would have a fourth copy to make, and need no operator for it.
+/// It doubts a boot whose check the holder has not recorded (R9).
+pub fn could_repair_unaided(
+    state: &VolumeState,
+    registrations: &BTreeMap<String, Registration>,
+    answering: &BTreeSet<NodeId>,
+) -> bool {
+    let layout = &state.layout;
+    let voters = |seats: &Seats| {
+        seats.map(|seat| seat.voter.node).into_iter().filter(|node| answering.contains(node))
+    };
+    let is_believed = |node: &NodeId| {
+        let Some(entry) = registrations.get(&layout.nodes[node].name) else { return false };
+        let is_checked =
+            state.marks.get(node).is_some_and(|it| it.checked && it.boot == entry.boot);
+        entry.id == *node && (is_checked || entry.vouched_boot == Some(entry.boot))
+    };
+    let spares = Placer::new(layout, |node| answering.contains(&node));
+    // A holder without the metadata store cannot have added it to the layout.
+    let has_new_disk = registrations.values().any(|entry| !layout.nodes.contains_key(&entry.id));
+    let has_spare = |seats: &Seats| {
+        let mut vacant = (0..COPIES).filter(|&at| !answering.contains(&seats[at].voter.node));
+        has_new_disk || vacant.any(|at| spares.successor(layout, seats, at).is_some())
+    };
+    layout.groups.iter().all(|seats| voters(seats).filter(is_believed).count() >= READ_QUORUM)
+        && layout
+            .groups
+            .iter()
+            .any(|seats| voters(seats).count() < WRITE_QUORUM && has_spare(seats))
+}
+
 /// One replica's opinion of one epoch's holder.
 #[derive(Clone, Debug)]
 pub struct Suspicion {
@@ -81,6 +113,7 @@ pub struct Suspicion {
     /// For each node: when we asked, and how long it had not heard the holder.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
+    is_only_for_repair: bool,
     store_trouble: Option<Instant>,
     last_resort: bool,
 }
@@ -102,6 +135,7 @@ impl Suspicion {
             survey_backoff: FRUITLESS_SURVEYS,
             answers: BTreeMap::new(),
             guilty_since: None,
+            is_only_for_repair: false,
             store_trouble: None,
             last_resort,
         }
@@ -216,14 +250,16 @@ impl Suspicion {
             && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
             && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
-        let is_outdone = || tallies().any(lost_to_holder) || self.only_we_could_repair(now, layout);
-        let guilty = (gone || stuck && is_outdone())
+        let is_outdone = gone || stuck && tallies().any(lost_to_holder);
+        let is_only_for_repair = !is_outdone && stuck && self.only_we_could_repair(now, layout);
+        let guilty = (is_outdone || is_only_for_repair)
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         let evidence = match gone {
             true => Duration::ZERO,
             false if guilty && is_short() => STUCK_EVIDENCE + SHORT_DEFERENCE,
             false => STUCK_EVIDENCE,
         };
+        self.is_only_for_repair = is_only_for_repair;
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
         let deference = match self.store_trouble {
             _ if !self.last_resort => Duration::ZERO,
@@ -231,6 +267,11 @@ impl Suspicion {
             _ => DEFERENCE,
         };
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
+    }
+
+    /// Whether the last verdict found nothing against the holder but a spare node that it does not reach.
+    pub fn is_only_for_repair(&self) -> bool {
+        self.is_only_for_repair
     }
 
     /// Whether a group lacks its fourth copy, and a node that could take it answers us and does not hear

@@ -1,6 +1,6 @@
 //! Step 1 of recovery: taking the next epoch by compare-and-swap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
@@ -8,7 +8,7 @@ use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, placement};
+use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, failover, placement};
 
 use crate::failed_writes::Write;
 use crate::node::Node;
@@ -28,6 +28,15 @@ pub struct Claim {
     pub handed_over: bool,
     /// The store may have been put back to an old copy without this node being able to tell.
     pub is_unconfirmed: bool,
+}
+
+/// Why an epoch is claimed.
+pub enum Ground {
+    /// The holder is gone, has fewer copies than we do, or offers the epoch to a node that has four.
+    Need,
+    /// The holder has the same three copies as we do, and would make the fourth by itself if its link
+    /// came back. So it is not replaced by a node that would wait for an operator, or has no spare either.
+    Repair { answering: BTreeSet<NodeId> },
 }
 
 /// Names a claim. After a restore from old copies an epoch's number alone may not (R13).
@@ -75,6 +84,7 @@ pub async fn claim(
     node: &Node,
     suspected: Option<ClaimId>,
     seen: Revision,
+    ground: Ground,
 ) -> Result<Option<Claim>, meta::Error> {
     let store = &*node.meta;
     let holder = Claimant {
@@ -104,16 +114,28 @@ pub async fn claim(
                     is_unconfirmed,
                 }));
             }
-            Some(current) if Some(ClaimId::of(&current.value)) == suspected => VolumeState {
-                epoch: current.value.epoch.next(),
-                holder: holder.clone(),
-                cluster: current.value.cluster.or(cluster),
-                inherited_layout: current
-                    .value
-                    .inherited_layout
-                    .or(Some(current.value.layout.version)),
-                ..current.value
-            },
+            Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
+                if let Ground::Repair { answering } = &ground
+                    && (is_unconfirmed
+                        || !failover::could_repair_unaided(
+                            &current.value,
+                            &registrations,
+                            answering,
+                        ))
+                {
+                    return Ok(None);
+                }
+                VolumeState {
+                    epoch: current.value.epoch.next(),
+                    holder: holder.clone(),
+                    cluster: current.value.cluster.or(cluster),
+                    inherited_layout: current
+                        .value
+                        .inherited_layout
+                        .or(Some(current.value.layout.version)),
+                    ..current.value
+                }
+            }
             None if is_new => {
                 let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
                 let (history, marks) = (History::default(), BTreeMap::new());

@@ -8,14 +8,13 @@ use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, Notice, Place, Probe};
-use ledgerline_protocol::layout::{READ_QUORUM, WRITE_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
-use crate::claim::{self, Claim, ClaimId};
+use crate::claim::{self, Claim, ClaimId, Ground};
 use crate::failed_writes::FailedWrites;
 use crate::feed_inbox::{Delivery, FeedInbox};
 use crate::holding::DRAIN_TIMEOUT;
@@ -503,10 +502,10 @@ impl Follower<'_> {
         let (node, inputs) = (self.node.clone(), self.inputs.clone());
         let suspected = self.leader.as_ref().map(|leader| leader.claim);
         // A writer that works must not be exchanged for one that cannot. One that is stuck may be
-        // waiting for a fourth copy which only its successor could record.
-        let is_stuck =
-            self.leader.as_ref().is_some_and(|it| it.suspicion.is_stuck(node.host.now()));
-        let copies = if is_stuck { READ_QUORUM } else { WRITE_QUORUM };
+        // waiting for a fourth copy which only its successor could make or record.
+        let suspicion = self.leader.as_ref().map(|leader| &leader.suspicion);
+        let is_stuck = suspicion.is_some_and(|it| it.is_stuck(node.host.now()));
+        let mut is_for_repair = !is_asked && suspicion.is_some_and(Suspicion::is_only_for_repair);
         let known =
             node.reader.map().map(|it| Revision::new(it.epoch, &it.history, it.layout.version));
         let mut seen = self.seen_by_fleet.join(known.unwrap_or_default());
@@ -514,9 +513,18 @@ impl Follower<'_> {
             let claim = async {
                 // Only a claim on suspicion has just had answers from storage.
                 if is_asked {
-                    seen = seen.join(reach::confirm_copies(&node, copies).await?);
+                    match reach::confirm_write_quorum(&node).await {
+                        Some(seen_by_copies) => seen = seen.join(seen_by_copies),
+                        None if is_stuck => is_for_repair = true,
+                        None => return None,
+                    }
                 }
-                claim::claim(&node, suspected, seen).await.ok().flatten()
+                let mut ground = Ground::Need;
+                if is_for_repair {
+                    let (answering, seen_by_fleet) = reach::call_roll(&node).await?;
+                    (ground, seen) = (Ground::Repair { answering }, seen.join(seen_by_fleet));
+                }
+                claim::claim(&node, suspected, seen, ground).await.ok().flatten()
             };
             let _ = inputs.send(Input::Claimed(claim.await.map(Box::new)));
         });

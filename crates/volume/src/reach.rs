@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::rollback::Revision;
@@ -56,15 +58,16 @@ pub async fn watch_storage(node: Arc<Node>) {
     }
 }
 
-/// Asks the copies of the first group now. If so many answer, gives what they have seen of the metadata.
-pub async fn confirm_copies(node: &Node, copies: usize) -> Option<Revision> {
+/// Asks the copies of the first group now. If enough answer for this node to be the writer, gives
+/// what they have seen of the metadata.
+pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
     for seat in map.layout.groups.first()? {
         node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
     }
     let collect = async {
         let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
-        while answered.len() < copies {
+        while answered.len() < WRITE_QUORUM {
             if let (from, Answer::Hearing { seen, .. }) = question.answers.recv().await? {
                 answered.insert(from);
                 seen_by_all = seen_by_all.join(seen);
@@ -73,6 +76,25 @@ pub async fn confirm_copies(node: &Node, copies: usize) -> Option<Revision> {
         Some(seen_by_all)
     };
     node.host.timeout(ASK_STORAGE_EVERY, collect).await.flatten()
+}
+
+/// Asks the whole fleet now. Gives the nodes that answer, and what they have seen of the metadata.
+pub async fn call_roll(node: &Node) -> Option<(BTreeSet<NodeId>, Revision)> {
+    let (map, mut question) = (node.reader.map()?, node.reader.question());
+    for &asked in map.layout.nodes.keys() {
+        node.reader.ask(&map, asked, Ask::Inquire { id: question.id });
+    }
+    let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
+    let collect = async {
+        while let Some((from, answer)) = question.answers.recv().await {
+            if let Answer::Hearing { seen, .. } = answer {
+                answered.insert(from);
+                seen_by_all = seen_by_all.join(seen);
+            }
+        }
+    };
+    node.host.timeout(ASK_STORAGE_EVERY, collect).await;
+    Some((answered, seen_by_all))
 }
 
 /// Keeps this node registered, and notices a store that is away, has been emptied or takes no writes.

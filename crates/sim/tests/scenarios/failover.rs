@@ -13,10 +13,11 @@ use ledgerline_protocol::feed::{Call, Notice, Probe};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
 use ledgerline_sim::wire::Message;
+use ledgerline_volume::status::Reason;
 use ledgerline_volume::status::Role;
 
 use crate::client::{engine, get, idle_engines, put};
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 
 async fn successor_of(stage: &Stage, old: &Node) -> Node {
     stage.until("a successor opens", || stage.writer().is_some_and(|new| new != *old)).await;
@@ -457,5 +458,28 @@ fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_can
         stage.stop_steering();
         stage.commit().await;
         assert_eq!(stage.epoch(), epoch);
+    });
+}
+
+/// The holder has its cut, and needs only the link. A successor would doubt the restarted disk.
+#[test]
+fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_an_operator() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let (old, voters) = (stage.writer().unwrap(), stage.voters(0));
+        let spare = stage.storage_in(1).into_iter().find(|it| !voters.contains(it)).unwrap();
+        let databases = stage.of_kind(Kind::Database);
+        databases.iter().for_each(|node| stage.sim.net().cut(spare.id(), node.id()));
+        stage.power_off(&[stage.storage_in(0), vec![voters[2].clone(), old]].concat());
+        let is_copying =
+            || stage.blockage().is_some_and(|it| it.reason == Reason::CutShortOfCopies);
+        stage.until("a successor has its cut", is_copying).await;
+        let holder = stage.holder().unwrap();
+        voters[4].kill();
+        stage.boot(&voters[4]);
+        stage.replicas().iter().for_each(|node| stage.sim.net().mend(spare.id(), node.id()));
+        stage.wait(30 * SECOND).await;
+        stage.sim.net().mend(spare.id(), holder.id());
+        stage.commit().await;
     });
 }

@@ -182,3 +182,50 @@ fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_repl
         assert!(stage.within(90 * SECOND, is_replaced).await, "nobody repairs");
     });
 }
+
+/// Only the writer has checked the restarted disk, so any successor would wait for an operator.
+#[test]
+fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, meta, voters) =
+            (stage.writer().unwrap(), stage.named("meta"), stage.voters(0));
+        stage.sim.net().cut(writer.id(), meta.id());
+        stage.power_off(&[stage.storage_in(0), vec![voters[2].clone()]].concat());
+        voters[4].kill();
+        stage.boot(&voters[4]);
+        stage.wait(30 * SECOND).await;
+        stage.sim.net().mend(writer.id(), meta.id());
+        stage.commit().await;
+    });
+}
+
+/// The successor has not watched the store restart, and would take it for a possible old copy.
+#[test]
+fn a_writer_with_three_copies_stays_if_its_successor_would_doubt_the_store() {
+    play(spare_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, meta, epoch) = (stage.writer().unwrap(), stage.named("meta"), stage.epoch());
+        stage.sim.net().cut(writer.id(), meta.id());
+        stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
+        let restarted = [stage.replicas(), vec![meta]].concat();
+        stage.power_off(&restarted);
+        stage.restart(&restarted);
+        stage.always("the writer stays", 30 * SECOND, || stage.epoch() == epoch).await;
+    });
+}
+
+/// A successor could only wait, and would need the store where the writer needs just a fourth node.
+#[test]
+fn a_writer_with_three_copies_stays_until_there_is_a_disk_for_the_fourth() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        stage.sim.net().cut(writer.id(), stage.named("meta").id());
+        stage.power_off(&[stage.storage_in(0), stage.nodes("b2")].concat());
+        stage.always("the writer stays", 20 * SECOND, || stage.epoch() == epoch).await;
+        stage.add(Kind::Storage, 1);
+        stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
+        stage.commit().await;
+    });
+}
