@@ -78,7 +78,7 @@ waits for a successor to commit before it wakes the old writer, and clients then
 reads up. Seeds 90, 123, 148 and 321 then caught the bug.
 
 Bug 28 is [W141](bugs/W140-a-deposed-writer-went-on-with-old-metadata.md), which 700 seeds had missed. It takes four faults in a row, so
-`restart_store_and_claimant` makes them all, and seeds 74 and 472 caught it (`NoFalseAlarm`).
+`restart_store_and_claimant` makes them all, and seeds 74 and 472 caught it (`NoFalseAlarm`). At 5f3cab9b, 74 still does, and 472 does not.
 
 **Runs**, on a busy 32-core machine.
 

@@ -15,6 +15,11 @@ the `quick` profile, and the machine 32 cores and a load of about 200. Each figu
 Past about 1.2 million cuts a fence is larger than a link carries, so no recovery can end. Nothing is lost. A failover each day never comes near
 this, but a writer that crashes and restarts every few seconds makes 50,000 in some days.
 
+Lasting faults of links and disks were not found to do so. In 360 simulated clusters, random links were cut, disks filled and nodes switched off for
+150 seconds, and none recorded more than one further cut. In three, nodes that were short of copies kept ousting each other, at intervals that
+doubled to about half a minute; but a recovery that does not end records no cut. What is left is a writer that halts soon after each opening, as over
+a damaged tree, and that `deploy/ledgerline@.service` starts again after a second, without limit.
+
 ## Cause
 The history is [never pruned](W21-metadata-outgrew-a-request.md), and every fence and assignment carries all of it. A holder repeats its
 fences ten times a second, and claimants that are so kept busy are ousted before they finish.
