@@ -668,7 +668,8 @@ fn layers_that_are_set_aside_make_way_for_a_copy_that_is_refused() {
         stage.commit_many(10).await;
         stage.wait(5 * SECOND).await;
         node.power_off();
-        damage(&node, "orders");
+        damage(&node, "manifest");
+        damage_journal_from(&node, 0);
         let mut pages = 0..20;
         while bytes(&peer, "-layers") < 12 * JOURNAL_BYTES {
             let lsn = stage.append(pages.clone());
