@@ -97,7 +97,8 @@ pub(super) fn status(
     let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
-    status.problems.extend(diagnose::damaged_layers(reports));
+    status.problems.extend(diagnose::damaged_layers(reports.clone()));
+    status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
@@ -134,7 +135,7 @@ fn views(
         if let Some(disks) = disks.get(&*view.name) {
             view.describe_storage(disks, records.and_then(|it| it.storage.get(&view.name)));
         }
-        // No trouble: a crash that damages a disk can leave one, and nothing waits for its removal.
+        // No trouble while there is room: a crash that damages a disk can leave one.
         if let Some(report) = it.report.as_ref().filter(|report| report.set_aside_disks > 0) {
             view.summary +=
                 &format!(", {} set aside", count(report.set_aside_disks, "former disk"));
@@ -397,6 +398,10 @@ mod tests {
 
     /// Of a node that answers, and has registered `id` and `boot`.
     fn trouble(disk: StorageStatus, id: u64, boot: u64) -> Option<Trouble> {
+        describe(disk, id, boot).1.trouble
+    }
+
+    fn describe(disk: StorageStatus, id: u64, boot: u64) -> (Report, NodeView) {
         let (name, address) = (disk.name.clone(), Address::loopback(1));
         let registered = serde_json::json!({
             "id": id, "zone": "a", "address": "", "boot": boot, "condemned": [], "draining": false
@@ -416,7 +421,18 @@ mod tests {
             Sighting { member, report: Some(report), pid: None, is_local: true, other_home: None };
         let mut view = NodeView::new(&seen, None);
         view.describe_storage(&[&disk], Some(&serde_json::from_value(registered).unwrap()));
-        view.trouble
+        (seen.report.unwrap(), view)
+    }
+
+    #[test]
+    fn files_that_are_set_aside_are_a_problem_only_on_a_node_that_needs_room() {
+        let is_told = |state, set_aside_disks| {
+            let (report, view) = describe(StorageStatus { state, ..disk() }, 1, 1);
+            let report = Report { set_aside_disks, ..report };
+            diagnose::crowded_disks([&report].into_iter(), &[view]).is_some()
+        };
+        assert!(is_told(StorageState::DiskFull, 1) && is_told(StorageState::DiskLost, 1));
+        assert!(!is_told(StorageState::DiskFull, 0) && !is_told(StorageState::Up, 1));
     }
 
     #[test]

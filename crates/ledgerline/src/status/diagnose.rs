@@ -176,6 +176,24 @@ pub(super) fn damaged_layers<'a>(reports: impl Iterator<Item = &'a Report>) -> O
     ))
 }
 
+/// Such a node may have no room for its repair, and never removes what could be the last copy of a commit.
+pub(super) fn crowded_disks<'a>(
+    reports: impl Iterator<Item = &'a Report>,
+    nodes: &[NodeView],
+) -> Option<Problem> {
+    let needs_room = |node: &NodeView| {
+        matches!(node.trouble, Some(Trouble::DiskFull | Trouble::NearlyFull | Trouble::DiskLost))
+    };
+    let crowded = reports.filter(|it| {
+        it.set_aside_disks > 0 && nodes.iter().any(|node| node.name == it.name && needs_room(node))
+    });
+    let names = name_some(crowded.map(|it| it.name.clone()).collect())?;
+    Some(problem(
+        format!("A former disk's files take room that repair may need: {names}."),
+        "If it stays short, move them to another disk. See \"A former disk is set aside\" in the runbook.",
+    ))
+}
+
 /// The first few, unless there are none.
 fn name_some(mut all: Vec<String>) -> Option<String> {
     if all.len() > NAMED_NODES {
