@@ -22,13 +22,12 @@ the bytes are the same as if somebody had been. So repair must not wait, and the
 
 **Repair gets its room.** Layers hold only what the disk knew to be durable. So they are removed once the new disk has less room to spare
 than they take, if the other copies have that much. The journal, which has everything later, stays.
-If neither manifest nor journal says how far they go, they still make way while the disk's history is the volume's and no later epoch has been claimed.
+If no manifest says how far they go, they still make way while the disk's history is the volume's and no later epoch has been claimed.
 The writer that made them durable has then seated the successor, and only a later claim could go on without them.
 
 ## What remains
-- With both copies of the orders bad, the layers are judged by positions alone when their room is needed. That misses an epoch whose number was used twice.
-- Without the manifest, they are judged by the journal when their room is needed. That misses a journal that has lost its end ([W251](W251-layers-erased-on-the-word-of-half-a-journal.md)).
-- With both the manifest and the journal unreadable, and another writer since, the layers stay. On a disk that was over half full repair then waits until someone deletes them.
+- A disk that cannot show how far its layers go, or whose epochs they are of, raises no alarm if they have the last copy of a commit.
+- [Such layers stay](W365-last-copy-erased-for-room.md). On a disk that was over half full repair then waits until someone moves or deletes them.
   Only the manifest says where in a file a layer's directory is, and the blocks' checksums need that, so the layers cannot be asked how far they go.
 - A disk that passes its check is not condemned, and drops a batch that a cut annuls, as after any failover. If it was never told that the batch was durable, that is V9's silent case.
 
@@ -41,8 +40,6 @@ In `crates/sim/tests/scenarios/disks.rs`: `a_damaged_disk_is_kept_while_no_other
 `a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable`, `only_the_layers_of_a_disk_that_is_set_aside_make_room` and
 `a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_all`.
 `a_disk_without_its_manifest_and_journal_makes_room_for_repair` and `a_disk_without_its_manifest_and_journal_keeps_the_last_copy_of_a_commit` are beside them.
-Two there are expected to fail: `a_disk_without_its_manifest_and_journal_makes_room_after_a_failover` and
-`a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again`.
+Three there are expected to fail: `a_disk_without_its_manifest_makes_room_after_a_failover`, `a_disk_without_its_manifest_and_journal_makes_room_after_a_failover` and
+`a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy`.
 `status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`.
-`a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again` and `a_disk_without_its_manifest_and_journal_makes_room_for_repair`,
-in the simulator's `disks.rs`, show what remains, and are expected to fail.

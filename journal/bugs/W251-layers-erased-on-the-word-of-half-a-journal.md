@@ -12,11 +12,11 @@ a journal has lost its end, and the frames that were left were from before the c
 A disk that has layers and no manifest is erased only if its history is the volume's and no later epoch has been claimed. The writer that made the layers
 durable then still runs, so the volume has them. Otherwise the files are set aside.
 
-Such layers still make way if repair needs their room. A whole journal looks the same, and a disk that has lost only its manifest must be repaired without an operator.
+At first such layers still made way if repair needed their room. [They no longer do](W365-last-copy-erased-for-room.md).
 
 ## Cost
 A disk whose manifest is damaged is set aside, and not erased, if the writer has changed since it last ran.
 
 ## Test
 `layers_are_not_erased_on_the_word_of_a_journal_that_has_lost_its_end` in `crates/sim/tests/scenarios/disks.rs`.
-`layers_do_not_make_room_on_the_word_of_a_journal_that_has_lost_its_end`, beside it, is expected to fail.
+`layers_do_not_make_room_on_the_word_of_a_journal_that_has_lost_its_end`, beside it, fills the disk as well.

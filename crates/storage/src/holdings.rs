@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_host::Disk;
 use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::{History, SegmentId};
 
@@ -29,7 +30,8 @@ pub struct Holdings {
     pub durable: Prefix,
     /// With the batches after that. A client may have been told of them before the disk was.
     pub all: Prefix,
-    /// The manifest or the journal says how far the layers go, or the writer that sent them still runs.
+    /// The manifest says how far the layers go, or the writer that sent them still runs, and the orders
+    /// show whose epochs they are of. The journal is no witness, as it may have lost its end.
     pub bounds_layers: bool,
     /// Nothing that could be read later has been overlooked, and the history covers every slice. An
     /// epoch's number alone may have been used twice (R13). True as well if no log is left at all.
@@ -66,6 +68,10 @@ impl Holdings {
         }
         let manifest = read_small::<Manifest>(disk, &identity.manifest_file()).await;
         let manifest = manifest.map_err(&mut note).ok();
+        // If the newer orders are lost, the older may have an epoch's claim without its cut.
+        let is_served =
+            |cut: &Cut| cut.epoch == orders.epoch && orders.claim() == Some(cut.nonce as u32);
+        let served = volume.and_then(|it| it.history.cuts().iter().copied().rfind(is_served));
         let history = orders.history;
         let mut told = history.last_cut().max(manifest.as_ref().map_or(Lsn::ZERO, |it| it.durable));
 
@@ -115,12 +121,12 @@ impl Holdings {
         // Layers hold only what is durable, and only a later claim can go on without that.
         let is_same_writer = volume
             .is_some_and(|it| it.history == all.history && it.history.opener(it.epoch).is_some());
-        let bounds_layers =
-            !has_failed && (manifest.is_some() || journaled.is_some() || is_same_writer);
+        let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
+        let is_covered = told.epoch() <= served.map_or(known_epoch, |cut| cut.epoch);
+        let bounds_layers = !has_failed && (manifest.is_some() || is_same_writer) && is_covered;
         // Without the manifest, nothing shows that the journal has not lost its end.
         let is_all_read =
             manifest.is_some() || journaled.is_some() && (is_same_writer || !has_layers);
-        let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
         let is_empty = !has_layers && !names.contains(&name);
         let is_certain = !has_failed && (is_empty || is_all_read && end.epoch() <= known_epoch);
         Self { durable, all, bounds_layers, is_certain }

@@ -577,6 +577,43 @@ fn a_disk_without_its_manifest_and_journal_makes_room_after_a_failover() {
     make_room_without_manifest_and_journal(true);
 }
 
+/// Whether a disk that is full gives up its layers after a failover, with one bad file of this `kind`.
+fn make_room_with_one_bad_file(kind: &str) {
+    play_times(4, six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let disk = stage.disk_of(&node);
+        let layers = format!("{:016x}-layers", disk.0);
+        let has_layers = || node.drive().files().iter().any(|it| it.0.starts_with(&layers));
+        stage.writer().unwrap().kill();
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        node.power_off();
+        damage(&node, kind);
+        stage.writer().unwrap().kill();
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.commit().await;
+        stage.boot(&node);
+        stage.wait(20 * SECOND).await;
+        if stage.disk_of(&node) != disk && has_layers() {
+            assert!(makes_room(stage, &node, disk).await, "repair waits for an operator: {kind}");
+        }
+    });
+}
+
+#[test]
+fn one_bad_file_other_than_the_manifest_needs_no_operator_after_a_failover() {
+    for kind in ["identity", "journal", "orders-0", "orders-1"] {
+        make_room_with_one_bad_file(kind);
+    }
+}
+
+/// A known limit: a journal that has lost its end looks the same as this one.
+#[test]
+#[should_panic(expected = "repair waits for an operator")]
+fn a_disk_without_its_manifest_makes_room_after_a_failover() {
+    make_room_with_one_bad_file("manifest");
+}
+
 #[test]
 fn a_disk_without_its_manifest_and_journal_keeps_the_last_copy_of_a_commit() {
     play(six_nodes, async |stage| {
@@ -595,10 +632,7 @@ fn lose_manifest_and_end_of_journal(node: &Node) {
     damage_journal_from(node, 1);
 }
 
-/// A known limit: a whole journal looks the same, and a disk that has lost no more than its manifest
-/// must make room for its repair.
 #[test]
-#[should_panic(expected = "the only copy of a commit was given up")]
 fn layers_do_not_make_room_on_the_word_of_a_journal_that_has_lost_its_end() {
     play(six_nodes, async |stage| {
         let harm = lose_manifest_and_end_of_journal;
@@ -685,10 +719,8 @@ fn layers_that_are_set_aside_make_way_for_a_copy_that_is_refused() {
     });
 }
 
-/// A known limit: only the orders tell two uses of an epoch's number apart, and a disk that has lost
-/// no more than those must make room for its repair.
+/// Only the orders tell two uses of an epoch's number apart.
 #[test]
-#[should_panic(expected = "the only copy of a commit was given up")]
 fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
     play(six_nodes, async |stage| {
         let (right, old) = (stage.named("a1"), stage.all());
@@ -752,6 +784,18 @@ fn a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_
             assert_eq!(stage.gauge("storage_set_aside_disks"), i64::from(is_kept));
         });
     }
+}
+
+/// A known limit: the files are kept, but nothing that can be read shows the commit.
+#[test]
+#[should_panic(expected = "there is no alarm")]
+fn a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy() {
+    play(six_nodes, async |stage| {
+        return_the_only_copy(stage, 15 * SECOND, lose_manifest_and_end_of_journal).await;
+        let key = format!("{STORAGE_PREFIX}a1");
+        let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
+        assert!(entry.unwrap().unwrap().value.lost_commits.is_some(), "there is no alarm");
+    });
 }
 
 #[test]
