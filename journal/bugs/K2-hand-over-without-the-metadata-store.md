@@ -26,6 +26,11 @@ That is the time of the drain and of a fence, usually some milliseconds. It cann
 store, and while the outcome of that write is unknown neither node may commit. Making the claim and the cut one write leaves the same doubt about
 that one. Only a change of R7 would do, by which storage nodes agree on a cut before the store hears of it.
 
+The plainest form of that was tried in the simulator: the successor opened without waiting for its cut to be recorded. It committed while the store was down.
+But when it then died and the store returned, no node took over within a minute. Storage had a cut that the store lacked, which is just how
+an old copy of the metadata shows (R13). A claimant could adopt such a cut, but it would then accept an old copy from before a hand-over too, and a rival that
+had claimed meanwhile could record another cut in the same place. A wait that ends by itself would become one for an operator, or a loss, so this was dropped.
+
 ## Cost
 There is one new notice and one new field. An older build drops the offer, so it cannot be handed over to. A hand-over
 begins up to 50 ms later, during which commits go on. One is refused while the successor reaches only three copies.

@@ -33,4 +33,14 @@ always watches. `three_copies_suffice_if_the_store_holds_an_election_as_every_da
 
 Storage nodes could keep the watch instead, by reporting the incarnation that they saw within ten seconds of hearing a writer. That was not built.
 A heartbeat does not say whether its sender has a lease, and a node that wakes from a pause reads old ones as new. Both would have to be mended
-first, or the very nodes that were replaced would vouch for the old copy.
+first, or the very nodes that were replaced would vouch for the old copy. Each storage node would also need the guard against
+[a clock that stood still](W190-a-watch-that-had-seen-nothing.md), and the whole fleet would have to read the store whenever the writer is silent.
+
+Two other cures were tried, and fail.
+
+- **Not doubting an election.** With the store's restarts left out of the incarnation, W142's test passes. But ten other tests of `rollback.rs` fail, and in
+  several the volume opens without acknowledged commits.
+- **Asking etcd which of the two happened.** Three members of etcd 3.4 had their folders copied, and their leader was killed. After further writes, the other two were
+  put back to the copies. The election and the restore showed the same cluster id, member id, term and revision, and the same lease. The Raft index was 30 and 32, and any election can add to it.
+  Only the processes' start times differed. Those are on etcd's HTTP page of metrics, and not in its API. A cure by them would have to show that a majority
+  of the members has run since the confirmation, and would do nothing for the embedded store or for members that did restart.

@@ -27,7 +27,13 @@ fences ten times a second, and claimants that are so kept busy are ousted before
 ## Fix
 None yet. A fence could leave the history out unless the node lacks it, which would put the limit off. But a node finds that commits were lost by holding
 its own history against the one in a fence (R13), so each of those alarms would need another path. Pruning needs a rule for a disk that returns with
-slices from before the oldest cut that is kept. Neither was tried.
+slices from before the oldest cut that is kept. Neither was built. The first would also leave
+the limit where it is, since an assignment and the message that teaches a node the history carry all of it too.
+
+The one pruning that needs no such rule was tried in the simulator. A cut replaced the one before it if both were at the same point, which annuls the same slices.
+After two idle failovers both replicas reported lost commits, and the next recovery got no replies. Nodes compare histories by their lengths, and take two that differ in one place for a restore from
+old copies (R5, R13). So any pruning needs cuts that carry their own numbers, in every message's view and on every disk, and a new rule for a fork in the part that is gone.
+A mistake there would hide lost commits, so the code is unchanged. This pruning would not help a writer that commits between its crashes, either.
 
 ## Cost
 None.
