@@ -3,8 +3,8 @@
 use anyhow::Result;
 
 use super::{Verdict, Violation, may_be_in_cycle};
-use crate::action::{Action, Effect, Table};
-use crate::history::{History, results_by_action};
+use crate::action::{Action, Effect, Right, Table};
+use crate::history::{History, Operation, results_by_action};
 use crate::run::{Answer, Request, Runner};
 use crate::schedule::Level;
 
@@ -77,12 +77,23 @@ fn allowance(
         |round| requests.iter().filter(|it| it.sent < round && round <= it.answered).count();
     let so_far = || requests.iter().filter(|it| it.sent <= request.answered);
 
+    let they_complain_of = |text| theirs.error.iter().any(|it| it.message.contains(text));
+    let actions = request.step.command.actions();
+
     let meanwhile = |is: fn(&Action) -> bool| others_committed(history, at, request).any(is);
+    let latest = |is: fn(&Action) -> bool| last_committed(history, request, is);
+    let has_run = |is: fn(&Action) -> bool| {
+        history.operations.iter().any(|it| it.ran.first <= request.answered && is(it.action))
+    };
 
     let build_unfinished = so_far().any(|it| {
         let unfinished = it.answer.error.is_some() || it.answered >= request.answered;
         unfinished && it.sent < request.sent && it.step.command.sql().contains(" concurrently ")
     });
+    let is_new_owner = meanwhile(|it| it.sql.contains(" owner to "))
+        && latest(is_about_membership).is_some_and(|it| matches!(it.effect, Effect::Grants(_)));
+    let has_new_sequence = meanwhile(|it| it.sql.contains("create sequence "))
+        && latest(|it| it.sql.contains(" sequence ")).is_some_and(|it| !it.sql.contains("drop "));
     // PostgreSQL acts on what it found in its catalog before a wait. Within a transaction it may not
     // notice a new function, sequence or owner, or a dropped type. With a plan that it has kept, it may
     // not notice a revoked right, and it takes its snapshot before it waits for the table's rewrite.
@@ -90,8 +101,8 @@ fn allowance(
     let met_old_catalog = they_say("XX000")
         || request.waited() && has_ddl(request) && (they_say("23505") || they_say("42710"))
         || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
-        || they_say("42501") && has_ddl(request) && meanwhile(|it| it.sql.contains(" owner to "))
-        || they_say("42P01") && sql.contains("nextval") && meanwhile(Action::is_ddl)
+        || they_say("42501") && has_ddl(request) && is_new_owner
+        || they_say("42P01") && sql.contains("nextval") && has_new_sequence
         || keeps_plan && we_say("42501") && meanwhile(|it| matches!(it.effect, Effect::Revokes(_)))
         || keeps_plan && request.waited() && meanwhile(|it| it.effect == Effect::Rewrites);
     // PostgreSQL checks an unchanged reference at a row's second update in one transaction.
@@ -121,38 +132,48 @@ fn allowance(
     let increments =
         request.step.command.actions().iter().any(|it| matches!(it.effect, Effect::Adds { .. }));
 
-    let has_foreign_key = |kind: &str| {
-        let sql = format!("references p{kind}");
-        history
-            .operations
-            .iter()
-            .any(|it| it.ran.first <= request.answered && it.action.sql.contains(&sql))
+    let retypes = |columns: &[&str]| {
+        columns.iter().any(|column| sql.contains(&format!(" alter {column} type ")))
     };
     // A change of type makes PostgreSQL check a deferred key at once, or forget to.
-    let retypes_deferred_key = sql.contains(" type ")
+    let retypes_deferred_key = retypes(&["id", "ref"])
         && (they_say("23503") || we_say("55006"))
-        && has_foreign_key(" deferrable");
+        && has_run(|it| it.sql.contains("references p deferrable"));
+    let rebuilds_failed_index = retypes(&["k", "u", "id", "ref"])
+        && build_unfinished
+        && they_complain_of("could not create unique index");
     // PostgreSQL refuses to lock a parent whose other unique key has changed since the snapshot, or
     // whose key an upsert has assigned.
+    let has_other_key =
+        has_run(|it| it.sql.ends_with(" p_u on p (u)") || it.sql.contains("p_unique unique"));
+    let writes_child = |it: &Action| matches!(it.effect, Effect::Writes(Table::Child, _));
+    let checks_reference = actions.iter().copied().any(writes_child)
+        || (sql == "commit" || sql.contains("set constraints "))
+            && history.operations.iter().any(|it| it.transaction == own && writes_child(it.action));
     let parent_changed = they_say("40001")
         && level != Level::ReadCommitted
-        && ["commit", "set constraints", " c "].iter().any(|it| sql.contains(it))
-        && has_foreign_key("")
-        && meanwhile(|it| {
-            it.sql.contains("update p set u =")
-                || it.sql.starts_with("insert into p") && it.sql.contains("do update set id =")
-        });
+        && checks_reference
+        && has_run(|it| it.sql.contains("references p"))
+        && (has_other_key && meanwhile(|it| it.sql.contains("update p set u ="))
+            || meanwhile(|it| {
+                it.sql.starts_with("insert into p") && it.sql.contains("do update set id =")
+            }));
 
-    // PostgreSQL tests a row's check on the version that it saw before its wait.
+    // Having waited for one row, PostgreSQL tests the next one's check on the version in its snapshot.
     let checked_old_balance = they_say("23514")
-        && increments
+        && actions.iter().any(|it| matches!(it.effect, Effect::Adds { id: None, .. }))
         && request.waited()
         && meanwhile(|it| matches!(it.effect, Effect::Adds { .. }));
-    // With a plan that it has kept, and for a refresh, it takes its snapshot before a wait for a table.
-    let snapshot_before_wait = (keeps_plan || sql.contains("refresh "))
+    // With a plan that it has kept, it takes its snapshot before a wait for a table. That excuses
+    // other rows, which `rows.rs` has judged, and no error.
+    let snapshot_before_wait = keeps_plan
         && request.waited()
+        && request.answer.states().eq(theirs.states())
         && meanwhile(|it| it.is_ddl() || it.sql.starts_with("lock table"))
-        && meanwhile(|it| matches!(it.effect, Effect::Writes(..) | Effect::Deletes(..)));
+        && others_committed(history, at, request).any(|it| {
+            matches!(it.effect, Effect::Writes(..) | Effect::Deletes(..))
+                && actions.iter().any(|own| own.table() == it.table())
+        });
 
     let allowances = [
         ("deadlock", (we_say("40P01") || they_say("40P01")) && may_be_in_cycle(requests, request)),
@@ -166,10 +187,7 @@ fn allowance(
         ("PostgreSQL's snapshot before a wait", snapshot_before_wait),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
         ("an index that is not built", we_say("23505") && build_unfinished),
-        (
-            "a failed index that is not rebuilt",
-            they_say("23505") && build_unfinished && sql.contains(" type "),
-        ),
+        ("a failed index that is not rebuilt", rebuilds_failed_index),
         ("a foreign key that is not valid", they_say("23503") && has_old_orphans),
         ("PostgreSQL's outdated catalog", met_old_catalog),
         (
@@ -213,6 +231,24 @@ fn may_not_serialize(requests: &[Request], history: &History, at: usize) -> bool
         Level::RepeatableRead => redefined || written && (rewrote || claims_key),
         Level::Serializable => redefined || written,
     }
+}
+
+fn is_about_membership(action: &Action) -> bool {
+    use {Effect::*, Right::MemberOfStaff};
+    matches!(action.effect, Grants(MemberOfStaff) | Revokes(MemberOfStaff))
+}
+
+/// The last action of a kind that had been committed when a request was answered.
+fn last_committed<'a>(
+    history: &'a History,
+    request: &Request,
+    is: fn(&Action) -> bool,
+) -> Option<&'a Action> {
+    let ended = |it: &Operation| history.transaction(it).ended.last;
+    (history.operations.iter())
+        .filter(|it| is(it.action) && history.is_acknowledged(it) && ended(it) <= request.answered)
+        .max_by_key(|it| (ended(it), it.position))
+        .map(|it| it.action)
 }
 
 fn has_ddl(request: &Request) -> bool {
