@@ -20,8 +20,14 @@ audit would no longer be a black box. So each rule got a fault that leads to it 
 **Wrong guesses.** Holding the metadata store back for two seconds, to time a claim, made its client
 back off, and no claim came. Two seconds were too few for empty disks to be seated.
 
-**Still missed.** A node that keeps annulled slices stalled commits for 22 s when they depended on it.
+**Missed at first.** A node that keeps annulled slices stalled commits for 22 s when they depended on it.
 Then it caught up, by all signs because a peer had flushed and it copied the layers. No answer was wrong,
 and the audit waits two minutes for commits. With journals of 16 MB there was no stall at all.
+The fault `lean-on-torn-node` now judges that wait, by the usual ten seconds beside a quorum. With the bug, the longest stalls of
+three runs were 6, 18 and 27 s. Without it they were under 0.6 s.
+
+A proof of absence that is used after later batches was missed too, since no two attempts at one transfer were in flight together
+on a leaf that was not cached. Half of a straggler's attempts now have a twin, which rests inside its call before it inserts.
+The bug then doubled commits in each of three runs.
 
 [The promises](../docs/promises.md) have what each planted bug was found by.

@@ -1,5 +1,6 @@
 //! Clients that move money, and rivals that try the payers' keys to see whether they are taken.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,6 +12,8 @@ use super::{Pace, Shared, readers};
 use crate::history::{Attempt, CallId, Event, Outcome, Transfer};
 
 const UNIQUE_VIOLATION: &str = "23505";
+/// How long a twin rests inside its call: time for the first attempt to commit.
+const TWIN_LATE_MS: Range<u64> = 10..60;
 
 pub fn is_straggler(payer: usize) -> bool {
     payer % 3 == 2
@@ -23,6 +26,7 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
     let patience =
         if payer.is_multiple_of(3) { Duration::from_secs(1) } else { super::LONG_PATIENCE };
     let mut links = Link::to_each_node(&shared, patience);
+    let mut twin_links = Link::to_each_node(&shared, patience);
     if payer % 4 == 3 {
         links.iter_mut().for_each(|link| link.greeting = Some("SET statement_timeout = 100"));
     }
@@ -33,7 +37,13 @@ pub async fn pay(shared: Arc<Shared>, payer: usize) {
             node = shared.writer.load(Relaxed);
         }
         shared.under_way[payer].store(transfer.number, Relaxed);
-        let Some(made) = attempt(&shared, &mut links[node], transfer).await else {
+        let first = attempt(&shared, &mut links[node], transfer);
+        let made = if is_straggler(payer) && random_ratio(1, 2) {
+            tokio::join!(twin(&shared, &mut twin_links[node], transfer), first).1
+        } else {
+            first.await
+        };
+        let Some(made) = made else {
             node = shared.another_node(node).await;
             continue;
         };
@@ -69,12 +79,7 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
     let statements = shared.tables.transfer_statements(transfer, call.id);
     let (mut epoch, style) = (None, random_range(0..3));
     let outcome = match style {
-        0 => match link.ask(&shared.tables.call_transfer(transfer, call.id)).await {
-            Ok(rows) if rows == [["t"]] => Outcome::Committed,
-            Ok(rows) if rows == [["f"]] => Outcome::Duplicate,
-            Ok(rows) => Failure::garbled(rows).outcome(true),
-            Err(failure) => failure.outcome(true),
-        },
+        0 => call_function(link, &shared.tables.call_transfer(transfer, call.id, 0)).await,
         1 => commit(link, &statements.join("; ")).await,
         _ => match write_step_by_step(link, &statements).await {
             Ok(named) => {
@@ -95,6 +100,25 @@ async fn attempt(shared: &Shared, link: &mut Link, transfer: Transfer) -> Option
         link.roll_back().await;
     }
     made.then_some(call.id)
+}
+
+/// A retry that overlaps the first attempt. It begins while the key is free and inserts once it is
+/// taken, so what the server learnt at the start of the call is no longer true (R14).
+async fn twin(shared: &Shared, link: &mut Link, transfer: Transfer) {
+    let Some(call) = link.begin().await else { return };
+    let sql = shared.tables.call_transfer(transfer, call.id, random_range(TWIN_LATE_MS));
+    let outcome = call_function(link, &sql).await;
+    let call = link.end(call);
+    shared.tape.write(Event::Attempt(Attempt { call, transfer, epoch: None, outcome }));
+}
+
+async fn call_function(link: &mut Link, sql: &str) -> Outcome {
+    match link.ask(sql).await {
+        Ok(rows) if rows == [["t"]] => Outcome::Committed,
+        Ok(rows) if rows == [["f"]] => Outcome::Duplicate,
+        Ok(rows) => Failure::garbled(rows).outcome(true),
+        Err(failure) => failure.outcome(true),
+    }
 }
 
 /// Returns the epoch of the writer that took them, if it was asked.

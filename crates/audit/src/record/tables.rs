@@ -49,8 +49,9 @@ impl Tables {
              INSERT INTO {schema}.shares
              SELECT id, g, 0 FROM {schema}.purses, generate_series(0, {SPENDERS} - 1) g;
              CREATE FUNCTION {schema}.transfer(who bigint, nth bigint, try bigint,
-                 one bigint, other bigint, amount bigint)
+                 one bigint, other bigint, amount bigint, late_ms bigint)
              RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+                 IF late_ms > 0 THEN PERFORM pg_sleep(late_ms / 1000.0); END IF;
                  INSERT INTO {schema}.transfers VALUES (who, nth, try) ON CONFLICT DO NOTHING;
                  IF NOT FOUND THEN RETURN false; END IF;
                  UPDATE {schema}.payers SET value = try WHERE id = who * {SPACING};
@@ -88,10 +89,12 @@ impl Tables {
         format!("SELECT coins, ({shares}) FROM {schema}.purses ORDER BY id")
     }
 
-    pub fn call_transfer(&self, transfer: Transfer, attempt: CallId) -> String {
+    pub fn call_transfer(&self, transfer: Transfer, attempt: CallId, late_ms: u64) -> String {
         let (Transfer { payer, number }, [(one, amount), (other, _)]) = (transfer, transfer.legs());
         let schema = &self.schema;
-        format!("SELECT {schema}.transfer({payer}, {number}, {attempt}, {one}, {other}, {amount})")
+        let arguments =
+            format!("{payer}, {number}, {attempt}, {one}, {other}, {amount}, {late_ms}");
+        format!("SELECT {schema}.transfer({arguments})")
     }
 
     pub fn claim_key(&self, Transfer { payer, number }: Transfer, attempt: CallId) -> String {

@@ -52,6 +52,8 @@ pub enum Fault {
     RaceTheFence,
     /// Let the last batches reach one storage node only, and kill the writer
     TearLastBatches,
+    /// The same, unheard by recovery. Commits that then need that node must not stall
+    LeanOnTornNode,
     /// R7: let recovery keep batches that one zone has, stop their copying, and wipe that zone
     LoseKeptBatches,
     /// R8: let empty disks copy from nobody, then offer recovery those and a zone that is behind
@@ -125,6 +127,7 @@ impl Trial {
             StrandIdleWriter => return self.strand_idle_writer().await,
             RaceTheFence => return self.race_the_fence(&writer).await,
             TearLastBatches => return self.tear_last_batches(zone).await,
+            LeanOnTornNode => return self.lean_on_torn_node(zone).await,
             LoseKeptBatches => return self.lose_kept_batches(zone, &writer).await,
             StarveNewcomers => return self.starve_newcomers(zone, &writer).await,
             RollBackUnseen => return self.roll_back_unseen(zone, &writer).await,

@@ -65,24 +65,42 @@ impl Trial {
     /// zone has three nodes. Recovery first hears that node, and the second time does not.
     pub(super) async fn tear_last_batches(&mut self, zone: usize) -> io::Result<()> {
         for is_heard in [true, false] {
-            self.until_healthy().await?;
-            let writer = Nodes::from([self.until_writer().await?]);
-            let node = self.draw(&self.stores(zone), 1);
-            let side = &writer | &node;
-            self.cut("cut off", &side, between(&side, &self.others(&side)));
-            self.wait(50..150).await;
-            self.kill(&writer).await?;
-            self.cluster.network.sever();
-            self.pause(&if is_heard { self.stores(zone + 1) } else { node });
-            self.cluster.network.heal();
-            self.until_commits().await?;
-            self.heal()?;
-            // No commit can now do without that node, which must have dropped what was cut.
-            self.pause(&self.stores(zone + 2));
-            self.until_commits().await?;
-            self.heal()?;
+            self.tear(zone, is_heard).await?;
+            self.commit_without(zone + 2).await?;
         }
         Ok(())
+    }
+
+    /// A node that keeps what was cut gives no wrong answer. It only stalls the commits that need it,
+    /// until it copies from a peer. So here the wait is judged, as two zones are in touch.
+    pub(super) async fn lean_on_torn_node(&mut self, zone: usize) -> io::Result<()> {
+        self.tear(zone, false).await?;
+        let from = self.tape.now();
+        self.commit_without(zone + 2).await?;
+        self.tape.write(Event::QuorumKept { from, until: self.tape.now() });
+        Ok(())
+    }
+
+    async fn tear(&mut self, zone: usize, is_heard: bool) -> io::Result<()> {
+        self.until_healthy().await?;
+        let writer = Nodes::from([self.until_writer().await?]);
+        let node = self.draw(&self.stores(zone), 1);
+        let side = &writer | &node;
+        self.cut("cut off", &side, between(&side, &self.others(&side)));
+        self.wait(50..150).await;
+        self.kill(&writer).await?;
+        self.cluster.network.sever();
+        self.pause(&if is_heard { self.stores(zone + 1) } else { node });
+        self.cluster.network.heal();
+        self.until_commits().await?;
+        self.heal()
+    }
+
+    /// No commit can then do without the torn node, which must have dropped what was cut.
+    async fn commit_without(&mut self, zone: usize) -> io::Result<()> {
+        self.pause(&self.stores(zone));
+        self.until_commits().await?;
+        self.heal()
     }
 
     /// R7: copy before recording. Recovery keeps batches that only one zone has, cannot copy them,
