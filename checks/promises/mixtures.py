@@ -1,5 +1,7 @@
 """Several kinds of fault at once, under the kinds of request that once broke a promise."""
+import os
 import subprocess
+from contextlib import suppress
 from time import monotonic as now, sleep
 
 from bulk import TIMEOUT, Job, totals
@@ -187,11 +189,12 @@ def damage_in_repair(run, cluster):
         settle(run)
 
 
-def damage_under_readers(run, cluster):
-    """The layers of two running nodes rot, and their neighbours go away so that they are read. Nobody reads the last damage but the scrubber."""
-    def noticed(name):
-        return cluster.metric(name, "storage_mended_blocks") + cluster.metric(name, "storage_bad_layers")
+def noticed(cluster, name):
+    return cluster.metric(name, "storage_mended_blocks") + cluster.metric(name, "storage_bad_layers")
 
+
+def damage_under_readers(run, cluster):
+    """The layers of two running nodes rot, and their neighbours go away so that they are read."""
     def rot(name):
         cluster.pause(name)  # so that no file goes while it is being damaged
         cluster.damage(name, "layers", "flip", run.random)
@@ -206,12 +209,41 @@ def damage_under_readers(run, cluster):
         run.await_writes(cluster.kill(cluster.writer(), *run.random.sample(rest, 2)))
         sleep(3)
         settle(run)
-    expect(run, "vacuous", f"neither of {rotten} met its damage", any(map(noticed, rotten)))
+    expect(run, "vacuous", f"neither of {rotten} met its damage", any(noticed(cluster, name) for name in rotten))
     run.bulk.stop()
-    before = noticed(rest[0])
-    rot(rest[0])
-    expect(run, "unscrubbed", f"{rest[0]} did not find its damage", until(lambda: not sleep(1) and noticed(rest[0]) > before, 4 * run.deadline))
+    await_scrubber(run, cluster, rest[0])
     settle(run)
+
+
+def await_scrubber(run, cluster, name):
+    """A bit flips in each layer file of an idle node. Under load, merges would read them all before the scrubber."""
+    def files():
+        return set(cluster.data_dir(name).glob("*layers*"))
+
+    def still_bad():
+        bad = []
+        for path, (at, wrong) in flipped.items():
+            with suppress(FileNotFoundError), open(path, "rb") as file:
+                bad += [path.name] * (os.pread(file.fileno(), 1, at) == wrong)
+        return bad
+
+    cluster.kill(*run.load.dsns)
+    sleep(35)  # the last flush comes within 30 s
+    expect(run, "vacuous", f"{name} never stopped merging", until(lambda: files() == (sleep(5) or files()), 60))
+    before, flipped = noticed(cluster, name), {}
+    cluster.pause(name)
+    cluster.note("damage", name, "one bit in each file of layers")
+    for path in sorted(path for path in files() if path.stat().st_size):
+        with open(path, "r+b") as file:
+            at = run.random.randrange(path.stat().st_size)
+            flipped[path] = at, bytes([os.pread(file.fileno(), 1, at)[0] ^ 1])
+            os.pwrite(file.fileno(), flipped[path][1], at)
+    cluster.resume(name)
+    # The scrubber reads at least 1 MB a second, and may have to end one pass and make another.
+    limit = 4 * run.deadline + 2 * sum(path.stat().st_size for path in flipped if path.exists()) / 2**20
+    until(lambda: not sleep(1) and not still_bad() and noticed(cluster, name) > before, limit)
+    expect(run, "unscrubbed", f"{name} did not find its damage", noticed(cluster, name) > before)
+    expect(run, "unscrubbed", f"after {limit:.0f} s, {name} has not mended {still_bad()} of {len(flipped)} files", not still_bad())
 
 
 def nearly_full_kills(run, cluster):
