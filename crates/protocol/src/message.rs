@@ -404,7 +404,7 @@ pub struct Description {
     pub history: History,
     /// The last one stored.
     pub assignment: Option<Assign>,
-    /// Its segments' complete points, if a running node was asked.
+    /// If a running node was asked, how far each segment is complete and has no known damage.
     pub segments: Vec<Progress>,
 }
 

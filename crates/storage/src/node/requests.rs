@@ -292,8 +292,11 @@ impl Node {
     fn describe(&self, link: &Link) {
         let identity = &self.store.identity;
         let segments = self.store.segments();
-        let progress =
-            segments.values().map(|it| Progress { segment: it.id, complete: it.complete() });
+        // A peer may erase its own copy on this word, so it stops short of any damage.
+        let progress = segments.values().map(|it| {
+            let sound = it.stack().damaged().map_or(Lsn::MAX, |layer| layer.info.after);
+            Progress { segment: it.id, complete: it.complete().min(sound) }
+        });
         let description = Description {
             cluster: identity.cluster,
             name: identity.name.clone(),

@@ -168,28 +168,32 @@ fn the_files_of_a_disk_that_was_never_condemned_are_left_alone() {
     });
 }
 
+async fn record_seats_of_the_first_group(fleet: &Fleet) {
+    let seats = std::array::from_fn(|node| Seat {
+        voter: Segment { id: segment_of(node, GroupId(0)), node: fleet.id(node) },
+        newcomer: None,
+    });
+    let describe = |node: usize| Node {
+        name: node_name(node),
+        zone: "a".into(),
+        address: fleet.nodes[node].registration.address.clone(),
+        lane: 0,
+    };
+    let seat_all = |state: Option<VolumeState>| {
+        let mut state = state?;
+        state.layout.groups = vec![seats];
+        state.layout.next_segment = segment_of(6, GroupId(0));
+        state.layout.nodes = (0..6).map(|it| (fleet.id(it), describe(it))).collect();
+        Some(state)
+    };
+    ledgerline_meta::update(&*fleet.meta, VOLUME_KEY, seat_all).await.unwrap();
+}
+
 #[test]
 fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
     simulate(15, 6, async |fleet| {
         fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
-        let seats = std::array::from_fn(|node| Seat {
-            voter: Segment { id: segment_of(node, GroupId(0)), node: fleet.id(node) },
-            newcomer: None,
-        });
-        let describe = |node: usize| Node {
-            name: node_name(node),
-            zone: "a".into(),
-            address: fleet.nodes[node].registration.address.clone(),
-            lane: 0,
-        };
-        let seat_all = |state: Option<VolumeState>| {
-            let mut state = state?;
-            state.layout.groups = vec![seats];
-            state.layout.next_segment = segment_of(6, GroupId(0));
-            state.layout.nodes = (0..6).map(|it| (fleet.id(it), describe(it))).collect();
-            Some(state)
-        };
-        ledgerline_meta::update(&*fleet.meta, VOLUME_KEY, seat_all).await.unwrap();
+        record_seats_of_the_first_group(fleet).await;
         let old = fleet.id(0);
         fleet.send(0, Ask::Condemn { boot: 1 });
         while fleet.registration(0).await.id == old {}
@@ -201,6 +205,41 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
         let prefix = format!("{:016x}", old.0);
         assert_eq!(fleet.files(0, &format!("{prefix}-journal")).len(), 1);
         fleet.start(3).await;
+        fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
+    });
+}
+
+#[test]
+fn a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged() {
+    simulate(16, 6, async |fleet| {
+        fleet.churn(100, &[0, 1, 2, 3, 4, 5]).await;
+        for node in 0..6 {
+            fleet.until_flushed(node).await;
+        }
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        record_seats_of_the_first_group(fleet).await;
+        let old = fleet.id(0);
+        fleet.send(0, Ask::Condemn { boot: 1 });
+        while fleet.registration(0).await.id == old {}
+        fleet.meet_again(0).await;
+
+        // The second time puts every bit back.
+        let spoil = |fleet: &Fleet, node: usize| {
+            let drive = fleet.machines[node].drive();
+            for (name, size) in drive.files().into_iter().filter(|it| it.0.contains("layers")) {
+                (0..size).step_by(16).for_each(|offset| drive.flip_bit(&name, offset, 3));
+            }
+        };
+        (1..6).for_each(|node| spoil(fleet, node));
+        let is_known = || (1..6).all(|node| fleet.metric(node, "storage_damaged_segments") == 4);
+        fleet.until("the damage is found", || {}, || is_known().then_some(())).await;
+        let prefix = format!("{:016x}", old.0);
+        let kept = fleet.files(0, &prefix);
+        fleet.assign(0).await;
+        fleet.sim.sleep(Duration::from_secs(30)).await;
+        assert_eq!(fleet.files(0, &prefix), kept, "the last sound copy was erased");
+
+        spoil(fleet, 3);
         fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
     });
 }
