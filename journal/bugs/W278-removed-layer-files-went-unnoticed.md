@@ -13,7 +13,7 @@ the handle that it still has. It does not stop, as it does for the journal, beca
 
 ## Cost
 One listing of the folder every ten seconds. The rescue needs room for the file, and a node that stops before it is done is condemned as before.
-The small files are still not watched. A node that lacks one at start is condemned, and keeps its files until three other copies answer.
+The small files were not watched until [W282](W281-W283-rescue-of-removed-files.md).
 
 ## Test
 `layer_files_that_are_removed_under_a_running_node_are_written_again`, in `crates/storage/tests/node/bad_blocks.rs`.

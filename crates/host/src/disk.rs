@@ -63,6 +63,8 @@ pub trait File: Send + Sync {
     fn write_back(&self, _bytes: Range<u64>) {}
     /// Makes all earlier writes, and the size, durable.
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
+    /// Tells the file from every other that is open in its folder. `None` if the disk will not say.
+    fn inode(&self) -> Option<u64>;
     /// `None` if the file has nothing better than [`File::read_at`].
     fn random_reader(&self, _cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
         None

@@ -476,7 +476,8 @@ impl Process {
             Known { epoch: orders.epoch, claim: orders.claim(), history, durable, digest, floor };
         let (host, disk, limits) =
             (self.host.clone(), self.disk.clone(), self.config.limits.clone());
-        let store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);
+        let mut store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);
+        store.journal_inode = replayed.journal.inode();
         store.metrics.segments.set(segments.len() as i64);
         store.metrics.torn_tails.inc_by(replayed.torn.into());
         *store.segments.lock() = Arc::new(segments.into_iter().map(|it| (it.group, it)).collect());

@@ -23,7 +23,7 @@ pub const IDENTITY: &str = "identity";
 /// that the folder has moved (R16).
 pub const ORIGIN: &str = "origin";
 /// Ends the name of a small file until it has been synced.
-const DRAFT_SUFFIX: &str = ".new";
+pub const DRAFT_SUFFIX: &str = ".new";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
 

@@ -18,7 +18,8 @@ use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::{History, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{Identity, LoadError, read_sealed, seal, synced};
+use crate::files::{DRAFT_SUFFIX, Identity, LoadError, read_sealed, seal, synced};
+use crate::store::Store;
 
 /// The files grow in steps of this many journal blocks, which the usual assignment fits in.
 const BLOCKS_PER_STEP: u64 = 8;
@@ -96,11 +97,27 @@ impl OrdersFiles {
 
     /// Each generation must follow the last one written. After an error that one still stands.
     pub async fn write(&self, host: &Host, orders: &Orders) -> io::Result<()> {
+        self.write_to(host, self.file(orders.generation), orders).await
+    }
+
+    async fn write_to(&self, host: &Host, file: &dyn File, orders: &Orders) -> io::Result<()> {
         let mut bytes = seal(orders);
         bytes.resize(bytes.len().next_multiple_of(self.step_bytes), 0);
-        let file = self.file(orders.generation);
         file.write_at(0, &bytes).await?;
         synced(host, file.sync().await).await;
+        Ok(())
+    }
+
+    /// Makes the file of this `turn` anew. `orders` must be the last that were written.
+    pub async fn replace(&mut self, store: &Store, turn: u64, orders: &Orders) -> io::Result<()> {
+        let Store { host, disk, identity, .. } = store;
+        let name = identity.orders_file(turn);
+        let draft = format!("{name}{DRAFT_SUFFIX}");
+        let file = disk.create(&draft).await?;
+        self.write_to(host, &*file, orders).await?;
+        disk.rename(&draft, &name).await?;
+        synced(host, disk.sync_names().await).await;
+        self.files[turn as usize] = file;
         Ok(())
     }
 

@@ -113,6 +113,8 @@ pub struct Store {
     /// `None` until the disk's free space is known.
     pub room: Mutex<Option<Look>>,
     pub journal_file_bytes: AtomicU64,
+    /// That of the journal which this boot has open.
+    pub journal_inode: Option<u64>,
     /// Of copies. Merges wait for these, and have their own, since no copy waits for a merge.
     pub claims: Claims,
     pub merge_claims: Claims,
@@ -191,6 +193,7 @@ impl Store {
             was_called: AtomicBool::new(false),
             room: Mutex::default(),
             journal_file_bytes: AtomicU64::new(0),
+            journal_inode: None,
             merge_claims: Claims::default(),
             merge_output: Claims::default(),
             claims: Claims::default(),

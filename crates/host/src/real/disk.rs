@@ -228,6 +228,10 @@ impl File for fs::File {
         Box::pin(async move { self.sync_data() })
     }
 
+    fn inode(&self) -> Option<u64> {
+        self.metadata().ok().map(|it| it.ino())
+    }
+
     fn random_reader(&self, cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
         Some(Arc::new(random_reads::Reader::over(self, cache)?))
     }

@@ -105,6 +105,10 @@ impl File for Uncached {
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         self.cached.sync()
     }
+
+    fn inode(&self) -> Option<u64> {
+        self.cached.inode()
+    }
 }
 
 #[cfg(test)]

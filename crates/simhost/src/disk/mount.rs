@@ -204,4 +204,8 @@ impl File for Handle {
         };
         self.mount.timed(|conditions| &conditions.sync_latency, sync)
     }
+
+    fn inode(&self) -> Option<u64> {
+        Some(Arc::as_ptr(&self.inode).addr() as u64)
+    }
 }

@@ -9,6 +9,7 @@ mod plan;
 pub mod predecessors;
 pub mod registration;
 mod repack;
+mod rescue;
 pub mod room;
 pub mod scrub;
 

@@ -20,14 +20,21 @@ type Tenants = Vec<(Arc<Segment>, Arc<Layer>)>;
 /// Rewrites one file without its dead layers. False if there is none that is worth it, and fits.
 pub async fn repack_one(store: &Store) -> io::Result<bool> {
     let Some(tenants) = choose(store, store.disk.free_bytes().await?) else { return Ok(false) };
-    rewrite(store, tenants).await
+    rewrite(store, tenants, async { true }).await
 }
 
-/// Moves layers to a new file as they are. False if one of them has a bad block.
-pub async fn rewrite(store: &Store, tenants: Tenants) -> io::Result<bool> {
+/// Moves layers to a new file as they are. False if one of them has a bad block, or if
+/// `may_install`, which is awaited once the file is whole, says no.
+pub async fn rewrite(
+    store: &Store,
+    tenants: Tenants,
+    may_install: impl Future<Output = bool>,
+) -> io::Result<bool> {
     let mut output = Output::new(store, &store.metrics.merge_written, || true).replacing(u64::MAX);
     match write(store, &mut output, &tenants).await {
-        Ok(Some(additions)) => store.install(additions, None).await.map(|()| true),
+        Ok(Some(additions)) if may_install.await => {
+            store.install(additions, None).await.map(|()| true)
+        }
         outcome => {
             output.discard().await;
             tenants.iter().for_each(|(segment, _)| store.check_for_damage(segment));
@@ -39,15 +46,24 @@ pub async fn rewrite(store: &Store, tenants: Tenants) -> io::Result<bool> {
 /// The layers of the file that has the most dead bytes.
 fn choose(store: &Store, free_bytes: u64) -> Option<Tenants> {
     let with_gain = |tenants: Tenants| {
-        let live: u64 = tenants.iter().map(|(_, layer)| layer.info.bytes).sum();
-        let (all, needed) = (tenants[0].1.file.bytes, store.identity.stripe.with_parity(live));
-        let dead = all.saturating_sub(live);
-        let fits = needed <= free_bytes && store.claims.leave_room_for(needed, free_bytes);
+        let all = tenants[0].1.file.bytes;
+        let dead = all.saturating_sub(live_bytes(&tenants));
+        let fits = fit(store, &tenants, free_bytes);
         let is_sound = tenants.iter().all(|(_, layer)| !layer.is_damaged());
         (dead > all / DEAD_SHARE && fits && is_sound).then_some((dead, tenants))
     };
     let gains = tenants_by_file(store).into_values().filter_map(with_gain);
     gains.max_by_key(|(dead, _)| *dead).map(|(_, it)| it)
+}
+
+fn live_bytes(tenants: &Tenants) -> u64 {
+    tenants.iter().map(|(_, layer)| layer.info.bytes).sum()
+}
+
+/// Whether there is room to write them again.
+pub fn fit(store: &Store, tenants: &Tenants, free_bytes: u64) -> bool {
+    let needed = store.identity.stripe.with_parity(live_bytes(tenants));
+    needed <= free_bytes && store.claims.leave_room_for(needed, free_bytes)
 }
 
 pub fn tenants_by_file(store: &Store) -> BTreeMap<u64, Tenants> {

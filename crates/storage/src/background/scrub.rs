@@ -5,14 +5,14 @@
 //! end within [`crate::Limits::scrub_period`], and its place is saved, so that a node which often
 //! restarts still reaches its last file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use super::repack;
+use super::rescue;
 use crate::files::{read_small, replace_small, synced};
 use crate::layer::{Layer, LayerFile, ReadFrom, Stripe, Unsound};
 use crate::store::Store;
@@ -187,43 +187,8 @@ impl Scrubber {
         }
     }
 
-    /// A file that is open can still be used after it has been removed, but nothing in it would be
-    /// found again.
     async fn check_names(&mut self) {
-        self.check_journal().await;
-        self.rescue_removed_layers().await;
+        rescue::check_names(&self.store).await;
         self.names_checked = self.store.host.now();
-    }
-
-    /// Stopping would lose them, and the same may have been done to every other copy.
-    async fn rescue_removed_layers(&self) {
-        let store = &*self.store;
-        // In this order, a file that the node itself makes or removes meanwhile is not taken for one.
-        let numbers = Vec::from_iter(self.files().into_keys());
-        let Ok(names) = store.disk.list().await.map(BTreeSet::from_iter) else { return };
-        for number in numbers {
-            let name = store.identity.layer_file(number);
-            if names.contains(&name) {
-                continue;
-            }
-            let mut tenants = repack::tenants_by_file(store).remove(&number).unwrap_or_default();
-            tenants.retain(|(_, layer)| !layer.is_damaged());
-            if !tenants.is_empty() {
-                tracing::error!("{name} has been removed from the data folder; writing it again");
-                if let Err(error) = repack::rewrite(store, tenants).await {
-                    store.write_refused(&error);
-                }
-            }
-        }
-    }
-
-    async fn check_journal(&self) {
-        let store = &*self.store;
-        let opened = store.disk.open(&store.identity.journal_file()).await;
-        let gone = opened.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound);
-        if gone && !store.is_stopped() {
-            store.host.runtime.halt("the journal has been removed from the data folder");
-            std::future::pending().await
-        }
     }
 }

@@ -133,6 +133,10 @@ impl Journal {
         self.file_bytes
     }
 
+    pub fn inode(&self) -> Option<u64> {
+        self.file.inode()
+    }
+
     /// The last frame that replay found may never have been synced. If its fsync failed, the kernel
     /// even takes it for clean, and only writing it again gets it to the disk.
     pub async fn secure_last_frame(&self, store: &Store) -> io::Result<()> {

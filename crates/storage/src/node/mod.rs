@@ -67,6 +67,8 @@ pub enum Event {
         outcome: Result<(), CopyError>,
     },
     Damaged(GroupId),
+    /// The folder lacks the file of orders of this turn.
+    OrdersRemoved(u64),
     Unregistered,
 }
 
@@ -191,6 +193,10 @@ impl Node {
                 self.holes.copied(group, source, outcome);
             }
             Event::Damaged(group) => self.holes.damaged(group),
+            Event::OrdersRemoved(turn) => {
+                // After an error the next look at the folder brings us back here.
+                self.orders_files.replace(&self.store, turn, &self.orders).await.ok();
+            }
             Event::Unregistered => self.ending = Some(Ending::Unregistered),
         }
     }

@@ -17,3 +17,4 @@ mod pages;
 mod reads;
 mod real_files;
 mod relays;
+mod removed_files;
