@@ -405,3 +405,21 @@ fn layer_files_that_are_removed_under_a_running_node_are_written_again() {
         fleet.check_pages(0, head).await;
     });
 }
+
+#[test]
+fn damage_that_is_found_on_a_full_disk_is_recorded_once_there_is_room() {
+    simulate(13, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        let drive = fleet.machines[0].drive().clone();
+        drive.change_conditions(|disk| disk.full = true);
+        spoil(fleet, "layers", u64::MAX, 64);
+        until_damaged_segments_are(fleet, 4).await;
+        until_scrubbed(fleet).await;
+        drive.change_conditions(|disk| disk.full = false);
+        fleet.sim.sleep(Duration::from_secs(2)).await;
+        fleet.machines[0].power_off();
+        fleet.limits.least_scrub_bytes_per_second = 1;
+        fleet.start(0).await;
+        assert_eq!(fleet.metric(0, "storage_damaged_segments"), 4);
+    });
+}
