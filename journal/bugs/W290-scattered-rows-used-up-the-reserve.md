@@ -15,7 +15,7 @@ then fetched or staged, and counted, like any others.
 
 ## Cost
 A load of scattered keys is refused up to about 20 MB sooner. A commit of over a tenth of a batch (4.8 MB by default) reads the leaves that it
-used to write blind, as one of over 16,384 rows already did. Several commits that exceed the share only together, in one round, still rely on the reserve.
+used to write blind, as one of over 16,384 rows already did. Commits that exceed the share only together are [W291 and W292](W291-W292-commits-overran-a-batch-together.md).
 
 ## Test
 `a_load_of_scattered_keys_stops_at_the_reserve_though_its_rows_would_fit` and `blind_writes_that_are_too_many_for_one_batch_stop_at_the_reserve`,

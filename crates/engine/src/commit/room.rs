@@ -50,6 +50,15 @@ impl Need {
         if grows { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
     }
 
+    /// Adds the leaves that a commit means to write blind. The applier moves them all the same if the
+    /// round's other commits have filled the batch.
+    pub fn with_blind(self, leaves: usize) -> Self {
+        match self {
+            Self::Growth(bytes) => Self::Growth(bytes + (leaves * PAGE_SIZE) as u64),
+            other => other,
+        }
+    }
+
     /// For the writes to `tree`, which take `bytes`. Each leaf that they go to may be split or moved.
     pub fn of_spill(writes: &Writes, tree: TreeId, bytes: usize) -> Self {
         let own = writes.all().iter().filter(|write| write.tree == tree);
@@ -83,7 +92,8 @@ impl Need {
 }
 
 /// The bytes of large commits that are ordered, and that storage may not have counted. Each is under its
-/// commit's number, in order. Small ones are left out: R3 bounds them, and the reserve allows for them.
+/// commit's number, in order. Small ones are left out: R3 bounds them, and the reserve allows for all but
+/// a crowd that overruns a batch (W292).
 #[derive(Default)]
 pub(super) struct Promised(Mutex<VecDeque<(u64, u64)>>);
 

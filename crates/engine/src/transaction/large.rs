@@ -83,7 +83,7 @@ impl Transaction {
             return Err(Error::DiskFull);
         }
         let shares = Shares(self.writer()?.log.batch_bytes());
-        let mut leaves = needed_leaves(&commit.writes, shares);
+        let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
         let Commit { writes, large: Some(large), .. } = commit else {
             return self.fetch_leaves(leaves, false).await.map(|()| (Need::Upkeep(0), None));
         };
@@ -111,7 +111,7 @@ impl Transaction {
         let unstaged = leaves.len().max(left);
         self.fetch_leaves(leaves, true).await?;
         self.charge_for_unstaged(large)?;
-        Ok((Need::of(commit, unstaged, steps.bytes), turn))
+        Ok((Need::of(commit, unstaged, steps.bytes).with_blind(blind), turn))
     }
 
     /// Divides a tree's writes so that the applier holds only a share of the cache for each part. A part has
@@ -395,8 +395,8 @@ fn long_writes<'w>(
 
 /// The leaves that the writes go to, each once and sorted. Those that can be written blind are left out,
 /// unless the writes are so many that even that would hold the applier up, or so large that it would run
-/// out of room in the batch, and read and move their leaves after all.
-fn needed_leaves(writes: &Writes, shares: Shares) -> Vec<PageId> {
+/// out of room in the batch, and read and move their leaves after all. Also says how many are left out.
+fn needed_leaves(writes: &Writes, shares: Shares) -> (Vec<PageId>, usize) {
     let spares_blind =
         writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_lane();
     let (mut leaves, mut demands) = (Vec::new(), FxHashMap::<PageId, Demand>::default());
@@ -415,5 +415,6 @@ fn needed_leaves(writes: &Writes, shares: Shares) -> Vec<PageId> {
     }
     leaves.sort_unstable();
     leaves.dedup();
-    leaves
+    let blind = demands.keys().filter(|leaf| leaves.binary_search(leaf).is_err()).count();
+    (leaves, blind)
 }

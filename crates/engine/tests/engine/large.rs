@@ -211,7 +211,7 @@ async fn the_last_write_of_a_key_counts_in_a_commit_with_few_writes_and_a_large_
 }
 
 /// In simulated time, what meets in one round is the same on every run.
-fn simulate(script: impl AsyncFnOnce(&Sim, &Arc<MemoryVolume>)) {
+pub fn simulate(script: impl AsyncFnOnce(&Sim, &Arc<MemoryVolume>)) {
     let sim = Sim::new(1);
     let machine = sim.machine("writer");
     let empty = tokio::runtime::Runtime::new().unwrap().block_on(async { MemoryVolume::new() });

@@ -122,6 +122,50 @@ async fn blind_writes_that_are_too_many_for_one_batch_stop_at_the_reserve() {
     assert!(for_growth > 0, "{for_upkeep} bytes of reserve are left");
 }
 
+/// With 1 MB of room above the reserve, commits blind writes to 3,000 leaves at once, `rows` to a commit.
+/// Each commit alone fits a lane's share of a batch.
+async fn commit_a_blind_crowd(volume: &Arc<MemoryVolume>, rows: u32) {
+    let loader = volume.writer();
+    let tree = tree_with(&loader, &[]).await;
+    commit(filling(&loader, tree, 16_000, 1500).await).await;
+    let writer = volume.writer();
+    volume.set_room(above_reserve(MB));
+    volume.set_batch_bytes(2 << 20);
+
+    let mut crowd = Vec::new();
+    for first in (0..3000).step_by(rows as usize) {
+        let mut transaction = begin(&writer);
+        for leaf in first..first + rows {
+            let key = [&(4 * leaf).to_be_bytes()[..], b"beside"].concat();
+            transaction.write_unlocked(tree, &key, Some(&[0; 200])).await.unwrap();
+        }
+        crowd.push(transaction.commit());
+    }
+    assert!(writer.stats().cache_misses < 100, "the writes are not blind");
+    let outcomes = futures::future::join_all(crowd).await;
+    assert!(outcomes.into_iter().filter_map(Result::err).all(|error| error == Error::DiskFull));
+    writer.connect(0).position().await.unwrap();
+}
+
+#[test]
+fn large_blind_commits_that_overrun_a_batch_only_together_stop_at_the_reserve() {
+    large::simulate(async |_, volume| {
+        commit_a_blind_crowd(volume, 500).await;
+        let Room { for_growth, for_upkeep } = volume.room();
+        assert!(for_growth > 0, "{for_upkeep} bytes of reserve are left");
+    });
+}
+
+/// W292.
+#[test]
+#[should_panic(expected = "no reserve is left")]
+fn a_crowd_of_small_commits_leaves_some_of_the_reserve() {
+    large::simulate(async |_, volume| {
+        commit_a_blind_crowd(volume, 100).await;
+        assert!(volume.room().for_upkeep > 0, "no reserve is left");
+    });
+}
+
 #[tokio::test]
 async fn a_deletion_that_would_copy_its_leaves_is_refused_and_others_are_not() {
     const ROWS: u32 = 2_000_000;
