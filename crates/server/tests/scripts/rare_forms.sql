@@ -37,3 +37,6 @@ DO $$ DECLARE j jsonb; BEGIN j[NULL] := '1'; END $$;
 -- A cursor's arguments are a query, even if there is only one.
 DO $$ DECLARE c CURSOR (a date) FOR SELECT a; BEGIN OPEN c('2024-01-01'); ASSERT found; END $$;
 DO $$ DECLARE c CURSOR (r rate) FOR SELECT r.starts; d date; BEGIN OPEN c(ROW('2024-01-01', NULL)); FETCH c INTO d; ASSERT d = '2024-01-01'; END $$;
+-- A constant may be an input, but no output.
+DO $$ DECLARE n CONSTANT int := 1; BEGIN CALL bump(1, n); END $$;
+DO $$ DECLARE k CONSTANT int := 2; n int := 1; BEGIN CALL bump(k, n); ASSERT n = 3; IF false THEN CALL bump(1, k); END IF; END $$;

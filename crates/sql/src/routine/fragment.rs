@@ -120,6 +120,13 @@ pub enum VariantRef<'a> {
 }
 
 impl Variable {
+    pub fn require_writable(&self) -> Result<()> {
+        if self.constant {
+            bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", self.name);
+        }
+        Ok(())
+    }
+
     pub fn new(name: &str, ty: Type) -> Variable {
         Variable { name: name.to_owned(), ty, typmod: NO_TYPMOD, constant: false, not_null: false }
     }

@@ -246,6 +246,9 @@ impl Frame<'_> {
         else {
             bail!(SYNTAX_ERROR, "an output parameter's argument is not writable");
         };
+        for target in &targets {
+            self.routine.program.namespace.variables[target.slot].require_writable()?;
+        }
         if self.may_commit() {
             self.detach_loops(cx).await?;
         }

@@ -45,16 +45,14 @@ impl Compiler<'_> {
             Some((slot, used)) if names.len() <= used + 1 => {
                 Ok(Target { field: names.drain(used..).next(), ..Target::whole(slot) })
             }
-            _ => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", names.join(".")),
+            Some(_) => Err(SqlError::unsupported("assigning to a field of a field in PL/pgSQL")),
+            None => bail!(SYNTAX_ERROR, "\"{}\" is not a known variable", names.join(".")),
         }
     }
 
     fn writable_target(&mut self) -> Result<Target> {
         let target = self.target()?;
-        let variable = &self.program.namespace.variables[target.slot];
-        if variable.constant {
-            bail!(ERROR_IN_ASSIGNMENT, "variable \"{}\" is declared CONSTANT", variable.name);
-        }
+        self.program.namespace.variables[target.slot].require_writable()?;
         Ok(target)
     }
 
@@ -91,6 +89,9 @@ impl Compiler<'_> {
             self.tokens.expect("]")?;
             parts.push((Target::whole(slot), subscript));
             target.subscripts.push(slot);
+        }
+        if self.tokens.is(".") {
+            return Err(SqlError::unsupported("assigning to a field of an element in PL/pgSQL"));
         }
         self.assign_sign()?;
         parts.push((target, self.expression_and_text(&[";"])?));
@@ -207,7 +208,7 @@ impl Compiler<'_> {
             }
             let argument = this.tokens.at;
             let parentheses = std::iter::from_fn(|| this.tokens.take("(").then_some(())).count();
-            let target = this.writable_target().ok().filter(|_| {
+            let target = this.target().ok().filter(|_| {
                 (0..parentheses).all(|_| this.tokens.take(")")) && this.tokens.is_any(&[",", ")"])
             });
             this.tokens.at = argument;
