@@ -402,7 +402,7 @@ impl Queue {
     /// anyway, or one idle transaction would stop every sharer.
     fn note_joiner(&mut self, owner: u32, mode: LockMode) {
         let Some(first) = self.waiters.front_mut() else { return };
-        if self.holders.iter().any(|(holder, _)| *holder == owner) {
+        if self.holders.iter().any(|it| it.0 == owner && first.mode.conflicts_with(it.1)) {
             return;
         }
         first.elders.retain(|elder| *elder != owner);
@@ -426,10 +426,19 @@ impl Queue {
 
     /// A holder does not queue behind those who may be waiting for it. For an increment they must
     /// really be, or a stream of transactions that each check a foreign key first would starve them.
+    /// Such a stream that goes on to share the row does not pass the waiter that it has starved.
     fn passes_as_holder(&self, owner: u32, mode: LockMode) -> bool {
         let Some(&(_, held)) = self.holders.iter().find(|(holder, _)| *holder == owner) else {
             return false;
         };
+        let starves = |first: &Waiter| {
+            first.starved
+                && first.mode.conflicts_with(mode.bit(false))
+                && !first.mode.conflicts_with(held)
+        };
+        if mode == LockMode::Share && self.waiters.front().is_some_and(starves) {
+            return false;
+        }
         mode != LockMode::RowExclusive
             || self.waiters.iter().any(|it| it.owner.id != owner && it.mode.conflicts_with(held))
     }

@@ -118,6 +118,34 @@ async fn sharers_that_overlap_do_not_starve_a_writer_nor_wait_for_an_older_share
 }
 
 #[tokio::test]
+async fn sharers_that_first_take_the_key_do_not_starve_a_writer() {
+    let engine = testing::writer();
+    let tree = tree_with(&engine, &["a"]).await;
+    let [mut last, mut writer] = [begin(&engine), begin(&engine)];
+    last.lock_row(tree, b"a", RowLock::Share, Wait::No).await.unwrap();
+    let writer = tokio::spawn(async move {
+        writer.lock_row(tree, b"a", RowLock::NoKeyUpdate, Wait::Block).await.map(drop)
+    });
+    waiters(&engine, 1).await;
+    let mut refused = None;
+    for _ in 0..100 {
+        let mut next = begin(&engine);
+        next.lock_row(tree, b"a", RowLock::KeyShare, Wait::No).await.unwrap();
+        if next.lock_row(tree, b"a", RowLock::Share, Wait::No).await.is_err() {
+            refused = Some(next);
+            break;
+        }
+        last = next;
+    }
+    let mut refused = refused.expect("holders of the key keep overtaking the writer");
+    // The writer does wait for this one, which must so go on.
+    last.lock_row(tree, b"a", RowLock::NoKeyUpdate, Wait::No).await.unwrap();
+    drop(last);
+    refused.lock_row(tree, b"a", RowLock::Share, Wait::Block).await.unwrap();
+    writer.await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_cycle_through_a_queue_is_undone_without_a_victim() {
     let (engine, other) = (testing::writer(), LockName::Object(2));
     let (mut reader, mut jumper) = (begin(&engine), begin(&engine));
