@@ -54,6 +54,32 @@ async fn a_portal_gives_its_rows_in_turns_until_its_transaction_ends() {
 }
 
 #[tokio::test]
+async fn a_named_portal_reads_as_of_its_bind_and_does_nothing_until_it_is_run() {
+    let node = Node::writer();
+    let (mut raw, mut other) = (node.raw().await, node.raw().await);
+    raw.query("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE SEQUENCE s").await;
+    raw.query("INSERT INTO t VALUES (1, 10), (2, 20)").await;
+    raw.query("BEGIN").await;
+    for (portal, text) in [
+        ("all", "SELECT sum(n) FROM t"),
+        ("one", "SELECT n FROM t WHERE id = 1"),
+        ("draws", "SELECT nextval('s')"),
+        ("locks", "SELECT n FROM t WHERE id = 2 FOR UPDATE"),
+        ("writes", "WITH d AS (DELETE FROM t RETURNING n) SELECT sum(n) FROM d"),
+    ] {
+        let replies = raw.exchange(&[parse("", text), bind(portal, "", &[]), sync()]).await;
+        assert_eq!(replies, "1, 2, ready T");
+    }
+    raw.query("UPDATE t SET n = 11 WHERE id = 1").await;
+    other.query("SELECT nextval('s') FROM t WHERE id = 2 FOR UPDATE NOWAIT").await;
+    other.query("UPDATE t SET n = 22 WHERE id = 2").await;
+    for (portal, value) in [("all", 30), ("one", 10), ("draws", 2), ("locks", 22), ("writes", 33)] {
+        let replies = raw.exchange(&[execute(portal, 0), sync()]).await;
+        assert_eq!(replies, format!("({value}), SELECT 1, ready T"), "{portal}");
+    }
+}
+
+#[tokio::test]
 async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -299,7 +299,7 @@ impl Session {
         param_formats: &Formats,
         formats: Formats,
     ) -> Result<()> {
-        let _deadline = Deadline::of(&self.cx);
+        let deadline = Deadline::of(&self.cx);
         let statement = self.enter_prepared(name).await?;
         self.note_intent(&statement);
         let (given, wanted) = (params.len(), statement.param_types.len());
@@ -342,6 +342,11 @@ impl Session {
         portal.is_fresh = name.is_empty() && self.cx.session.has_fresh_unnamed;
         if !portal_name.is_empty() || row_bytes(&portal.params) > FREE_PARAMETER_BYTES {
             portal.charge(&self.cx, portal_name)?;
+        }
+        // Other statements may run before a named portal does, and its query must not see them.
+        if !portal_name.is_empty() && matches!(&statement.kind, Kind::Plan(plan) if plan.is_lazy())
+        {
+            deadline.bound(Box::pin(self.start_without_reading(&mut portal)).as_mut()).await?;
         }
         self.cx.session.portals.put(portal_name, portal);
         Ok(())

@@ -103,6 +103,15 @@ impl Session {
         self.cx.breathe().await
     }
 
+    /// Takes a query's locks and its snapshot, and leaves the portal suspended before its first row.
+    pub(super) async fn start_without_reading(&mut self, portal: &mut Portal) -> Result<()> {
+        self.statements_run += 1;
+        self.start_plan(portal, 0, false).await?;
+        portal.progress = Progress::Started;
+        self.reveal(Reveals::Rows);
+        Ok(())
+    }
+
     /// `flexible` if the client has not been told the columns yet.
     pub(super) async fn start_plan(
         &mut self,

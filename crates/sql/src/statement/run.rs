@@ -83,6 +83,11 @@ pub(crate) fn execute_on_latest<'a>(
 }
 
 impl Plan {
+    /// Whether it does its work only as its rows are read.
+    pub(crate) fn is_lazy(&self) -> bool {
+        matches!(self.body, Body::Query(_)) && self.writes.is_empty() && self.explain.is_none()
+    }
+
     /// Takes its locks, and then its snapshot. False if the catalog in that is not the plan's.
     async fn admit(&self, cx: &mut Context, state: &mut RunState) -> Result<bool> {
         if let Some(name) = self.modifies {
@@ -278,10 +283,7 @@ fn open_portal<'a>(
         state.open = Some(cx.exec.open_statement());
         // Rows are counted as they are fetched, so those of a write that returns none are counted here.
         let mut count = 0;
-        let rows = if matches!(plan.body, Body::Query(_))
-            && plan.writes.is_empty()
-            && plan.explain.is_none()
-        {
+        let rows = if plan.is_lazy() {
             let operators = Operators::new(plan.clone(), |plan| match &plan.body {
                 Body::Query(node) => Source::open(node),
                 Body::Write(_) => unreachable!("it is a query"),
