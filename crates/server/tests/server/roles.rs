@@ -71,6 +71,20 @@ async fn open_connections_learn_that_the_roles_have_changed() {
 }
 
 #[tokio::test]
+async fn a_connection_that_began_on_a_replica_and_found_it_the_writer_is_closed_too() {
+    let (first, second) = writer_and_replica().await;
+    let (mut pooled, mut reader) = (second.raw().await, second.raw().await);
+    first.volume.promote(&second.engine);
+    assert_eq!(
+        pooled.query("SHOW transaction_read_only").await,
+        "T, (off), SHOW, in_hot_standby=off, ready I"
+    );
+    first.volume.promote(&first.engine);
+    assert_eq!(pooled.query("INSERT INTO t VALUES (2)").await, "FATAL 25006, closed");
+    assert_eq!(reader.query("INSERT INTO t VALUES (2)").await, "ERROR 25006, ready I");
+}
+
+#[tokio::test]
 async fn a_position_can_be_carried_to_a_replica() {
     let (writer, replica) = writer_and_replica().await;
     let (client, reader) = (writer.client().await, replica.client().await);

@@ -35,7 +35,7 @@ impl Session {
             text: None,
             is_active: false,
             wait_ended_by: None,
-            began_on_writer: false,
+            has_seen_writer: false,
             reported: Reported::default(),
         }
     }
@@ -83,7 +83,7 @@ impl Session {
         cx.session.node.admit(&cx.session.backend)?;
 
         cx.begin();
-        self.began_on_writer = !cx.is_standby();
+        self.has_seen_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.backend.activity.lock().role = role.oid;
