@@ -243,6 +243,15 @@ impl Binder<'_> {
         }
     }
 
+    /// Call with the columns that a join's aliases rename. If one came or went, the rest would shift.
+    pub(super) fn note_by_position<'e>(&mut self, columns: impl Iterator<Item = &'e Expr>) {
+        let Some(choices) = self.choices() else { return };
+        for column in columns {
+            let ids = ColumnSet::default().and_read_by([column]);
+            choices.reads.push(Read::Columns(ids.iter().collect()));
+        }
+    }
+
     /// Call with the two columns that `USING` or `NATURAL` compares.
     pub(super) fn note_joined(&mut self, pair: &[Expr]) {
         self.note_references(pair);

@@ -427,6 +427,8 @@ impl Binder<'_> {
                 .push(Item { qualified_only: true, ..Item::new(&alias.aliasname, merged.clone()) });
         }
         merged.extend(rest.into_iter().flatten());
+        let aliases = join.alias.as_ref().map_or(0, |alias| alias.colnames.len());
+        self.note_by_position(merged.iter().take(aliases).map(|(_, column)| column));
         items.push(aliased(Item::new("", merged), join.alias.as_ref())?);
         Ok(Source { query: query.compute(computed), items })
     }
