@@ -245,8 +245,9 @@ pub async fn meet(
         let changed = run(cx, &child, sql, &types, &params, after).await;
         cx.set_definer(outer);
         changed?;
-        // A default may be the very key that is gone.
-        if action != ReferentialAction::SetDefault {
+        // A default may be the very key that is gone, and so may a new key once it is cut to fit.
+        let is_copied = action == ReferentialAction::Cascade && params.len() > values.len();
+        if action != ReferentialAction::SetDefault && !(is_copied && may_cut_short(tables, key)) {
             return Ok(());
         }
     }
@@ -260,6 +261,14 @@ pub async fn meet(
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
         _ => Err(violation::still_referenced(cx, tables, key, values)),
     }
+}
+
+/// Whether a parent's key may be rounded or cut as it is stored in the child.
+fn may_cut_short([child, parent]: [&Relation; 2], key: &ForeignKey) -> bool {
+    key.columns.iter().zip(&key.parent_columns).any(|(&to, &from)| {
+        let (to, from) = (&child.columns[to], &parent.columns[from]);
+        (&to.ty, to.typmod) != (&from.ty, from.typmod) && (to.typmod >= 0 || to.ty == Type::Name)
+    })
 }
 
 /// Runs the statement that has the name of `child` between `verb` and `clauses`. `params` are of
