@@ -50,6 +50,11 @@ impl Mention {
         self.parts.last().map_or("", String::as_str)
     }
 
+    /// Whether it is the star that a join's alias implies, which names no column.
+    pub fn is_join_alias(&self) -> bool {
+        self.kind == Kind::Column && self.span.is_empty() && self.parts.len() == 2
+    }
+
     /// The part before the name, or nothing.
     pub fn qualifier(&self) -> &str {
         self.parts.iter().nth_back(1).map_or("", String::as_str)
@@ -215,7 +220,6 @@ impl Walk<'_> {
                 {
                     self.class_literal(&value["arg"]);
                 }
-                "using_clause" => self.implied_columns(names(value)),
                 "is_natural" if value == true => self.implied_columns(vec!["*".into()]),
                 _ => {}
             }
@@ -255,8 +259,9 @@ impl Walk<'_> {
         }
     }
 
-    /// A join with an alias has the columns of both sides, as a subquery with a star has.
     fn join(&mut self, join: &Json) {
+        self.implied_columns(names(&join["using_clause"]));
+        // A join with an alias has the columns of both sides, as a subquery with a star has.
         let Some(alias) = join["alias"]["aliasname"].as_str() else { return };
         let parts = vec![alias.to_owned(), "*".to_owned()];
         self.found.push(Mention { kind: Kind::Column, parts, span: 0..0, is_whole_row: false });

@@ -88,7 +88,7 @@ pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) 
         let mentions = mentions::find(&function.body, Mode::Statements)?;
         let word = |it: &ScanToken| &function.body[it.start as usize..it.end as usize];
         let is_it = |word: &str| word.trim_matches('"') == column;
-        Ok(mentions.iter().any(|it| it.name() == "*")
+        Ok(mentions.iter().any(|it| it.name() == "*" && !it.is_join_alias())
             || column.contains('"')
             || mentions::tokens_of(&function.body)?.iter().map(word).any(is_it))
     };

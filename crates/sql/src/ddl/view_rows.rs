@@ -64,9 +64,7 @@ pub(super) fn confirm_dependent(
     let mut sources = view.sources.iter().chain(&view.row_sources);
     let Some(source) = sources.find(|it| it.relation == table) else { return Ok(()) };
     let mut mentions = mentions::find(&view.original, Mode::Statements)?;
-    // The star that a join's alias implies names no column.
-    let is_join_alias = |it: &mut Mention| it.span.is_empty() && it.parts.len() == 2;
-    let mut depends_on_all = mentions.extract_if(.., is_join_alias).count() > 0;
+    let mut depends_on_all = mentions.extract_if(.., |it| it.is_join_alias()).count() > 0;
     let doomed_columns =
         || source.columns.iter().filter(|(id, _)| doomed.contains(&Item::Column(table, *id)));
     if view.row_sources.iter().any(|it| it.relation == table) {
