@@ -152,7 +152,7 @@ pub(super) async fn items(cx: &mut Context, targets: Vec<Item>, cascade: bool) -
         if let (Item::Relation(view), Item::Column(table, _)) = (edge.dependent, edge.on)
             && !doomed.contains(&Item::Relation(table))
         {
-            view_rows::confirm_dependent(&cx.catalog, view, table, &doomed)?;
+            view_rows::confirm_dependent(cx, view, table, &doomed)?;
         }
     }
     if !cascaded.is_empty() {

@@ -124,7 +124,15 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     Ok(Sense { reads: required(&scalar.choices)?.reads.clone(), outputs: Vec::new() })
 }
 
-/// The same for a `RETURN …` or `BEGIN ATOMIC` body. Nothing rewrites one, so more must stay.
+/// What a view's query reads by name or by a star.
+pub(super) fn query_reads(cx: &Context, query: &StoredSql) -> Result<Vec<Read>> {
+    let binder = Binder::new(cx, &[], None).describing().calling_anything();
+    let node = required(&parse(&query.sql)?.pop())?.node.clone();
+    let plan = compile_bound(cx, binder.for_stored_sql(&query.uses), &node)?;
+    Ok(required(&plan.choices)?.traced_reads())
+}
+
+/// [`Sense`] for a `RETURN …` or `BEGIN ATOMIC` body. Nothing rewrites one, so more must stay.
 #[derive(Default, PartialEq)]
 struct BodySense {
     reads: Vec<Read>,

@@ -10,9 +10,11 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, ScanToken};
 
 use super::dependency::Item;
+use super::meaning;
 use super::view::may_read;
 use super::view_groups::expand_outputs;
-use crate::bind::{Choices, References};
+use crate::Context;
+use crate::bind::{Choices, Read, References};
 use crate::catalog::mentions::{self, Kind, Mention, with_walk_stack};
 use crate::catalog::{Catalog, Oid, Relation, View, ViewSource};
 use crate::parse::Mode;
@@ -54,30 +56,23 @@ pub(super) fn whole_rows<'m>(
 /// A view that takes a table's whole rows, or renames its columns by position, depends on all of them.
 /// In PostgreSQL it depends only on those that it names, and outlives the others. So it may stop
 /// a drop, or go with it, only if it names one of the `doomed` columns.
-pub(super) fn confirm_dependent(
-    catalog: &Catalog,
-    view: Oid,
-    table: Oid,
-    doomed: &[Item],
-) -> Result<()> {
-    let Some(view) = catalog.relation(view).and_then(|it| it.definition()) else { return Ok(()) };
+pub(super) fn confirm_dependent(cx: &Context, oid: Oid, table: Oid, doomed: &[Item]) -> Result<()> {
+    let Some(view) = cx.catalog.relation(oid).and_then(|it| it.definition()) else { return Ok(()) };
     let mut sources = view.sources.iter().chain(&view.row_sources);
     let Some(source) = sources.find(|it| it.relation == table) else { return Ok(()) };
     let mut mentions = mentions::find(&view.original, Mode::Statements)?;
     let mut depends_on_all = mentions.extract_if(.., |it| it.is_join_alias()).count() > 0;
-    let doomed_columns =
-        || source.columns.iter().filter(|(id, _)| doomed.contains(&Item::Column(table, *id)));
+    let is_doomed = |id| doomed.contains(&Item::Column(table, id));
+    let doomed_columns = || source.columns.iter().filter(|(id, _)| is_doomed(*id));
+    let mut may_name = false;
     if view.row_sources.iter().any(|it| it.relation == table) {
         // A field may be taken anywhere in the text, and not only by a column reference.
         let tokens = mentions::tokens_of(&view.original)?;
         let word = |it: &ScanToken| &view.original[it.start as usize..it.end as usize];
-        let is_doomed = |word: &str| doomed_columns().any(|(_, name)| quote_ident(name) == word);
-        if tokens.iter().map(word).any(is_doomed)
+        let is_name = |word: &str| doomed_columns().any(|(_, name)| quote_ident(name) == word);
+        may_name = tokens.iter().map(word).any(is_name)
             || view.original.contains(".*")
-            || mentions.iter().any(|it| it.name() == "*")
-        {
-            return Ok(());
-        }
+            || mentions.iter().any(|it| it.name() == "*");
         depends_on_all = true;
     }
     for mention in &mentions {
@@ -85,16 +80,31 @@ pub(super) fn confirm_dependent(
         if mention.qualifier() != source.schema || mention.name() != source.name {
             continue;
         }
-        if !renames_columns && doomed_columns().any(|(_, name)| may_read(&mentions, mention, name))
-        {
-            return Ok(());
-        }
+        may_name |= !renames_columns
+            && doomed_columns().any(|(_, name)| may_read(&mentions, mention, name));
         let known_as = alias.as_deref().unwrap_or(&source.name);
         depends_on_all |=
             *renames_columns || !whole_rows(&mentions, &view.sources, source, known_as).is_empty();
     }
-    match catalog.relation(table) {
-        Some(table) if depends_on_all => Err(refusal(table)),
+    if !depends_on_all {
+        return Ok(());
+    }
+    // The name or the star in the text may be another source's.
+    let reads_doomed = |read: &Read| match *read {
+        Read::Column { relation, column } | Read::Field { relation, column, .. } => {
+            relation == table && is_doomed(column)
+        }
+        _ => false,
+    };
+    let is_named = may_name
+        && match meaning::query_reads(cx, &view.query) {
+            Ok(reads) => reads.iter().any(reads_doomed),
+            Err(error) if meaning::is_passing(&error) => return Err(error),
+            // A view that is broken already may go.
+            Err(_) => true,
+        };
+    match cx.catalog.relation(table) {
+        Some(table) if !is_named => Err(refusal(table)),
         _ => Ok(()),
     }
 }
