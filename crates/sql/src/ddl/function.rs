@@ -80,8 +80,15 @@ pub(super) async fn create(
             function = Function { oid, owner, acl, comment, ..function };
         }
     }
+    let is_overload = cx.catalog.function(function.oid).is_none()
+        && cx.catalog.functions_in(function.schema, &function.name).next().is_some();
+    let before = is_overload.then(|| cx.catalog.clone());
     // Saved first, since its body may call it.
     cx.save(function.clone()).await?;
+    if let Some(before) = before {
+        // A stored `'f'::regproc` needs the name to mean one function.
+        super::meaning::confirm_kept(cx, &before).await?;
+    }
     crate::routine::validate(cx, &function)
 }
 

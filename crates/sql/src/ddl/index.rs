@@ -190,7 +190,7 @@ pub(super) fn refuse_if_on_whole_row(
         };
         if expressions.iter().any(Scalar::takes_whole_row) && !dropped.is_some_and(names) {
             let what = format_args!(
-                "adding or dropping a column under \"{}\", an index on the whole row",
+                "changing the columns under \"{}\", an index on the whole row",
                 index.name
             );
             return Err(SqlError::unsupported(what)

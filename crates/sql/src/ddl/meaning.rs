@@ -20,7 +20,8 @@ use crate::{Context, Scalar, Variables};
 #[derive(Default)]
 struct Changes {
     objects: BTreeSet<Oid>,
-    /// The names that were given up. A literal such as `'t'::regtype` is found by these alone.
+    /// The names that were given up or overloaded. A literal such as `'t'::regtype` is found by these
+    /// alone.
     names: Vec<String>,
     /// Whether any object or column has a new name.
     renames: bool,
@@ -45,11 +46,23 @@ impl Changes {
             changes.objects.extend((is_renamed || is_reshaped).then_some(old.oid()));
             if is_renamed {
                 changes.renames = true;
-                // A literal doubles the quotes in a name.
-                changes.names.extend(name(old).1.split(['"', '\'', '\\']).next().map(Into::into));
+                changes.add_name(old);
+            }
+        }
+        for new in after.objects() {
+            if let Object::Function(it) = new
+                && before.object(it.oid).is_none_or(|old| name(old) != name(new))
+                && before.functions_in(it.schema, &it.name).next().is_some()
+            {
+                changes.add_name(new);
             }
         }
         changes
+    }
+
+    fn add_name(&mut self, object: &Object) {
+        // A literal doubles the quotes in a name.
+        self.names.extend(name(object).1.split(['"', '\'', '\\']).next().map(Into::into));
     }
 
     fn touch(&self, sql: &str, uses: &[Oid]) -> bool {
@@ -164,7 +177,7 @@ pub(super) fn is_passing(error: &SqlError) -> bool {
 pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Result<()> {
     let after = cx.catalog.clone();
     let changes = Changes::between(before, &after);
-    if changes.objects.is_empty() {
+    if changes.objects.is_empty() && changes.names.is_empty() {
         return Ok(());
     }
     for object in after.objects() {

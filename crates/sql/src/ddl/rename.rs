@@ -32,6 +32,7 @@ fn find(
 pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<()> {
     use pg_query::protobuf::ObjectType::*;
     let (kind, old, new) = (statement.rename_type(), &statement.subname, &statement.newname);
+    refuse(kind == ObjectAttribute, "changing the fields of a type")?;
     let item = match kind {
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
             let table = cx.look_up_relation(Name::of(required(&statement.relation)?)?);

@@ -43,6 +43,7 @@ pub(super) async fn set_types(
     table: &mut Relation,
     commands: &[&AlterTableCmd],
 ) -> Result<()> {
+    index::refuse_if_on_whole_row(cx, table, None)?;
     // A function that takes the whole row takes the table's type, which changes only once that is saved.
     let mut on_whole_row = Vec::new();
     for check in &table_of(table)?.checks {
