@@ -19,3 +19,4 @@ with an inner star over two columns of one name, and in one with an alias on a j
 
 ## Test
 The schedule "a view that groups by a primary key is shown over its table" in `crates/server/tests/schedules/stored_sql_under_ddl.txt`.
+What remains is shown by `checks/known-bugs/W104-grouped-view-is-dumped-over-a-subquery.py`, which is expected to fail.

@@ -17,3 +17,4 @@ catalog, and keeps logins waiting, when it starts or has missed more than the he
 ## Test
 `a_small_change_to_a_large_catalog_does_not_keep_a_login_out` and `a_node_that_has_missed_any_amount_of_ddl_finds_all_of_it` in
 `crates/server/tests/server/catalog_size.rs`.
+There too, `a_change_to_many_small_objects_does_not_keep_a_login_out` shows what remains, and is expected to fail.

@@ -121,6 +121,24 @@ async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
     assert!(reads() - whole < whole / 10, "{} pages were read, of {whole}", reads() - whole);
 }
 
+/// Known bug W64: the header lists no commit that changes over 256 objects.
+#[tokio::test]
+#[should_panic(expected = "the whole catalog was read")]
+async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
+    let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
+    until(async || connect(&replica.dsn()).await.is_ok()).await;
+    let reads = || replica.engine.stats().cache_misses;
+    let whole = reads();
+    let create: String = (0..300).map(|number| format!("CREATE SCHEMA s{number};")).collect();
+    admin.batch_execute(&create).await.unwrap();
+    until(async || match connect(&replica.dsn()).await {
+        Ok(client) => client.batch_execute("SELECT 's299'::regnamespace").await.is_ok(),
+        Err(_) => false,
+    })
+    .await;
+    assert!(reads() - whole < whole / 4, "the whole catalog was read");
+}
+
 #[tokio::test]
 async fn a_node_that_has_missed_any_amount_of_ddl_finds_all_of_it() {
     let node = Node::writer();
