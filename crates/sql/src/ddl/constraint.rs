@@ -307,6 +307,7 @@ pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relat
             continue;
         }
         if a.category() == b.category() && !matches!(a.category(), Category::Enum | Category::User)
+            || *a == Type::Char && is_text(b)
         {
             return Err(SqlError::unsupported(format_args!("a foreign key from {a} to {b}")));
         }
