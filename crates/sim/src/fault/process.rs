@@ -50,11 +50,11 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
         strike.linger().await;
     }
     node.resume();
-    world.referee().watches.handle_clock_leap(world.sim.now());
+    world.referee().watches.handle_clock_leap(node.id(), world.sim.now());
     world.workloads.burst(world.sim.now() + LONGEST_BURST);
     world.sim.sleep(LONGEST_BURST).await;
     drop(silence);
-    world.referee().watches.handle_clock_leap(world.sim.now());
+    world.referee().watches.handle_clock_leap(node.id(), world.sim.now());
 }
 
 pub async fn pause_holder(mut strike: Strike<'_>) {
@@ -132,8 +132,14 @@ pub async fn jump_wall_clock(mut strike: Strike<'_>) {
     const DAY_MICROS: u64 = 86_400_000_000;
     let node = strike.victim();
     strike.announce(&node);
-    node.jump_wall_clock(strike.rng.range(0..2 * DAY_MICROS) as i64 - DAY_MICROS as i64);
-    strike.world.referee().watches.handle_clock_leap(strike.world.sim.now());
+    let (world, step) = (strike.world, strike.rng.range(0..2 * DAY_MICROS));
+    node.jump_wall_clock(step as i64 - DAY_MICROS as i64);
+    let reads_it = |reader: &Node| *reader == node || world.kind(node.id()) == Kind::Storage;
+    for reader in world.of_kind(Kind::Database).into_iter().filter(reads_it) {
+        if step > DAY_MICROS {
+            world.referee().watches.handle_clock_leap(reader.id(), world.sim.now());
+        }
+    }
 }
 
 async fn stop_somehow(mut strike: Strike<'_>, nodes: &[Node]) {

@@ -52,7 +52,8 @@ impl WatchedStore {
             // A holder confirms nothing until some copy of the first group has shown it a clock.
             let is_first = |id| state.layout.groups[0].iter().any(|seat| seat.voter.node == id);
             let hears = |fleet: FleetStatus| {
-                fleet.storage.iter().any(|it| is_first(it.id) && it.state == StorageState::Up)
+                let answers = |state| matches!(state, StorageState::Up | StorageState::DiskFull);
+                fleet.storage.iter().any(|it| is_first(it.id) && answers(it.state))
             };
             let is_holder = state.holder.name == node.name()
                 && node.status().is_some_and(|it| {

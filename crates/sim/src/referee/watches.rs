@@ -23,13 +23,13 @@ pub struct Watches {
     watched_start: u32,
     nodes: BTreeMap<MachineId, Watcher>,
     in_doubt: BTreeSet<(MachineId, Epoch)>,
-    /// Until then any node may find that a clock has leapt, and give its watch up.
-    unsettled_until: Duration,
 }
 
 #[derive(Default)]
 struct Watcher {
     watched_until: Option<Duration>,
+    /// Until then it may find that a clock has leapt, and give its watch up.
+    unsettled_until: Duration,
     /// As a watching holder, since the store last started.
     looks: u32,
     next_look: Duration,
@@ -58,17 +58,17 @@ impl Watches {
         self.nodes.remove(&machine);
     }
 
-    /// A wall clock has been set, or a stopped clock runs again.
-    pub fn handle_clock_leap(&mut self, now: Duration) {
-        self.unsettled_until = now + LONGEST_GAP;
-        self.nodes.values_mut().for_each(|node| node.watched_until = None);
+    /// A wall clock that the node reads has been set forward, or its own stopped clock runs again.
+    pub fn handle_clock_leap(&mut self, machine: MachineId, now: Duration) {
+        let node = self.nodes.entry(machine).or_default();
+        (node.watched_until, node.unsettled_until) = (None, now + LONGEST_GAP);
     }
 
     /// The node has had a lease at that time, or has heard a writer that had one.
     pub fn handle_writer(&mut self, machine: MachineId, at: Duration) {
         let node = self.nodes.entry(machine).or_default();
         node.watched_until =
-            node.watched_until.max(Some(at).filter(|&at| at >= self.unsettled_until));
+            node.watched_until.max(Some(at).filter(|&at| at >= node.unsettled_until));
     }
 
     /// The node has read the volume's current value.
