@@ -71,6 +71,6 @@ pub trait Store: Send + Sync {
     ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
 
     /// A number that changes whenever the store may have been put back to a copy: at each start of the
-    /// embedded one, and at each election in etcd.
+    /// embedded one, and in etcd at each election and each restore from a snapshot.
     fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>>;
 }
