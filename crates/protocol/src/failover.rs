@@ -251,7 +251,11 @@ impl Suspicion {
             && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
         let is_outdone = gone || stuck && tallies().any(lost_to_holder);
-        let is_only_for_repair = !is_outdone && stuck && self.only_we_could_repair(now, layout);
+        // With two copies the holder may seat nobody (R8). It may have a third that we lack, so we try once.
+        let has_two = |(answering, deaf): (usize, usize)| answering - deaf < READ_QUORUM;
+        let is_only_for_repair = !is_outdone
+            && stuck
+            && (self.only_we_could_repair(now, layout) || !self.ousted && tallies().any(has_two));
         let guilty = (is_outdone || is_only_for_repair)
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         let evidence = match gone {
@@ -269,7 +273,8 @@ impl Suspicion {
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 
-    /// Whether the last verdict found nothing against the holder but a spare node that it does not reach.
+    /// Whether the last verdict found nothing against the holder but that it does not reach a spare node, or a
+    /// third copy.
     pub fn is_only_for_repair(&self) -> bool {
         self.is_only_for_repair
     }

@@ -483,3 +483,44 @@ fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_a
         stage.commit().await;
     });
 }
+
+/// With two copies the writer may seat nobody (R8), though it has begun a fourth.
+#[test]
+fn a_writer_that_reaches_two_of_the_last_three_copies_is_replaced_by_a_replica_that_reaches_all() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, third) = (stage.writer().unwrap(), stage.named("b1"));
+        stage.sim.net().cut(third.id(), writer.id());
+        stage.sim.net().cut(writer.id(), third.id());
+        stage.power_off(&stage.nodes("a1 a2 b2"));
+        stage.add(Kind::Storage, 0);
+        let lsn = stage.append(0..3);
+        let is_replaced = || stage.writer().is_some_and(|it| it != writer);
+        let goes_on = stage.within(60 * SECOND, || stage.is_kept(lsn) || is_replaced()).await;
+        assert!(goes_on, "nobody repairs");
+        stage.commit().await;
+    });
+}
+
+#[test]
+fn nodes_that_each_reach_a_third_copy_of_their_own_do_not_oust_each_other_for_ever() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
+        let databases = stage.of_kind(Kind::Database);
+        for node in &databases {
+            let unreached = stage.named(if *node == writer { "b1" } else { "b2" });
+            stage.sim.net().cut(unreached.id(), node.id());
+            stage.sim.net().cut(node.id(), unreached.id());
+        }
+        stage.power_off(&stage.storage_in(0));
+        stage.add(Kind::Storage, 0);
+        stage.lose(|sent| sent.is_between_peers());
+        stage.append(0..3);
+        stage.wait(200 * SECOND).await;
+        assert!(stage.epoch().0 - epoch.0 <= databases.len() as u32, "{:?}", stage.epoch());
+        stage.stop_steering();
+        stage.until("the fourth copy is made", || stage.blockage().is_none()).await;
+        stage.commit().await;
+    });
+}
