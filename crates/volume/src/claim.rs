@@ -12,7 +12,7 @@ use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, failo
 
 use crate::failed_writes::Write;
 use crate::node::Node;
-use crate::provenance;
+use crate::provenance::{self, Standing};
 
 /// The holder's writes of its marks can come between our read and our write.
 const ATTEMPTS: usize = 4;
@@ -96,7 +96,13 @@ pub async fn claim(
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
     let is_new = suspected.is_none() && cluster.is_some();
     let registrations = read_registrations(store).await?;
-    let is_unconfirmed = provenance::is_in_doubt(node).await?;
+    let is_unconfirmed = match provenance::judge(node).await? {
+        Standing::Current => false,
+        Standing::InDoubt => true,
+        // Whatever is there by the next read has not been judged.
+        Standing::Empty if suspected.is_some() => return Ok(None),
+        Standing::Empty => false,
+    };
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_meta::{self as meta, Store};
+use ledgerline_meta::{self as meta, Store, Version};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
@@ -91,27 +91,61 @@ impl Watch {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Current,
+    /// It shows nothing to hold the next value against, and may be restored at any moment.
+    Empty,
+    InDoubt,
+}
+
 /// Whether the store may be an old copy, for all that this node knows. If it is known not to be, the
 /// node's watch begins again.
-pub async fn is_in_doubt(node: &Node) -> Result<bool, meta::Error> {
+pub async fn judge(node: &Node) -> Result<Standing, meta::Error> {
     let (store, now) = (&*node.meta, node.host.now());
     if node.bulletin.lock().watch.is_unbroken(now) {
-        return Ok(false);
+        return Ok(Standing::Current);
     }
-    // A store that was rebuilt, or that only an older build has used, has no confirmation.
-    if let Some(confirmed) = meta::read::<u64>(store, CONFIRMED_KEY).await?
-        && confirmed.value != incarnation(store).await?
-    {
-        return Ok(true);
+    // First, or the confirmation that an empty store lacks would excuse the copy that replaces it.
+    if store.get(VOLUME_KEY).await?.is_none() {
+        return Ok(Standing::Empty);
     }
-    let layout = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?.map_or(0, |it| it.value);
-    match meta::read::<VolumeState>(store, VOLUME_KEY).await? {
-        Some(volume) if volume.value.settled_layout() < layout => return Ok(true),
-        Some(_) => node.bulletin.lock().watch.renew(now),
-        // An empty store shows nothing to hold the next one against, and may be about to be restored.
-        None => {}
+    let Some(layout) = confirmed_layout(store).await? else { return Ok(Standing::InDoubt) };
+    Ok(match meta::read::<VolumeState>(store, VOLUME_KEY).await? {
+        Some(volume) if volume.value.settled_layout() < layout => Standing::InDoubt,
+        Some(_) => {
+            node.bulletin.lock().watch.renew(now);
+            Standing::Current
+        }
+        None => Standing::Empty,
+    })
+}
+
+/// `None` if the store has started again since it was confirmed, or the confirmation was written back.
+async fn confirmed_layout(store: &dyn Store) -> Result<Option<u64>, meta::Error> {
+    let mut confirmed = meta::read::<u64>(store, CONFIRMED_KEY).await?;
+    loop {
+        let layout = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
+        let number = layout.as_ref().map_or(0, |it| it.value);
+        // A store that was rebuilt, or that only an older build has used, has no confirmation.
+        let Some(first) = confirmed else { return Ok(Some(number)) };
+        let present = incarnation(store).await?;
+        if first.value == present
+            || layout.is_some_and(|it| first.value == tie(present, it.version))
+        {
+            return Ok(Some(number));
+        }
+        // A holder may have confirmed another layout between our reads.
+        confirmed = meta::read(store, CONFIRMED_KEY).await?;
+        if confirmed.as_ref().is_some_and(|it| it.version == first.version) {
+            return Ok(None);
+        }
     }
-    Ok(false)
+}
+
+/// Ties a confirmation to one write of the layout's key, which a restore cannot make again.
+fn tie(incarnation: u64, layout_written: Version) -> u64 {
+    incarnation ^ layout_written.0
 }
 
 /// Changes when the store starts again, and when its keys are written back: nothing else writes the
@@ -166,10 +200,16 @@ async fn compare_clocks(node: &Node, enough: usize) -> usize {
 }
 
 /// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value
-/// current, with that settled `layout`.
+/// current, with that settled `layout`. The old tie is undone first, so stopping halfway raises no doubt.
 pub async fn confirm(store: &dyn Store, incarnation: u64, layout: u64) -> Result<(), meta::Error> {
-    for (key, value) in [(CONFIRMED_KEY, incarnation), (CONFIRMED_LAYOUT_KEY, layout)] {
-        meta::update(store, key, |stored| (stored != Some(value)).then_some(value)).await?;
+    let set = async |key, value: u64| {
+        meta::update(store, key, |stored| (stored != Some(value)).then_some(value)).await
+    };
+    let mut stored = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
+    if stored.as_ref().is_none_or(|it| it.value != layout) {
+        set(CONFIRMED_KEY, incarnation).await?;
+        stored = meta::update(store, CONFIRMED_LAYOUT_KEY, |_| Some(layout)).await?;
     }
+    set(CONFIRMED_KEY, stored.map_or(incarnation, |it| tie(incarnation, it.version))).await?;
     Ok(())
 }

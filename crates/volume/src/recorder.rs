@@ -12,7 +12,8 @@ use crate::claim::{ClaimId, read_registrations};
 use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
-use crate::{pacing, provenance};
+use crate::pacing;
+use crate::provenance::{self, Standing};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Storage has this many looks at a store that restarted unseen in which to confirm the epoch.
@@ -72,7 +73,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
         let is_in_doubt = !is_old_copy
             && watch.has_lapsed(host.now())
-            && provenance::is_in_doubt(&node).await == Ok(true);
+            && provenance::judge(&node).await == Ok(Standing::InDoubt);
         looks_in_doubt = if is_in_doubt { looks_in_doubt + 1 } else { 0 };
         if looks_in_doubt > MOST_LOOKS_IN_DOUBT {
             let _ = inputs.send(Input::StoreInDoubt).await;

@@ -16,7 +16,7 @@ use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{SECOND, Stage, play, six_nodes};
+use crate::stage::{SECOND, Stage, play, play_times, six_nodes};
 
 async fn registration(stage: &Stage, node: &Node) -> Registration {
     let key = format!("{STORAGE_PREFIX}{}", node.name());
@@ -528,9 +528,8 @@ fn old_metadata_is_refused_though_only_the_volumes_key_was_put_back() {
     });
 }
 
-/// A known limit: the store then says just what it said when the copy was made.
+/// Every value is then what it was when the copy was made.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_though_just_the_keys_that_change_were_put_back() {
     play(six_nodes, async |stage| {
         put_keys_back_while_only_replaced_nodes_answer(stage, |key| key != CLUSTER_KEY).await;
@@ -907,4 +906,39 @@ fn a_seal_in_old_metadata_does_not_make_up_for_three_old_disks() {
         assert!(!opens, "the volume opens without acknowledged commits");
         assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
     });
+}
+
+/// The store is restored between any two of the reads by which a node judges it.
+#[test]
+fn old_metadata_is_refused_by_a_node_that_began_to_read_the_store_while_it_was_empty() {
+    for (is_new_process, replies) in
+        [true, false].into_iter().flat_map(|it| (1..16).map(move |n| (it, n)))
+    {
+        play_times(1, six_nodes, async |stage| {
+            let (meta, kept) = (stage.named("meta"), stage.commit().await);
+            stage.wait(2 * SECOND).await;
+            let deposed = stage.writer().unwrap();
+            let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+            if is_new_process {
+                // It learns whom to suspect, and cannot ask storage about that yet.
+                stage.lose(|sent| sent.ask().is_some());
+                meta.drive().restore(&old_image);
+                stage.restart(&[meta.clone(), deposed.clone()]);
+                stage.wait(SECOND).await;
+                meta.power_off();
+                stage.stop_steering();
+            }
+            meta.drive().wipe();
+            stage.boot(&meta);
+            stage.wait(3 * SECOND).await;
+            let (link, seen) = ((meta.id(), deposed.id()), Arc::new(AtomicUsize::new(0)));
+            let counted = seen.clone();
+            stage.lose(move |it| {
+                (it.from, it.to) == link && counted.fetch_add(1, Relaxed) >= replies
+            });
+            stage.until("a reply is lost", || seen.load(Relaxed) > replies).await;
+            stage.stop_steering();
+            restore_and_expect_refusal(stage, &old_image).await;
+        });
+    }
 }
