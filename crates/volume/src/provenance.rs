@@ -16,9 +16,11 @@ use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
+    VolumeState,
 };
 
+use crate::claim::Registrations;
 use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
@@ -211,5 +213,25 @@ pub async fn confirm(store: &dyn Store, incarnation: u64, layout: u64) -> Result
         stored = meta::update(store, CONFIRMED_LAYOUT_KEY, |_| Some(layout)).await?;
     }
     set(CONFIRMED_KEY, stored.map_or(incarnation, |it| tie(incarnation, it.version))).await?;
+    Ok(())
+}
+
+/// Takes back an operator's word for each boot that `state` records as checked, which has no more need of
+/// it. A later copy of the store would otherwise carry that word to a recovery that it was not given for.
+pub async fn retire_vouches(
+    store: &dyn Store,
+    state: &VolumeState,
+    registrations: &Registrations,
+) -> Result<(), meta::Error> {
+    let is_spent = |entry: &Registration| {
+        let mark = state.marks.get(&entry.id);
+        mark.is_some_and(|mark| mark.checked && entry.vouched_boot == Some(mark.boot))
+    };
+    let retire = |entry: Option<Registration>| {
+        Some(Registration { vouched_boot: None, ..entry.filter(is_spent)? })
+    };
+    for (name, _) in registrations.iter().filter(|(_, entry)| is_spent(entry)) {
+        meta::update(store, &format!("{STORAGE_PREFIX}{name}"), retire).await?;
+    }
     Ok(())
 }

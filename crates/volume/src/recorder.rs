@@ -110,7 +110,11 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             let pause = pacing::list_pause(stored.layout.nodes.len());
             next_list = host.now() + pause.max(pacing::rest_after(host.now().since(began)));
             if let Some(registrations) = listed {
-                let _ = inputs.send(Input::Registrations(registrations)).await;
+                let _ = inputs.send(Input::Registrations(registrations.clone())).await;
+                let has_cut = stored.history.cuts().last().is_some_and(|it| it.epoch == ours.epoch);
+                if has_cut && confirmed.is_some() {
+                    let _ = provenance::retire_vouches(&*node.meta, &stored, &registrations).await;
+                }
             }
         }
     }

@@ -908,6 +908,58 @@ fn a_seal_in_old_metadata_does_not_make_up_for_three_old_disks() {
     });
 }
 
+/// The copy is from after a power cut, when an operator spoke for the very nodes that are later replaced.
+#[test]
+fn an_operators_word_for_an_earlier_recovery_does_not_confirm_old_metadata() {
+    play(six_nodes, async |stage| {
+        stage.power_off(&stage.all());
+        let (replaced, databases) = (stage.nodes(REPLACED), stage.of_kind(Kind::Database));
+        stage.restart(&[&stage.nodes("meta")[..], &replaced, &databases].concat());
+        stage.vouch(&replaced).await;
+        stage.restart(&stage.nodes(STAYED));
+        let kept = stage.commit().await;
+        stage.wait(5 * SECOND).await;
+        let deposed = stage.writer().unwrap();
+        let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+        stage.boot(&deposed);
+        restore_and_expect_refusal(stage, &old_image).await;
+    });
+}
+
+/// A known limit: the copy has the word, and nothing that came of it.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let (replaced, databases) = (stage.nodes(REPLACED), stage.of_kind(Kind::Database));
+        stage.wait(2 * SECOND).await;
+        stage.power_off(&stage.all());
+        stage.restart(&[&stage.nodes("meta")[..], &replaced, &databases].concat());
+        stage.vouch(&replaced).await;
+        let (old_image, old_history) = (meta.drive().image(), stored_volume(stage).await.history);
+        stage.power_off(&databases);
+        stage.set_partition(&replaced, true);
+        let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
+        stage.lose(move |sent| inside.contains(&sent.to));
+        stage.restart(&[stage.nodes(STAYED), databases.clone()].concat());
+        stage.vouch(&stage.nodes(STAYED)).await;
+        replace_three_nodes_and_commit(stage).await;
+
+        stage.power_off(&stage.nodes(STAYED));
+        stage.stop_steering();
+        stage.set_partition(&replaced, false);
+        stage.referee().lose_commits_after(kept);
+        stage.referee().log.forget_cuts_after(&old_history);
+        meta.drive().restore(&old_image);
+        replaced.iter().for_each(|node| node.resume());
+        stage.restart(&[meta, databases[0].clone()]);
+        stage.add(Kind::Storage, 0);
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without acknowledged commits");
+    });
+}
+
 /// The store is restored between any two of the reads by which a node judges it.
 #[test]
 fn old_metadata_is_refused_by_a_node_that_began_to_read_the_store_while_it_was_empty() {
