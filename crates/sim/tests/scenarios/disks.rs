@@ -877,3 +877,27 @@ fn a_condemned_disk_is_given_up_when_recovery_needs_its_successor() {
         });
     }
 }
+
+/// Four disks fill to the last block, and new nodes are added.
+async fn replace_four_full_disks(stage: &Stage, copy_on_write: bool) {
+    for node in stage.nodes("a1 a2 b1 c1") {
+        node.drive().change_conditions(|it| (it.full, it.copy_on_write) = (true, copy_on_write));
+    }
+    let _spares = [0, 0, 1, 2].map(|zone| stage.add(Kind::Storage, zone));
+    for _ in 0..10 {
+        stage.commit().await;
+        stage.wait(SECOND).await;
+    }
+}
+
+#[test]
+fn four_full_disks_are_replaced() {
+    play(six_nodes, async |stage| replace_four_full_disks(stage, false).await);
+}
+
+/// A known limit (W245): three voters must store the newcomers' names before any is seated.
+#[test]
+#[should_panic(expected = "never happened: the batch is durable")]
+fn four_full_disks_are_replaced_though_they_have_no_room_to_overwrite() {
+    play(six_nodes, async |stage| replace_four_full_disks(stage, true).await);
+}
