@@ -40,6 +40,7 @@ with the zone, provided that some replica is left to watch. [W140 to W142](W140-
 
 **Keys that are written back** leave the store running. But nothing else writes the cluster's id a second time, so the version of that key is now part of the incarnation.
 If the volume's key is written back alone, the layout's version shows it, which a writer now confirms under another key within half a second of each change.
+If that key is written back too, the store gives it a new version, and the stored incarnation is tied to the version that the writer's own write had.
 
 **Four replaced nodes** could still answer, because a writer with two copies replaced the rest unknown to them. Two that were replaced and two that
 were away would do as well. So a change of seats now begins only once three of the group's voters have stored an assignment that shows the newcomers, or are known to be gone
@@ -61,7 +62,7 @@ keeps the second history from happening, and so needs no fifth reply.
 
 ## Cost
 The volume's value has a new field during a recovery, and a report has one. The store has two new keys, and the writer makes two more small
-reads twice a second.
+reads twice a second, and three small writes after a change of the layout.
 
 An operator is needed in one more case in which nothing was put back: a group has only three copies, the writer is lost, the store
 restarts or holds an election, and either every database node has restarted or the store was out of reach for ten seconds.
@@ -73,15 +74,16 @@ returns, or a lost one is started on an empty folder. After an unseen restart of
 `metadata_from_before_three_nodes_were_replaced_is_refused_though_its_witnesses_are_late`, in
 `crates/sim/tests/scenarios/rollback.rs`, and `a_writer_stays_if_the_metadata_store_has_just_become_an_old_copy` in `handover.rs` beside it.
 `old_metadata_is_refused_though_a_claimant_has_counted_its_layout_past_the_witnesses` shows the hole, and the test after it the last case.
-Those named `three_copies_…` show the cost, and its bounds. The later cures have `old_metadata_is_refused_though_only_the_keys_were_put_back` and the test after it,
+Those named `three_copies_…` show the cost, and its bounds. The later cures have `old_metadata_is_refused_though_only_the_keys_were_put_back` and the two tests after it,
 `old_metadata_is_refused_though_four_replaced_nodes_answer` and the test after it, and the last test of `crates/protocol/tests/rules/doubting.rs`.
 
 ## What remains
 The volume can still open on old metadata that no answering node contradicts, in these cases.
 
-- Three replaced nodes answer, and the restore leaves the incarnation as it was: every key but the cluster's is written back, the store's machine is put back with its
-  memory, or an etcd is restored with the same id and comes to the same term. `old_metadata_is_refused_though_just_the_keys_that_change_were_put_back` shows it, and is expected to fail.
-- The copy is from before any writer of this build confirmed the store, or was made under a seal or a `vouch` for the same three nodes.
+- Three replaced nodes answer, and the restore leaves the incarnation as it was: the store's machine is put back with its memory, or [in rare cases](W241-an-etcd-snapshot-was-restored-unseen.md)
+  etcd is restored from a snapshot. So does writing keys back, without the cluster's, from a copy that was made in the middle of a confirmation.
+- The copy is from before any writer of this build confirmed the store, or was made under a seal or [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
+  `old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word` shows the last, and is expected to fail.
 - The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
 - Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.
 - The copy is from during the repair, and four seats' nodes are all cut off in the moment between the record of the new seats and the message that tells them of it.
