@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_value::{
-    self as value, Array, Body, Builtin, Comparison, IntOp, Jsonb, Result, SqlError, Value,
+    self as value, Array, Body, Builtin, Comparison, IntOp, Jsonb, Result, SqlError, Type, Value,
     apply_typmod, bail,
 };
 use smallvec::SmallVec;
@@ -207,7 +207,9 @@ impl Expr {
                 let best = known.reduce(|a, b| if wanted.holds(b.cmp(a)) { b } else { a });
                 best.cloned().unwrap_or_default()
             }
-            Kind::Array if self.args.first().is_some_and(|arg| arg.ty == self.ty) => {
+            // An item's type need not be this one: the planner may have put an `integer[]` expression
+            // in the place of a column that was read as `bigint[]`.
+            Kind::Array if self.args.first().is_some_and(|it| matches!(it.ty, Type::Array(_))) => {
                 Array::stack(args)?.into()
             }
             Kind::Array => Value::array(args.iter().cloned()).bounded()?,

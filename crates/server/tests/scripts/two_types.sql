@@ -1,0 +1,8 @@
+-- An array of arrays is one of more dimensions, wherever the planner moves its items.
+CREATE TABLE t (id int PRIMARY KEY, a int[], n int, s varchar(5));
+INSERT INTO t VALUES (1, '{1,2}', 1, 'ab'), (2, '{3,4}', 2, 'x');
+SELECT id FROM (SELECT id, a || 5 AS x FROM t) s WHERE ARRAY[x::bigint[]] = '{{1,2,5}}';
+SELECT id FROM (SELECT id, a || 5 AS x FROM t) s WHERE (ARRAY[x, '{7,8,9}'::bigint[]])[1][1] = 1;
+SELECT id FROM (SELECT id, ARRAY[s] || s AS x FROM t) s WHERE 'x' = ANY (ARRAY[x::text[]]);
+SELECT CASE WHEN id > 0 THEN ARRAY[x::bigint[]] END FROM (SELECT id, a || 5 / n AS x FROM t) s ORDER BY id;
+SELECT (SELECT ARRAY[x::bigint[]]) FROM (SELECT id, a || 5 / n AS x FROM t) s ORDER BY id;
