@@ -6,3 +6,10 @@ SELECT id FROM (SELECT id, a || 5 AS x FROM t) s WHERE (ARRAY[x, '{7,8,9}'::bigi
 SELECT id FROM (SELECT id, ARRAY[s] || s AS x FROM t) s WHERE 'x' = ANY (ARRAY[x::text[]]);
 SELECT CASE WHEN id > 0 THEN ARRAY[x::bigint[]] END FROM (SELECT id, a || 5 / n AS x FROM t) s ORDER BY id;
 SELECT (SELECT ARRAY[x::bigint[]]) FROM (SELECT id, a || 5 / n AS x FROM t) s ORDER BY id;
+-- A column and its cast are two keys of grouping sets.
+SELECT n, n::bigint, count(*) FROM t GROUP BY GROUPING SETS (n, n::bigint) ORDER BY 1, 2;
+SELECT n::bigint, GROUPING(n::bigint), GROUPING(n) FROM t GROUP BY GROUPING SETS (n, n::bigint) ORDER BY 1, 2;
+SELECT s, s::text, upper(s), count(*) FROM t GROUP BY ROLLUP (s, s::text) ORDER BY 1, 2;
+SELECT count(*) FROM t GROUP BY DISTINCT GROUPING SETS (n, n::bigint);
+SELECT s::text, upper(s), n::bigint, GROUPING(s, n) FROM t GROUP BY ROLLUP (s, n) ORDER BY 1, 3;
+SELECT n::bigint, n FROM t GROUP BY n, n::bigint ORDER BY 1;

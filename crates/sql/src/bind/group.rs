@@ -27,16 +27,21 @@ pub(super) struct Groups {
 
 /// Two outputs that are written alike are different keys if `GROUP BY` names each, so that a grouping
 /// set can have one without the other.
-#[derive(PartialEq)]
 struct Key {
     value: Expr,
     /// The output that `GROUP BY` named, or else the first that is written like the key.
     output: Option<usize>,
 }
 
+/// A cast that changes no value leaves only its type behind, yet `n` and `n::bigint` are two keys.
+fn is_same(a: &Expr, b: &Expr) -> bool {
+    a == b && a.ty == b.ty
+}
+
 /// The position of the key that an expression stands for, where it does not name an output.
 fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
-    (0..keys.len()).filter(|&at| keys[at].value == *expr).min_by_key(|&at| keys[at].output)
+    let alike = (0..keys.len()).filter(|&at| keys[at].value == *expr);
+    alike.min_by_key(|&at| (keys[at].value.ty != expr.ty, keys[at].output))
 }
 
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
@@ -141,10 +146,10 @@ impl Binder<'_> {
                     None => {}
                 }
                 let value = self.comparable(key, "equality")?;
-                let output = named.or_else(|| targets.exprs.iter().position(|it| *it == value));
-                let key = Key { value, output };
-                let known = keys.iter().position(|other| *other == key);
-                keys.extend(known.is_none().then_some(key));
+                let is_key = |expr: &Expr| is_same(expr, &value);
+                let output = named.or_else(|| targets.exprs.iter().position(is_key));
+                let known = keys.iter().position(|it| it.output == output && is_key(&it.value));
+                keys.extend(known.is_none().then_some(Key { value, output }));
                 check_width("target lists", keys.len())?;
                 Ok(vec![vec![known.unwrap_or(keys.len() - 1)]])
             }
@@ -269,7 +274,10 @@ fn by_set(number: ColId, sets: &[Set], value: impl Fn(&Set) -> Value, ty: Type) 
 }
 
 fn grouping_mask(call: &Expr, keys: &[Key], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
-    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key.value == *arg));
+    let positions = call.args.iter().map(|arg| {
+        let same = keys.iter().position(|key| is_same(&key.value, arg));
+        same.or_else(|| key_like(keys, arg))
+    });
     let positions =
         positions.collect::<Option<Vec<_>>>().filter(|all| all.len() < 32).ok_or_else(|| {
             error!(
