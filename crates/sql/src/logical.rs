@@ -87,7 +87,8 @@ pub enum Logical {
         /// The sort keys, for `WITH TIES`.
         ties: Vec<ColId>,
     },
-    /// The top of a `security_barrier` view. Only leakproof conditions may be moved beneath it.
+    /// The top of a `security_barrier` view, or of an `EXCEPT` whose equal values may differ. Only plain
+    /// comparisons may be moved beneath it: they leak nothing, and cannot tell such values apart.
     Barrier {
         input: Box<Logical>,
     },

@@ -13,3 +13,12 @@ SELECT s, s::text, upper(s), count(*) FROM t GROUP BY ROLLUP (s, s::text) ORDER 
 SELECT count(*) FROM t GROUP BY DISTINCT GROUPING SETS (n, n::bigint);
 SELECT s::text, upper(s), n::bigint, GROUPING(s, n) FROM t GROUP BY ROLLUP (s, n) ORDER BY 1, 3;
 SELECT n::bigint, n FROM t GROUP BY n, n::bigint ORDER BY 1;
+-- No condition keeps a row from being cancelled by one that is equal and is written otherwise.
+CREATE TABLE booked (amount numeric, term interval);
+CREATE TABLE settled (amount numeric, term interval);
+INSERT INTO booked VALUES (1.0, '1 day'), (2.0, '2 days');
+INSERT INTO settled VALUES (1.00, '24 hours');
+SELECT * FROM (TABLE booked EXCEPT TABLE settled) s WHERE amount::text LIKE '%.0';
+SELECT * FROM (TABLE booked EXCEPT ALL TABLE settled) s WHERE extract(day FROM term) > 0;
+SELECT * FROM (TABLE booked EXCEPT TABLE settled) s WHERE amount >= 1;
+SELECT t.id, s.term FROM t JOIN (TABLE booked EXCEPT TABLE settled) s ON s.amount = t.n AND scale(s.amount) = 1;

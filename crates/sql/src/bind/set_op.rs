@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Result, Type, bail, builtin};
+use ledgerline_value::{Result, Type, bail, builtin, key};
 use pg_query::protobuf::{SelectStmt, SetOperation};
 
 use super::{Binder, Outputs, Place, Query, each, required};
@@ -115,6 +115,10 @@ impl Binder<'_> {
         let mut logical = Logical::Aggregate { input, keys, calls, always: Vec::new() };
         if let [left, right] = &counts[..] {
             logical = self.keep_by_counts(logical, select, [left.clone(), right.clone()])?;
+        }
+        // A condition that tells `1.0` from `1.00` could keep a row and drop the one that cancels it.
+        if operation == "EXCEPT" && outputs.iter().any(|(_, column)| !key::is_exact(&column.ty)) {
+            logical = Logical::Barrier { input: Box::new(logical) };
         }
         Ok(Query { logical, outputs })
     }
