@@ -81,7 +81,11 @@ impl Decoder {
         };
         let input = std::mem::take(&mut self.input);
         let line = &input[self.start..end];
-        let line = line.strip_suffix(b"\r").unwrap_or(line);
+        let is_escaped = |before: &[u8]| {
+            let backslashes = before.iter().rev().take_while(|&&byte| byte == b'\\');
+            self.options.format == Format::Text && backslashes.count() % 2 == 1
+        };
+        let line = line.strip_suffix(b"\r").filter(|before| !is_escaped(before)).unwrap_or(line);
         self.start = input.len().min(end + 1);
         self.scanned = self.start;
         self.ended = line == b"\\.";
@@ -277,6 +281,15 @@ mod tests {
         for (format, delimiter) in [(Format::Text, b'\t'), (Format::Csv, b',')] {
             assert_eq!(decode(format, &[delimiter; 1000], 100).unwrap()[0].len(), 3);
         }
+    }
+
+    #[test]
+    fn an_escaped_carriage_return_at_the_end_of_a_line_is_data() {
+        let field = |format, data| decode(format, data, 1).unwrap().remove(0).remove(0).unwrap();
+        assert_eq!(field(Format::Text, b"a\\\r\n"), b"a\r");
+        assert_eq!(field(Format::Text, b"a\\\r\r\n"), b"a\r");
+        assert_eq!(field(Format::Text, b"a\\\\\r\n"), b"a\\");
+        assert_eq!(field(Format::Csv, b"a\\\r\n"), b"a\\");
     }
 
     fn formats() -> impl Strategy<Value = Format> {
