@@ -22,3 +22,9 @@ SELECT * FROM (TABLE booked EXCEPT TABLE settled) s WHERE amount::text LIKE '%.0
 SELECT * FROM (TABLE booked EXCEPT ALL TABLE settled) s WHERE extract(day FROM term) > 0;
 SELECT * FROM (TABLE booked EXCEPT TABLE settled) s WHERE amount >= 1;
 SELECT t.id, s.term FROM t JOIN (TABLE booked EXCEPT TABLE settled) s ON s.amount = t.n AND scale(s.amount) = 1;
+-- An inner join's USING column is that of the side which needs no conversion.
+SELECT x FROM (SELECT 1 AS x) a JOIN (SELECT 1.00 AS x) b USING (x);
+SELECT x FROM (SELECT 1.00 AS x) a JOIN (SELECT 1 AS x) b USING (x);
+SELECT x FROM (SELECT 1::numeric(3, 1) AS x) a NATURAL JOIN (SELECT 1.00 AS x) b;
+SELECT x FROM (SELECT 1::numeric(3, 1) AS x) a JOIN (SELECT 1::numeric(4, 2) AS x) b USING (x);
+SELECT x FROM (SELECT 1 AS x) a LEFT JOIN (SELECT 1.00 AS x) b USING (x);

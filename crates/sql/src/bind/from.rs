@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::LockMode;
-use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error};
+use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error, key};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
 
@@ -400,8 +400,14 @@ impl Binder<'_> {
             ];
             self.note_joined(&pair);
             on.push(self.operator("=", pair.clone())?);
+            let written = [&pair[0], &pair[1]].map(|side| (side.ty.clone(), side.typmod));
             let (mut pair, ty, typmod) = self.unify("JOIN/USING", pair)?;
+            let is_converted = written.map(|side| side != (ty.clone(), typmod));
             let value = match [left_nullable, right_nullable] {
+                // The sides may be `1` and `1.00`. PostgreSQL shows the one that needs no conversion.
+                [false, false] if is_converted == [true, false] && !key::is_exact(&ty) => {
+                    pair.swap_remove(1)
+                }
                 [true, true] => Expr::new(Kind::Coalesce, pair, ty).with_typmod(typmod),
                 _ => pair.swap_remove(usize::from(left_nullable)),
             };
