@@ -28,3 +28,8 @@ SELECT x FROM (SELECT 1.00 AS x) a JOIN (SELECT 1 AS x) b USING (x);
 SELECT x FROM (SELECT 1::numeric(3, 1) AS x) a NATURAL JOIN (SELECT 1.00 AS x) b;
 SELECT x FROM (SELECT 1::numeric(3, 1) AS x) a JOIN (SELECT 1::numeric(4, 2) AS x) b USING (x);
 SELECT x FROM (SELECT 1 AS x) a LEFT JOIN (SELECT 1.00 AS x) b USING (x);
+-- NULLIF gives a date or a timestamp as it is, whichever kind it is compared with.
+CREATE TABLE moments (d date, at timestamp, zoned timestamptz);
+INSERT INTO moments VALUES ('2020-01-01', '2020-01-02', '2020-01-02'), ('2020-01-02', '2020-01-02', '2020-01-03');
+SELECT nullif(d, at), nullif(d + 1, zoned), nullif(at, zoned), nullif(at, d), nullif(d, '2020-01-02') FROM moments ORDER BY d;
+SELECT pg_typeof(nullif(d, zoned)), pg_typeof(nullif(at, zoned)), pg_typeof(nullif(zoned, d)) FROM moments LIMIT 1;

@@ -93,15 +93,7 @@ impl Binder<'_> {
             }
             AexprNullif => {
                 let right = self.expr(right)?;
-                let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
-                let (right, left) = (args.remove(1), args.remove(0));
-                sharing(left, |left| {
-                    let test = applied(equal, vec![left.clone(), right], Type::Bool);
-                    Ok(left.with_kind(
-                        Kind::Case,
-                        vec![test, Expr::null(left.ty.clone()), left.clone()],
-                    ))
-                })
+                self.null_if(left, right)
             }
             AexprIn => self.in_list(name, left, left_is_row, items(&operation.rexpr)?),
             kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
@@ -110,6 +102,24 @@ impl Binder<'_> {
             }
             Undefined => Err(malformed()),
         }
+    }
+
+    /// Its value is the left operand as `=` takes it. In PostgreSQL that takes dates and timestamps
+    /// of any two kinds as they are, so those are converted only for the test.
+    fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let unless = |test, left: Expr| {
+            left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
+        };
+        if matches!(left.ty, Type::Date | Type::Timestamp) {
+            return sharing(left, |left| {
+                Ok(unless(self.operator("=", vec![left.clone(), right])?, left))
+            });
+        }
+        let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
+        let (right, left) = (args.remove(1), args.remove(0));
+        sharing(left, |left| {
+            Ok(unless(applied(equal, vec![left.clone(), right], Type::Bool), left))
+        })
     }
 
     fn between(
