@@ -215,7 +215,7 @@ fn from_int(context: &Context, value: i64, from: &Type, to: &Type) -> Result<Val
         Type::Numeric => Value::Numeric(value.into()),
         Type::Bool => Value::Bool(value != 0),
         Type::Char => {
-            wire::char_value(i8::try_from(value).map_err(|_| out_of_range("\"char\""))? as u8)
+            wire::char_value(i8::try_from(value).map_err(|_| out_of_range("\"char\""))? as u8)?
         }
         _ if *from == Type::Int8 && u32::try_from(value).is_err() => {
             return Err(out_of_range("OID"));

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use ledgerline_value::key::{self, Order};
-use ledgerline_value::{Context, Interval, Type, Value, row, wire};
+use ledgerline_value::{Cast, Coercion, Context, Interval, Type, Value, row, state, wire};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -150,4 +150,19 @@ fn an_integer_takes_one_byte_more_than_it_needs_and_a_small_one_just_one() {
         row::encode(&mut stored, &Value::Int(number));
         assert_eq!((stored.len(), key_of(&Value::Int(number), Order::ASC).len()), (bytes, bytes));
     }
+}
+
+#[test]
+fn a_char_beyond_ascii_is_refused() {
+    let context = Context::new();
+    let from_integer = Cast::find(&Type::Int4, &Type::Char, Coercion::Explicit).unwrap();
+    for result in [
+        wire::parse_text(&context, &Type::Char, "é"),
+        wire::parse_text(&context, &Type::Char, "\\303"),
+        wire::parse_binary(&context, &Type::Char, &[0xc3]),
+        from_integer.apply(&context, Value::Int(-61)),
+    ] {
+        assert_eq!(result.unwrap_err().state, state::FEATURE_NOT_SUPPORTED);
+    }
+    assert_eq!(wire::parse_text(&context, &Type::Char, "\\177").unwrap(), Value::text("\x7f"));
 }

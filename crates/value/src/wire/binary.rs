@@ -25,7 +25,7 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Int2 => i16::from_be_bytes(take(input)?).into(),
         Type::Oid | Type::Xid => u32::from_be_bytes(take(input)?).into(),
         Type::Bool => Value::Bool(take(input)? != [0]),
-        Type::Char => char_value(u8::from_be_bytes(take(input)?)),
+        Type::Char => char_value(u8::from_be_bytes(take(input)?))?,
         Type::Float4 => f32::from_be_bytes(take(input)?).into(),
         Type::Float8 => f64::from_be_bytes(take(input)?).into(),
         Type::Numeric => read_numeric(input)?.into(),

@@ -32,7 +32,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
             let fits = |end: &usize| text.is_char_boundary(*end);
             Value::text(&text[..(0..=MAX_NAME_BYTES).rev().find(fits).unwrap_or(0)])
         }
-        Char => char_value(char_byte(text)),
+        Char => char_value(char_byte(text))?,
         Bytea => Value::Bytea(match text.strip_prefix("\\x") {
             Some(digits) => parse_hex(digits)?.into(),
             None => parse_bytea_escapes(text)?.into(),

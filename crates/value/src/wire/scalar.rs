@@ -2,7 +2,7 @@
 
 use super::{bad_syntax, split_sign, trim};
 use crate::interrupt::{checkpoint, in_pieces};
-use crate::{Result, Type, Value, bail, error};
+use crate::{Result, SqlError, Type, Value, bail, error};
 
 pub(super) fn parse_int(ty: &Type, text: &str) -> Result<i64> {
     let range = match ty {
@@ -43,11 +43,12 @@ pub(crate) fn char_byte(text: &str) -> u8 {
     escaped.or(text.bytes().next()).unwrap_or(0)
 }
 
-pub(crate) fn char_value(byte: u8) -> Value {
+/// A `"char"` is kept as its text. That of a byte beyond ASCII, such as `\303`, would sort wrongly.
+pub(crate) fn char_value(byte: u8) -> Result<Value> {
     match byte {
-        0 => Value::text(""),
-        1..0x80 => Value::text(char::from(byte).encode_utf8(&mut [0])),
-        _ => Value::text(format!("\\{byte:03o}")),
+        0 => Ok(Value::text("")),
+        1..0x80 => Ok(Value::text(char::from(byte).encode_utf8(&mut [0]))),
+        _ => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
     }
 }
 
