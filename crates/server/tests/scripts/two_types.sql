@@ -33,3 +33,9 @@ CREATE TABLE moments (d date, at timestamp, zoned timestamptz);
 INSERT INTO moments VALUES ('2020-01-01', '2020-01-02', '2020-01-02'), ('2020-01-02', '2020-01-02', '2020-01-03');
 SELECT nullif(d, at), nullif(d + 1, zoned), nullif(at, zoned), nullif(at, d), nullif(d, '2020-01-02') FROM moments ORDER BY d;
 SELECT pg_typeof(nullif(d, zoned)), pg_typeof(nullif(at, zoned)), pg_typeof(nullif(zoned, d)) FROM moments LIMIT 1;
+-- Fields of unlike types do not decide how two records compare.
+CREATE FUNCTION pair() RETURNS record LANGUAGE sql AS 'SELECT 1, 2.0';
+SELECT pair() = ROW(1, 2);
+SELECT pair() > ROW(1, 3);
+SELECT pair() IS DISTINCT FROM ROW(1, 2);
+SELECT pair() = ROW(1, 2.00), pair() < ROW(2, 2), pair() < ROW(1, NULL::numeric), pair() IS DISTINCT FROM pair();

@@ -1,5 +1,6 @@
 //! Evaluating an expression that never has to wait.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use ledgerline_value::{
@@ -68,7 +69,7 @@ impl Expr {
         if let Kind::Compare(comparison) = self.kind {
             value_of!(left = self.args[0], scope);
             value_of!(right = self.args[1], scope);
-            return Ok(compare(comparison, left, right));
+            return compare(comparison, left, right);
         }
         value_of!(value = self, scope);
         Ok(value.as_bool())
@@ -181,13 +182,16 @@ impl Expr {
                 Some(record) => record.values.iter().all(|field| field.is_null() == *null).into(),
                 None => (args[0].is_null() == *null).into(),
             },
-            Kind::Compare(comparison) => compare(*comparison, &args[0], &args[1]).into(),
+            Kind::Compare(comparison) => compare(*comparison, &args[0], &args[1])?.into(),
             Kind::CompareRows(comparison) => {
                 let (left, right) = args.split_at(args.len() / 2);
                 compare_rows(*comparison, left, right).into()
             }
             Kind::Distinct(equality) => match (args[0].is_null(), args[1].is_null()) {
-                (false, false) => (!call_scalar(equality, args, env)?.is_true()).into(),
+                (false, false) => {
+                    check_fields(&args[0], &args[1])?;
+                    (!call_scalar(equality, args, env)?.is_true()).into()
+                }
                 (left, right) => (left != right).into(),
             },
             Kind::Quantified { operator, all } => {
@@ -272,11 +276,25 @@ fn integers(values: &[Value]) -> Option<SmallVec<[i64; 4]>> {
 }
 
 #[inline(always)]
-fn compare(comparison: Comparison, left: &Value, right: &Value) -> Option<bool> {
-    match (left, right) {
+fn compare(comparison: Comparison, left: &Value, right: &Value) -> Result<Option<bool>> {
+    Ok(match (left, right) {
         (Value::Int(a), Value::Int(b)) => Some(comparison.holds(a.cmp(b))),
         (Value::Null, _) | (_, Value::Null) => None,
-        _ => Some(comparison.holds(left.cmp(right))),
+        _ => {
+            check_fields(left, right)?;
+            Some(comparison.holds(left.cmp(right)))
+        }
+    })
+}
+
+/// Fails for two records whose order would be decided by fields of unlike types, such as `1` and `1.0`.
+/// The binder cannot tell that of a function's `record`.
+fn check_fields(left: &Value, right: &Value) -> Result<()> {
+    let (Value::Record(left), Value::Record(right)) = (left, right) else { return Ok(()) };
+    match left.values.iter().zip(&right.values).find(|(a, b)| a != b) {
+        None | Some((Value::Null, _) | (_, Value::Null)) => Ok(()),
+        Some((a, b)) if discriminant(a) == discriminant(b) => check_fields(a, b),
+        Some(_) => bail!(DATATYPE_MISMATCH, "cannot compare records whose columns differ in type"),
     }
 }
 
@@ -317,7 +335,7 @@ fn quantified(
     let mut result = Some(all);
     for item in array.items() {
         let truth = match operator.comparison {
-            Some(comparison) => compare(comparison, left, item),
+            Some(comparison) => compare(comparison, left, item)?,
             None => call_scalar(operator, &[left.clone(), item.clone()], env)?.as_bool(),
         };
         match truth {
