@@ -13,7 +13,11 @@ of the disk's slices, with no known damage among them.
 
 ## Cost
 If all the other copies of a group that answer are damaged, a condemned node stays down, with its folder untouched, until one has been repaired. If none can be,
-an operator has to empty the folder. Damage that nobody has read yet is still unknown.
+an operator has to move its files away.
+
+Damage that nobody has read yet is still unknown, and holds back no erasure. That breaks no promise. A commit is on four disks, and the erased one
+is only one of them. So the erasure loses it only if the other three are lost or damaged too, which makes four, and P1 covers three.
+Answers that had gone stale were [W284](W284-erased-on-a-stale-answer.md).
 
 ## Test
 `a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged`, in `crates/storage/tests/node/disks.rs`.

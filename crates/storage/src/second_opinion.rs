@@ -25,6 +25,9 @@ use crate::holdings::Prefix;
 const PAUSES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 /// Each round lists the whole fleet, and all of the fleet may be doing so.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
+/// The wait may take days, and a copy that has answered may be damaged or lost meanwhile. So all
+/// answers are forgotten after this many rounds.
+const ROUNDS_PER_POLL: u64 = 8;
 
 /// The complete points of the disks that have passed their own checks, which they show by listening.
 type Answers = BTreeMap<NodeId, Vec<Progress>>;
@@ -48,8 +51,12 @@ pub async fn wait(
         }
     });
     let (mut links, mut pause) = (BTreeMap::<String, Link>::new(), PAUSES[0]);
-    let mut fleet_pause = Duration::ZERO;
+    let (mut fleet_pause, mut round) = (Duration::ZERO, 0);
     loop {
+        round += 1;
+        if round % ROUNDS_PER_POLL == 0 {
+            answers.lock().clear();
+        }
         // Taken first, so that the history has any cut by which a complete point has leapt over ours.
         let mut sound = answers.lock().clone();
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await;

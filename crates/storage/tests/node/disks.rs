@@ -209,6 +209,14 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
     });
 }
 
+/// The second time puts every bit back.
+fn spoil(fleet: &Fleet, node: usize) {
+    let drive = fleet.machines[node].drive();
+    for (name, size) in drive.files().into_iter().filter(|it| it.0.contains("layers")) {
+        (0..size).step_by(16).for_each(|offset| drive.flip_bit(&name, offset, 3));
+    }
+}
+
 #[test]
 fn a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged() {
     simulate(16, 6, async |fleet| {
@@ -223,13 +231,6 @@ fn a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged() {
         while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
 
-        // The second time puts every bit back.
-        let spoil = |fleet: &Fleet, node: usize| {
-            let drive = fleet.machines[node].drive();
-            for (name, size) in drive.files().into_iter().filter(|it| it.0.contains("layers")) {
-                (0..size).step_by(16).for_each(|offset| drive.flip_bit(&name, offset, 3));
-            }
-        };
         (1..6).for_each(|node| spoil(fleet, node));
         let is_known = || (1..6).all(|node| fleet.metric(node, "storage_damaged_segments") == 4);
         fleet.until("the damage is found", || {}, || is_known().then_some(())).await;
@@ -242,6 +243,60 @@ fn a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged() {
         spoil(fleet, 3);
         fleet.until("removal", || {}, || fleet.files(0, &prefix).is_empty().then_some(())).await;
     });
+}
+
+#[test]
+fn a_condemned_disk_is_not_erased_on_the_word_of_a_copy_that_has_since_been_lost() {
+    for is_wiped in [false, true] {
+        simulate(17, 6, async |fleet| {
+            fleet.churn(100, &[0, 1, 2, 3, 4, 5]).await;
+            for node in 0..6 {
+                fleet.until_flushed(node).await;
+            }
+            fleet.sim.sleep(Duration::from_secs(3)).await;
+            record_seats_of_the_first_group(fleet).await;
+            let old = fleet.id(0);
+            fleet.send(0, Ask::Condemn { boot: 1 });
+            while fleet.registration(0).await.id == old {}
+            fleet.meet_again(0).await;
+
+            // Only node 1 answers, and it is sound.
+            (2..6).for_each(|node| fleet.machines[node].kill());
+            let prefix = format!("{:016x}", old.0);
+            let kept = fleet.files(0, &prefix);
+            fleet.assign(0).await;
+            fleet.sim.sleep(Duration::from_secs(5)).await;
+
+            if is_wiped {
+                fleet.machines[1].power_off();
+                fleet.machines[1].drive().wipe();
+            } else {
+                spoil(fleet, 1);
+            }
+            // These are cut short, which a node knows from its start.
+            for node in 2..6 {
+                let disk = fleet.machines[node].start().disk();
+                for name in fleet.files(node, "layers") {
+                    let file = disk.open(&name).await.unwrap();
+                    file.truncate(0).await.unwrap();
+                    file.sync().await.unwrap();
+                }
+                fleet.machines[node].kill();
+            }
+            fleet.sim.sleep(Duration::from_secs(30)).await;
+            for node in 2..6 {
+                fleet.start(node).await;
+            }
+            fleet.sim.sleep(Duration::from_secs(30)).await;
+            assert_eq!(fleet.files(0, &prefix), kept, "the last sound copy was erased");
+
+            if !is_wiped {
+                spoil(fleet, 1);
+                let is_removed = || fleet.files(0, &prefix).is_empty().then_some(());
+                fleet.until("removal", || {}, is_removed).await;
+            }
+        });
+    }
 }
 
 #[test]
