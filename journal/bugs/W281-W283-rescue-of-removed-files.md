@@ -20,6 +20,10 @@ until there is room (`background/rescue.rs`).
 ## Cost
 None in normal running. The folder is still looked at only every ten seconds or so. A busy node may flush into a folder that was put back meanwhile,
 and a copy that overwrites the files in place is not noticed. Such a disk is held to its checks at the next start, like any other.
+That breaks no promise. Until then the node acknowledges only what it has synced, and checks each block that it serves, so it is a disk that fails
+at its restart. P6 is about a node that comes back, and the rescue cannot make an old folder pass: all that it writes is the node's present state, and
+the manifest names the journal's position and the orders' generation, so older ones beside it are refused.
 
 ## Test
 `crates/storage/tests/node/removed_files.rs`, which also has the disk fill up or fail its fsync during a rescue.
+`a_mixed_folder_is_condemned_or_has_all_that_it_acknowledged` puts some or all old files back under a busy node, in place or not.

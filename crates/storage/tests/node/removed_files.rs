@@ -1,10 +1,15 @@
 //! Files that are removed or replaced under a running node.
 
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::select;
+use ledgerline_log::PageId;
 use ledgerline_simhost::{DiskConditions, DiskImage, FailedSync};
 
 use crate::fleet::{Fleet, simulate};
+use crate::model::PAGES;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -62,6 +67,78 @@ fn a_folder_that_is_put_back_under_a_running_node_halts_it_and_is_left_alone() {
         assert!(contents(&machine.drive().image()) == contents(&old), "the folder was changed");
         assert!(machine.halted().is_some());
     });
+}
+
+/// Some or all files of an old copy are put back, in place or not, under a node that may write on.
+#[test]
+fn a_mixed_folder_is_condemned_or_has_all_that_it_acknowledged() {
+    let mut verdicts = BTreeSet::new();
+    for seed in 0..120 {
+        simulate(seed, 1, async |fleet| {
+            let (machine, rng) = (fleet.machines[0].clone(), &mut fleet.sim.rng());
+            fleet.churn(60, &[0]).await;
+            let old = machine.drive().image();
+            if rng.chance(0.5) {
+                fleet.assign(0).await;
+            }
+            fleet.churn(if rng.chance(0.5) { 2 } else { 100 }, &[0]).await;
+
+            machine.pause();
+            let disk = machine.process().unwrap().disk();
+            let (share, in_place) = (if seed % 2 == 0 { 1.0 } else { 0.4 }, seed % 4 < 2);
+            for name in fleet.files(0, "") {
+                let is_kept = in_place && old.read(&name).is_some();
+                if !is_kept && rng.chance(0.5) {
+                    disk.remove(&name).await.ok();
+                }
+            }
+            for (name, bytes) in contents(&old).into_iter().filter(|_| rng.chance(share)) {
+                let file = match disk.open(name).await {
+                    Ok(file) if in_place => file,
+                    _ => disk.create(name).await.unwrap(),
+                };
+                file.truncate(0).await.unwrap();
+                file.write_at(0, &bytes.unwrap()).await.unwrap();
+                file.sync().await.unwrap();
+            }
+            disk.sync_names().await.unwrap();
+            machine.resume();
+
+            // The node looks at its folder, and may halt, while the holder waits for it.
+            let (sim, mut acknowledged) = (fleet.sim.clone(), fleet.durable);
+            let more = if rng.chance(0.5) { 3 } else { 100 };
+            let halt = async {
+                while machine.halted().is_none() {
+                    sim.sleep(SECOND / 100).await;
+                }
+            };
+            let work = async {
+                for _ in 0..more {
+                    fleet.churn(1, &[0]).await;
+                    acknowledged = fleet.durable;
+                }
+            };
+            select(pin!(work), pin!(halt)).await;
+            if rng.chance(0.7) {
+                fleet.sim.sleep(5 * SECOND).await;
+            }
+            let id = fleet.id(0);
+            fleet.record_mark(0).await;
+            machine.power_off();
+            fleet.start(0).await;
+            verdicts.insert(fleet.id(0) == id);
+            if fleet.id(0) == id {
+                fleet.assign(0).await;
+                fleet.fresh_ack(0).await;
+                assert!(fleet.has(0, acknowledged), "seed {seed} lacks what it acknowledged");
+                for page in (0..PAGES).map(PageId) {
+                    // A layer may be damaged, and is then refused. The bytes are checked.
+                    _ = fleet.read(0, page, acknowledged).await;
+                }
+            }
+        });
+    }
+    assert_eq!(verdicts.len(), 2);
 }
 
 #[test]
