@@ -19,7 +19,7 @@ and takes the mark off if every block passes its checksum and decodes. That cann
 
 ## Cost
 A stored layer has a new field, which is left out unless the layer is damaged. A layer that stays bad is read again up to its first bad
-block, for at most a seventeenth of the time. A node has two more threads. A mark is still forgotten if the process dies within the few milliseconds that the manifest takes, or before a full disk has room for one. The scrubber then has to find it again.
+block, for at most a seventeenth of the time. A node has two more threads. A mark is still forgotten if the process dies within the few milliseconds that the manifest takes, or before a full disk has room for one. The scrubber then has to find it again ([W285](W285-damage-forgotten-on-a-full-disk.md)).
 
 ## Test
 `a_node_that_restarts_still_knows_of_its_damaged_layers` and `layers_that_read_well_again_are_given_to_a_peer`, in `crates/storage/tests/node/bad_blocks.rs`.

@@ -423,3 +423,20 @@ fn damage_that_is_found_on_a_full_disk_is_recorded_once_there_is_room() {
         assert_eq!(fleet.metric(0, "storage_damaged_segments"), 4);
     });
 }
+
+/// A known limit (W285): only the manifest records damage, and a full disk takes no new one.
+#[test]
+#[should_panic(expected = "the damage is forgotten")]
+fn a_node_that_restarts_on_a_full_disk_still_knows_of_its_damaged_layers() {
+    simulate(13, 1, async |fleet| {
+        fill(fleet, &[0]).await;
+        fleet.machines[0].drive().change_conditions(|disk| disk.full = true);
+        spoil(fleet, "layers", u64::MAX, 64);
+        until_damaged_segments_are(fleet, 4).await;
+        until_scrubbed(fleet).await;
+        fleet.machines[0].power_off();
+        fleet.limits.least_scrub_bytes_per_second = 1;
+        fleet.start(0).await;
+        assert_eq!(fleet.metric(0, "storage_damaged_segments"), 4, "the damage is forgotten");
+    });
+}
