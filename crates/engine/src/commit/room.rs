@@ -5,10 +5,12 @@
 //! refused before it is ordered, since an ordered one that storage cannot take stops all others.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_log::port::Room;
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 
 use super::{Commit, Writer, Writes};
 use crate::{Error, Result, TreeId};
@@ -23,6 +25,8 @@ const REMOVAL_BYTES: u64 = 256;
 const MAX_ROWS_IN_PLACE: usize = 1 << 20;
 /// Storage adds indexes and parity, which is less than this fraction.
 const OVERHEAD_SHARE: u64 = 8;
+/// With this much room above the reserve, all that R3 lets be in flight fits, even at a page for each row.
+const AMPLE_BYTES: u64 = 1 << 30;
 
 /// What some work may add to the log. Nothing is taken off for compression.
 #[derive(Clone, Copy)]
@@ -92,12 +96,52 @@ impl Need {
 }
 
 /// The bytes of large commits that are ordered, and that storage may not have counted. Each is under its
-/// commit's number, in order. Small ones are left out: R3 bounds them, and the reserve allows for all but
-/// a crowd that overruns a batch (W292).
+/// commit's number, in order. Small ones are left to the [`Crowd`].
 #[derive(Default)]
 pub(super) struct Promised(Mutex<VecDeque<(u64, u64)>>);
 
+/// The commits in flight that may go into the reserve, while room is not ample. Each is listed by its
+/// number, with what it would log if every row split or moved a leaf. That is far more than is usual, so it
+/// is no reason to refuse a commit. It only makes one wait until the room shows what the others have taken.
+#[derive(Default)]
+pub(super) struct Crowd(Arc<tokio::sync::Mutex<VecDeque<(u64, u64)>>>);
+
+/// Leave to join the [`Crowd`]. Nobody else has any meanwhile.
+pub(crate) struct Place {
+    crowd: OwnedMutexGuard<VecDeque<(u64, u64)>>,
+    bytes: u64,
+}
+
+impl Place {
+    pub fn fill(mut self, commit: u64) {
+        self.crowd.push_back((commit, self.bytes));
+    }
+}
+
 impl Writer {
+    /// Whether the commit must have a [`Place`] before it is ordered.
+    #[inline]
+    pub fn needs_place(&self, need: Need) -> bool {
+        matches!(need, Need::Upkeep(_)) && self.log.room().for_growth < AMPLE_BYTES
+    }
+
+    /// Waits until the writes fit the reserve beside the crowd, or would be alone, or are sure to be refused.
+    pub async fn place_for(&self, writes: &Writes) -> Result<Place> {
+        let bytes = Need::Upkeep((writes.memory() + writes.all().len() * PAGE_SIZE) as u64).bytes();
+        let mut crowd = self.crowd.0.clone().lock_owned().await;
+        let is_free = || {
+            // In this order, as in `within_room`.
+            let durable = self.progress.durable_commit();
+            while crowd.pop_front_if(|(commit, _)| *commit <= durable).is_some() {}
+            let Room { for_growth, for_upkeep } = self.log.room();
+            let taken: u64 = crowd.iter().map(|(_, bytes)| bytes).sum();
+            // What is above the reserve may have been promised to others.
+            taken == 0 || taken + bytes < for_upkeep.saturating_sub(for_growth) || for_upkeep == 0
+        };
+        self.progress.until(is_free).await?;
+        Ok(Place { crowd, bytes })
+    }
+
     /// Whether there is room now. That promises nothing.
     #[inline]
     pub fn has_room_for(&self, need: Need) -> bool {

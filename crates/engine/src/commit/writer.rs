@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::applier::Applier;
 use super::progress::Progress;
-use super::room::Promised;
+use super::room::{Crowd, Promised};
 use super::{Chunk, Commit, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::engine::Counters;
@@ -61,6 +61,7 @@ pub(crate) struct Writer {
     /// Wakes the applier.
     pub(super) work: Notify,
     pub(super) promised: Promised,
+    pub(super) crowd: Crowd,
     pub(super) unerased: Arc<Backlog>,
     /// Trees that may be doomed. `None` stops the task that frees them.
     suspects: mpsc::UnboundedSender<Option<Arc<OnceLock<TreeId>>>>,
@@ -181,6 +182,7 @@ impl Writer {
             weight_ordered: AtomicU64::new(0),
             work: Notify::new(),
             promised: Promised::default(),
+            crowd: Crowd::default(),
             unerased: Arc::default(),
             suspects,
         });

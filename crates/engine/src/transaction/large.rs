@@ -216,13 +216,7 @@ impl Transaction {
             return Ok(None);
         }
         let handle = self.writer()?.clone();
-        let mut queued = std::pin::pin!(handle.staging_turn.clone().lock_owned());
-        let turn = loop {
-            match handle.host.timeout(CANCEL_CHECK_EVERY, &mut queued).await {
-                Some(turn) => break turn,
-                None => self.client.check_cancelled()?,
-            }
-        };
+        let turn = self.unless_cancelled(handle.staging_turn.clone().lock_owned()).await?;
         let mut worth_a_pass = many..usize::MAX;
         loop {
             handle.progress.applied(handle.last_commit()).await?;
@@ -244,6 +238,16 @@ impl Transaction {
                 next = rows.end;
             }
             self.stage(writes, large, leaves, steps).await?;
+        }
+    }
+
+    pub(super) async fn unless_cancelled<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match self.client.engine().host.timeout(CANCEL_CHECK_EVERY, &mut wait).await {
+                Some(outcome) => return Ok(outcome),
+                None => self.client.check_cancelled()?,
+            }
         }
     }
 

@@ -378,6 +378,10 @@ impl Transaction {
             Box::pin(handle.admit()).await?;
             self.client.check_cancelled()?;
         }
+        let mut place = None;
+        if handle.needs_place(need) {
+            place = Some(Box::pin(self.unless_cancelled(handle.place_for(&commit.writes))).await??);
+        }
         if commit.large.is_some() || !handle.has_room_for(need) {
             need = need.unless_dropping(&commit);
         }
@@ -394,6 +398,9 @@ impl Transaction {
             }
         };
         drop(turn);
+        if let Some(place) = place {
+            place.fill(number);
+        }
         self.seen.add_commit(number);
         if !departures.is_empty() {
             handle.writer.departures.note(number, departures);

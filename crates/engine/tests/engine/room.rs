@@ -1,5 +1,7 @@
 //! No commit uses up the room that storage needs in order to give some back.
 
+use std::time::Duration;
+
 use ledgerline_engine::Error;
 use ledgerline_log::port::Room;
 
@@ -156,13 +158,49 @@ fn large_blind_commits_that_overrun_a_batch_only_together_stop_at_the_reserve() 
     });
 }
 
-/// W292.
 #[test]
-#[should_panic(expected = "no reserve is left")]
 fn a_crowd_of_small_commits_leaves_some_of_the_reserve() {
     large::simulate(async |_, volume| {
         commit_a_blind_crowd(volume, 100).await;
         assert!(volume.room().for_upkeep > 0, "no reserve is left");
+    });
+}
+
+#[test]
+fn a_crowd_of_large_commits_that_add_little_leaves_some_of_the_reserve() {
+    large::simulate(async |_, volume| {
+        commit_a_blind_crowd(volume, 300).await;
+        assert!(volume.room().for_upkeep > 0, "no reserve is left");
+    });
+}
+
+#[test]
+fn a_commit_that_waits_for_a_crowd_is_not_refused_and_can_be_cancelled() {
+    large::simulate(async |sim, volume| {
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        volume.set_room(above_reserve(0));
+        volume.set_stalled(true);
+        let first = filling(&writer, tree, 250, 8).await.commit().await.unwrap();
+
+        let clients = [1, 2].map(|label| writer.connect(label));
+        let follow = async |at: usize| {
+            let mut transaction = clients[at].begin(Isolation::ReadCommitted);
+            for row in 0..250 {
+                transaction.put(tree, &[1, at as u8, row], b"").await?;
+            }
+            transaction.commit().await?.wait().await
+        };
+        let (cancelled, mut patient) = (follow(0), Box::pin(follow(1)));
+        let cancel = async {
+            sim.sleep(Duration::from_secs(10)).await;
+            assert!(futures::poll!(&mut patient).is_pending());
+            clients[0].cancel();
+        };
+        assert_eq!(futures::join!(cancelled, cancel).0, Err(Error::Cancelled));
+        volume.set_stalled(false);
+        first.wait().await.unwrap();
+        patient.await.unwrap();
     });
 }
 
