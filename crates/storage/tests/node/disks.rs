@@ -343,6 +343,27 @@ fn a_full_disk_is_reported_and_acknowledges_nothing_until_there_is_room() {
     }
 }
 
+/// A disk that cannot write a manifest cannot free itself (W246).
+#[test]
+fn the_journal_does_not_grow_into_the_last_blocks_of_the_disk() {
+    for blocks in [4, 16, 40, 100] {
+        simulate(blocks, 1, async |fleet| {
+            let (drive, block) = (fleet.machines[0].drive().clone(), fleet.limits.journal_block);
+            let used = || drive.files().iter().map(|(_, size)| size).sum::<u64>();
+            let capacity = used() + blocks * block;
+            drive.change_conditions(|disk| disk.capacity = Some(capacity));
+            // None is durable, so nothing is flushed.
+            for _ in 0..300 {
+                let batch = fleet.model.extend();
+                fleet.send(0, fleet.append(vec![batch]));
+                fleet.fresh_ack(0).await;
+            }
+            assert!(fleet.last_ack(0).health.disk_full);
+            assert!(used() + blocks.min(16) * block <= capacity, "the last blocks are taken");
+        });
+    }
+}
+
 #[test]
 fn a_disk_is_reported_as_short_of_room_before_any_write_has_failed() {
     simulate(13, 1, async |fleet| {
