@@ -13,6 +13,10 @@ Since the fix of [V2](V2-old-metadata-opens-the-volume.md), a newcomer is seated
 None. A node that had only heard of the newcomers would forget them at its next start, and four such nodes would then confirm an old copy of the metadata. That loses commits,
 which is worse than this wait. Making a little room on the disks ends it.
 
+Two other cures were weighed, and not built. The orders are already overwritten in place, in files that are written to their full size beforehand, and that is just
+what these file systems refuse. A ballast file could be given up for the orders, but whatever filled the disk competes for that room, as does the node's own flush,
+which is tried ten times a second. It would make the wait rarer, and would not end it.
+
 ## Cost
 None.
 
