@@ -54,5 +54,6 @@ the cluster is started on one. `a_newcomer_that_was_seated_unheard_is_not_outvot
 it. `crates/protocol/tests/rules/rebuilding.rs` has a short test for each of the fleets above, the two that need
 `--disks-suffice` included.
 
-Seeds 8900158, 8900927 and 8901160 of the faults' first edition still end in that refusal. They are run by
-`the_metadata_is_rebuilt_unaided_just_after_a_repair_or_after_nodes_have_joined`, in `seeds.rs`, which is expected to fail.
+Seeds 8900158, 8900927 and 8901160 of the faults' first edition ended in that refusal. Whether they still do depends on timing in the code, so
+`the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way`, in `seeds.rs`, allows it and no other failure. The test that is expected to fail is
+`a_zone_and_a_node_that_are_lost_just_after_a_repair_need_no_operators_word`, in the protocol's rules, which has no timing.

@@ -15,4 +15,5 @@ the faults just before this change, so seeds that had been given another story b
 Each change to the faults leaves a condition behind.
 
 ## Test
-`the_metadata_is_rebuilt_unaided_just_after_a_repair_or_after_nodes_have_joined`, in `crates/sim/tests/scenarios/seeds.rs`, expects those seeds to fail.
+With the first edition all three seeds failed again. An edition fixes the faults but not the product's timing, so no test demands that they go on failing.
+`the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way`, in `crates/sim/tests/scenarios/seeds.rs`, runs them all.

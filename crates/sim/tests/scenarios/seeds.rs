@@ -1,5 +1,6 @@
 //! The random seeds that every build runs.
 
+use std::panic::catch_unwind;
 use std::thread::Builder;
 
 use ledgerline_sim::plan::{EDITION, Plan};
@@ -48,12 +49,16 @@ fn the_metadata_is_rebuilt_at_the_end_of_a_seed_from_any_disks_that_are_promised
     run_each((0..count).map(Plan::draw), |plan| run_and_rebuild(plan, None));
 }
 
-/// A known issue (V7): these disks have every commit, but only an operator can say so.
+/// These seeds found V7, which is open. Any change of timing may lead them past it, so the test that
+/// must show it is in the protocol's `rules/rebuilding.rs`. Nothing else may go wrong in them.
 #[test]
-#[should_panic(expected = "no rebuild without")]
-fn the_metadata_is_rebuilt_unaided_just_after_a_repair_or_after_nodes_have_joined() {
+fn the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way() {
     for seed in [8_900_158, 8_900_927, 8_901_160] {
-        run_and_rebuild(plan(seed, 1), None);
+        if let Err(panic) = catch_unwind(|| run_and_rebuild(plan(seed, 1), None)) {
+            let message = panic.downcast_ref::<String>();
+            let is_known = message.is_some_and(|it| it.contains("no rebuild without"));
+            assert!(is_known, "seed {seed} failed");
+        }
     }
 }
 
