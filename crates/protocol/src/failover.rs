@@ -60,7 +60,7 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
 }
 
 /// Whether a successor that these nodes answer would have a fourth copy to make, and need no operator for it.
-/// It doubts a boot whose check the holder has not recorded (R9).
+/// It doubts a boot whose check the holder has not recorded (R9), and after a rebuild awaits its witnesses.
 pub fn could_repair_unaided(
     state: &VolumeState,
     registrations: &BTreeMap<String, Registration>,
@@ -83,7 +83,14 @@ pub fn could_repair_unaided(
         let mut vacant = (0..COPIES).filter(|&at| !answering.contains(&seats[at].voter.node));
         has_new_disk || vacant.any(|at| spares.successor(layout, seats, at).is_some())
     };
-    layout.groups.iter().all(|seats| voters(seats).filter(is_believed).count() >= READ_QUORUM)
+    let doubtful = answering.iter().filter(|it| !layout.nodes.contains_key(it) || !is_believed(it));
+    let has_witnesses = (state.rebuilt_from.as_ref())
+        .is_none_or(|it| it.awaited(|node| answering.contains(&node), doubtful.count()).is_empty());
+    has_witnesses
+        && layout
+            .groups
+            .iter()
+            .all(|seats| voters(seats).filter(is_believed).count() >= READ_QUORUM)
         && layout
             .groups
             .iter()

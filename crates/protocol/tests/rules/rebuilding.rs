@@ -1,11 +1,12 @@
 //! Rebuilding lost metadata from the disks that are left (P5).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_protocol::failover::could_repair_unaided;
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{
-    Grounds, LostNode, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
+    Grounds, LostNode, Rebuilt, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
 };
 use ledgerline_protocol::{DurablePoint, History, Layout, NodeId, placement};
 
@@ -256,6 +257,21 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
 
     let too_few = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses[..2]);
     assert_eq!(too_few, Err(Unsafe::TooFewLeft(GroupId(0))));
+}
+
+/// The holder heard the others before they were lost. Its successor would wait for them (W367).
+#[test]
+fn no_successor_takes_over_for_a_repair_if_it_would_await_the_witnesses_of_a_rebuild() {
+    let layout = layout(9, 1);
+    let witnesses = Vec::from_iter(layout.nodes.keys().map(|&id| witness(&layout, id)));
+    let Rebuilt { mut state, mut registrations, .. } = rebuild(&witnesses, &[]).unwrap();
+    registrations.values_mut().for_each(|entry| entry.vouched_boot = Some(entry.boot));
+    let voters = nodes_of(&state.layout, GroupId(0));
+    let is_left = |id: &NodeId| layout.nodes[id].zone != "zone-0" && *id != voters[2];
+    let answering = BTreeSet::from_iter(layout.nodes.keys().copied().filter(is_left));
+    assert!(!could_repair_unaided(&state, &registrations, &answering));
+    state.rebuilt_from = None;
+    assert!(could_repair_unaided(&state, &registrations, &answering));
 }
 
 /// A known limit: no account shows that the lost disks had given their seats up.
