@@ -25,3 +25,4 @@ takes more syncs for each flush, and room on a full disk. That was not built.
 In `crates/sim/tests/scenarios/disks.rs`, `layers_do_not_make_room_on_the_word_of_a_journal_that_has_lost_its_end` and
 `a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again` were expected to fail, and now pass.
 `one_bad_file_other_than_the_manifest_needs_no_operator_after_a_failover` bounds the cost, and the test after it, which is expected to fail, shows it.
+`a_repair_that_waits_for_the_room_of_kept_layers_shows_until_they_are_removed` checks that such a wait is reported, and ends when the files go.

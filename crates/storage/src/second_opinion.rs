@@ -4,6 +4,8 @@
 //! once, the fault is more likely in the check: a wrong build, say. With fewer than three other
 //! copies nothing can be recovered anyway (P5), so waiting costs nothing and keeps what is left.
 //! The others may also be old copies that pass old marks, so they must have what the disk knows to be durable.
+//! So may the metadata be old (R13). Neither a disk's want of a seat in it, nor a complete point that is past a cut
+//! which it lacks, shows that the volume has anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use ledgerline_host::{BadFrames, Host, Inbox, Link, jitter};
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
+use ledgerline_protocol::history::View;
 use ledgerline_protocol::layout::READ_QUORUM;
 use ledgerline_protocol::message::{Answer, Ask, Progress, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
@@ -30,10 +33,10 @@ const PAUSE_PER_NODE: Duration = Duration::from_millis(10);
 const ROUNDS_PER_POLL: u64 = 8;
 
 /// The complete points of the disks that have passed their own checks, which they show by listening.
-type Answers = BTreeMap<NodeId, Vec<Progress>>;
+type Answers = BTreeMap<NodeId, (View, Vec<Progress>)>;
 
-/// Returns once each group in which `disk` votes has three other sound voters, and one of them has the
-/// disk's `log`. Fails if the volume has gone on without those.
+/// Returns once each group in which `disk` votes has three other sound voters, and some voter of
+/// every group has the disk's `log`. Fails if the volume has gone on without those.
 pub async fn wait(
     host: &Host,
     store: &dyn meta::Store,
@@ -46,8 +49,8 @@ pub async fn wait(
     let bad_frames = BadFrames::new(host);
     let inbox: Inbox = Arc::new(move |_, frame| {
         let reply = bad_frames.check(codec::decode(&frame));
-        if let Some(Reply { from, body: Answer::Description(description), .. }) = reply {
-            heard.lock().insert(from, description.segments);
+        if let Some(Reply { from, view, body: Answer::Description(description) }) = reply {
+            heard.lock().insert(from, (view, description.segments));
         }
     });
     let (mut links, mut pause) = (BTreeMap::<String, Link>::new(), PAUSES[0]);
@@ -61,11 +64,12 @@ pub async fn wait(
         let mut sound = answers.lock().clone();
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await;
         let registrations = meta::read_all::<Registration>(store, STORAGE_PREFIX).await;
-        if let (Ok(volume), Ok(registrations)) = (volume, registrations) {
+        if matches!(volume, Ok(None)) && log.end == Lsn::ZERO {
+            return Ok(());
+        }
+        if let (Ok(Some(volume)), Ok(registrations)) = (volume, registrations) {
             fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
-            let Some(VolumeState { layout, history, .. }) = volume.map(|it| it.value) else {
-                return Ok(());
-            };
+            let VolumeState { layout, history, .. } = volume.value;
             if let Some(lost) = LostCommits::find(disk, log.end, &log.history, &history) {
                 return Err(lost);
             }
@@ -73,6 +77,9 @@ pub async fn wait(
             for id in registrations.iter().flat_map(|(_, entry)| &entry.value.condemned) {
                 sound.remove(id);
             }
+            sound.retain(|_, &mut (view, _)| {
+                view.history_len as usize <= history.cuts().len() && !history.contradicts(view)
+            });
             let wanted = voters_to_ask(&layout, disk, log, &sound);
             if wanted.is_empty() {
                 return Ok(());
@@ -96,22 +103,28 @@ pub async fn wait(
     }
 }
 
-/// Those of the groups that cannot yet do without `disk`. It is among them if there are any.
+/// Those of the groups that cannot yet do without `disk`. Empty only if there is no such group.
 fn voters_to_ask(layout: &Layout, disk: NodeId, log: &Prefix, sound: &Answers) -> BTreeSet<NodeId> {
     let mut wanted = BTreeSet::new();
+    // Old metadata may lack the later stripes.
+    let known = layout.groups.len().max(layout.geometry.stripe_groups as usize);
+    if log.tails.iter().any(|(group, &tail)| tail > Lsn::ZERO && group.index() >= known) {
+        wanted.insert(disk);
+    }
     for (group, seats) in layout.iter() {
         let voters = seats.map(|seat| seat.voter);
-        if voters.iter().all(|voter| voter.node != disk) {
+        let votes = voters.iter().any(|voter| voter.node == disk);
+        let ours = log.tails.get(&group).copied().unwrap_or_default();
+        if !votes && ours == Lsn::ZERO {
             continue;
         }
-        let ours = log.tails.get(&group).copied().unwrap_or_default();
         let answering = voters.iter().filter_map(|voter| {
-            let progress = sound.get(&voter.node)?.iter().find(|it| it.segment == voter.id);
+            let progress = sound.get(&voter.node)?.1.iter().find(|it| it.segment == voter.id);
             Some(progress.map_or(Lsn::ZERO, |it| it.complete))
         });
         let complete = Vec::from_iter(answering);
         let is_unmatched = complete.iter().all(|&theirs| theirs < ours);
-        if is_unmatched || complete.len() < READ_QUORUM {
+        if is_unmatched || votes && complete.len() < READ_QUORUM {
             let nodes = voters.iter().map(|voter| voter.node);
             wanted.extend(nodes.filter(|node| is_unmatched || !sound.contains_key(node)));
         }

@@ -13,7 +13,7 @@ use ledgerline_sim::plan::{Load, Plan};
 use ledgerline_sim::rebuilding::lost_node;
 use ledgerline_simhost::{DiskConditions, DiskImage, FailedSync};
 use ledgerline_volume::admin::{self, Grounds};
-use ledgerline_volume::status::Reason;
+use ledgerline_volume::status::{Reason, StorageState};
 
 use crate::recovery::witnesses;
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes};
@@ -719,6 +719,48 @@ fn layers_that_are_set_aside_make_way_for_a_copy_that_is_refused() {
     });
 }
 
+#[test]
+fn a_repair_that_waits_for_the_room_of_kept_layers_shows_until_they_are_removed() {
+    const JOURNAL_BYTES: u64 = 128 << 10;
+    let one_group = |plan: &mut Plan| (plan.groups, plan.limits.journal_bytes) = (1, JOURNAL_BYTES);
+    play_times(2, one_group, async |stage| {
+        let node = stage.named("a1");
+        let (disk, mut pages) = (stage.disk_of(&node), 0..20);
+        let used = || node.drive().files().iter().map(|it| it.1).sum::<u64>();
+        while used() < 14 * JOURNAL_BYTES {
+            let lsn = stage.append(pages.clone());
+            stage.until("the batch is durable", || stage.is_kept(lsn)).await;
+            pages = pages.end..pages.end + 20;
+        }
+        stage.wait(10 * SECOND).await;
+        node.power_off();
+        damage(&node, "manifest");
+        stage.writer().unwrap().kill();
+        stage.commit().await;
+        let capacity = used() + 3 * JOURNAL_BYTES;
+        node.drive().change_conditions(|disk| disk.capacity = Some(capacity));
+        stage.boot(&node);
+        stage.wait(20 * SECOND).await;
+        let is_shown = || {
+            let disks = stage.writer().unwrap().status().unwrap().fleet.unwrap().storage;
+            disks.iter().any(|it| it.state == StorageState::DiskLost && it.segments > 0)
+                && stage.gauge("storage_set_aside_disks") == 1
+        };
+        stage.always("the wait shows", 60 * SECOND, is_shown).await;
+        stage.commit().await;
+
+        let (folder, former) = (node.process().unwrap().disk(), format!("{:016x}-", disk.0));
+        for (name, _) in node.drive().files().iter().filter(|it| it.0.starts_with(&former)) {
+            folder.remove(name).await.unwrap();
+        }
+        let is_seated = |disk| {
+            stage.recorded().unwrap().layout.groups[0].iter().any(|it| it.voter.node == disk)
+        };
+        stage.until("it is repaired", || !is_seated(disk)).await;
+        stage.heal_and_audit().await;
+    });
+}
+
 /// Only the orders tell two uses of an epoch's number apart.
 #[test]
 fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
@@ -900,4 +942,85 @@ fn four_full_disks_are_replaced() {
 #[should_panic(expected = "never happened: the batch is durable")]
 fn four_full_disks_are_replaced_though_they_have_no_room_to_overwrite() {
     play(six_nodes, async |stage| replace_four_full_disks(stage, true).await);
+}
+
+/// The disk took its seats after the copies were made, and recovery would use its node for a fourth copy.
+#[test]
+fn a_damaged_disk_keeps_its_layers_though_old_metadata_does_not_know_its_seats() {
+    play(six_nodes, async |stage| {
+        let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
+        let kept = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+        stage.wipe(std::slice::from_ref(&right));
+        stage.boot(&right);
+        stage.wait(20 * SECOND).await;
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+
+        let disk = stage.disk_of(&right);
+        let layers = format!("{:016x}-layers", disk.0);
+        let has_layers = || right.drive().files().iter().any(|it| it.0.starts_with(&layers));
+        stage.power_off(&stage.all());
+        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+        right.start().disk().remove(&format!("{:016x}-journal", disk.0)).await.unwrap();
+        right.kill();
+        stage.referee().forget_metadata();
+        stage.referee().lose_commits_after(kept);
+        stage.stop_steering();
+        stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
+        stage.wait(5 * SECOND).await;
+        for node in &old[1..4] {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+        let used: u64 = right.drive().files().iter().map(|it| it.1).sum();
+        let room = stage.plan.limits.journal_bytes;
+        right.drive().change_conditions(|disk| disk.capacity = Some(used + room));
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.always("the only copy of a commit is kept", 30 * SECOND, has_layers).await;
+
+        stage.restart(&old[4..]);
+        stage.await_writer().await;
+        stage.wait(10 * SECOND).await;
+        let key = format!("{STORAGE_PREFIX}a1");
+        let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
+        assert!(entry.unwrap().unwrap().value.lost_commits.is_some_and(|it| it.disk == disk));
+    });
+}
+
+/// The other copies are past the commit, by a cut that this metadata does not have.
+#[test]
+fn files_that_are_set_aside_are_not_erased_when_old_metadata_is_put_back() {
+    play(six_nodes, async |stage| {
+        let (right, meta) = (stage.named("a1"), stage.named("meta"));
+        let old_metadata = meta.drive().image();
+        let (disk, ..) = return_the_only_copy(stage, Duration::ZERO, |_| {}).await;
+        let journal = format!("{:016x}-journal", disk.0);
+        let has_journal = || right.drive().files().iter().any(|it| it.0 == journal);
+        let (store, key) = (&*stage.bystander, format!("{STORAGE_PREFIX}a1"));
+        let entry = ledgerline_meta::read::<Registration>(store, &key).await.unwrap().unwrap();
+
+        // The node has started, and has yet to look at its former disk.
+        stage.stop_steering();
+        stage.power_off(&stage.of_kind(Kind::Database));
+        right.kill();
+        right.drive().change_conditions(|disk| disk.latency = SECOND / 10..SECOND / 9);
+        stage.boot(&right);
+        let boot = async || {
+            ledgerline_meta::read::<Registration>(store, &key).await.unwrap().unwrap().value.boot
+        };
+        while boot().await == entry.value.boot {
+            stage.wait(MILLISECOND).await;
+        }
+        right.pause();
+        meta.power_off();
+        meta.drive().restore(&old_metadata);
+        stage.referee().forget_metadata();
+        stage.referee().log.forget_last_cut();
+        stage.boot(&meta);
+        stage.wait(SECOND).await;
+        ledgerline_meta::update(store, &key, |_| Some(entry.value.clone())).await.unwrap();
+        right.resume();
+        stage.always("the only copy of a commit is kept", 30 * SECOND, has_journal).await;
+    });
 }
