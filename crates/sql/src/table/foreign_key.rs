@@ -245,9 +245,7 @@ pub async fn meet(
         let changed = run(cx, &child, sql, &types, &params, after).await;
         cx.set_definer(outer);
         changed?;
-        // A default may be the very key that is gone, and so may a new key once it is cut to fit.
-        let is_copied = action == ReferentialAction::Cascade && params.len() > values.len();
-        if action != ReferentialAction::SetDefault && !(is_copied && may_cut_short(tables, key)) {
+        if !may_keep_old_key(tables, key, action, &obligation.cause) {
             return Ok(());
         }
     }
@@ -260,6 +258,27 @@ pub async fn meet(
         0 => Ok(()),
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
         _ => Err(violation::still_referenced(cx, tables, key, values)),
+    }
+}
+
+/// Whether a child may still refer to the key that is gone, once `action` has been taken.
+fn may_keep_old_key(
+    tables @ [child, _]: [&Relation; 2],
+    key: &ForeignKey,
+    action: ReferentialAction,
+    cause: &Cause,
+) -> bool {
+    let mut triggers = child.table().into_iter().flat_map(|table| &table.triggers);
+    let may_be_overruled = triggers.any(|it| it.before && it.for_each_row && it.on_update);
+    match (action, cause) {
+        (ReferentialAction::Cascade, Cause::ParentUpdated(_)) => {
+            may_be_overruled || may_cut_short(tables, key)
+        }
+        // As in PostgreSQL, a trigger that skips the deletion answers for the row.
+        (ReferentialAction::Cascade, _) => false,
+        (ReferentialAction::SetNull, _) => may_be_overruled,
+        // A default may be that very key.
+        _ => true,
     }
 }
 
