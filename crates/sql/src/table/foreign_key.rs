@@ -27,7 +27,7 @@ use crate::{Context, EngineResult, parse};
 pub struct Obligation {
     child: Oid,
     pub(super) constraint: Oid,
-    /// In the order of [`ForeignKey::columns`].
+    /// In the order of [`ForeignKey::columns`]. Some are null only in a child that breaks `MATCH FULL`.
     values: Vec<Value>,
     cause: Cause,
 }
@@ -91,6 +91,12 @@ impl Obligation {
     }
 }
 
+/// Whether nulls spare a child row from having a parent.
+fn is_exempt(key: &ForeignKey, row: &[Value]) -> bool {
+    let mut values = key.columns.iter().map(|&id| &row[id]);
+    if key.match_full { values.all(Value::is_null) } else { values.any(Value::is_null) }
+}
+
 /// The values by which a child row refers to a parent, unless a null exempts it.
 pub fn reference(
     cx: &Context,
@@ -98,12 +104,12 @@ pub fn reference(
     key: &ForeignKey,
     row: &[Value],
 ) -> Result<Option<Vec<Value>>> {
-    match key.columns.iter().filter(|&&id| row[id].is_null()).count() {
-        0 => Ok(Some(pick(row, &key.columns))),
-        nulls if key.match_full && nulls < key.columns.len() => {
-            Err(violation::partly_null(cx, child, key))
-        }
-        _ => Ok(None),
+    if is_exempt(key, row) {
+        Ok(None)
+    } else if key.columns.iter().any(|&id| row[id].is_null()) {
+        Err(violation::partly_null(cx, child, key))
+    } else {
+        Ok(Some(pick(row, &key.columns)))
     }
 }
 
@@ -111,12 +117,14 @@ pub fn reference(
 /// statement's end, where PostgreSQL makes it.
 pub async fn find_parent(
     cx: &mut Context,
-    child: &Relation,
     key: &ForeignKey,
     row: &[Value],
 ) -> Result<Option<Obligation>> {
-    let Some(values) = reference(cx, child, key, row)? else { return Ok(None) };
-    let waits = cx.exec.deferred.defers_key(key);
+    if is_exempt(key, row) {
+        return Ok(None);
+    }
+    let values = pick(row, &key.columns);
+    let waits = cx.exec.deferred.defers_key(key) || values.iter().any(Value::is_null);
     if !waits && lock_parent(cx, key, &values, Wait::No).await? {
         return Ok(None);
     }
@@ -221,21 +229,24 @@ pub async fn meet(
     let names: Vec<_> =
         key.columns.iter().map(|&id| quote_ident(&child.columns[id].name)).collect();
     let each = |separator: &str, term: &dyn Fn(usize) -> String| {
-        let terms = names.iter().enumerate().map(|(at, name)| format!("{name} = {}", term(at + 1)));
+        let terms = names.iter().enumerate().map(|(at, name)| format!("{name} {}", term(at + 1)));
         terms.collect::<Vec<_>>().join(separator)
     };
-    let matching = each(" AND ", &|number| format!("${number}"));
+    let matching = each(" AND ", &|number| match values[number - 1].is_null() {
+        true => "IS NULL".into(),
+        false => format!("= ${number}"),
+    });
     let update = |set: String| ("UPDATE", format!("SET {set} WHERE {matching}"));
 
     let mut params = values.clone();
     let change = match (action, &obligation.cause) {
         (ReferentialAction::Cascade, Cause::ParentUpdated(new)) => {
             params.extend(new.iter().cloned());
-            Some(update(each(", ", &|number| format!("${}", number + new.len()))))
+            Some(update(each(", ", &|number| format!("= ${}", number + new.len()))))
         }
         (ReferentialAction::Cascade, _) => Some(("DELETE FROM", format!("WHERE {matching}"))),
-        (ReferentialAction::SetNull, _) => Some(update(each(", ", &|_| "NULL".into()))),
-        (ReferentialAction::SetDefault, _) => Some(update(each(", ", &|_| "DEFAULT".into()))),
+        (ReferentialAction::SetNull, _) => Some(update(each(", ", &|_| "= NULL".into()))),
+        (ReferentialAction::SetDefault, _) => Some(update(each(", ", &|_| "= DEFAULT".into()))),
         _ => None,
     };
     if let Some(sql) = change {
@@ -250,12 +261,15 @@ pub async fn meet(
         }
     }
 
-    if action != ReferentialAction::Restrict && lock_parent(cx, key, values, Wait::Block).await? {
+    let is_partly_null = values.iter().any(Value::is_null);
+    let may_have_parent = action != ReferentialAction::Restrict && !is_partly_null;
+    if may_have_parent && lock_parent(cx, key, values, Wait::Block).await? {
         return Ok(());
     }
     let sql = ("SELECT FROM", format!("WHERE {matching} LIMIT 1 FOR KEY SHARE"));
     match run(cx, &child, sql, &types, values, after).await? {
         0 => Ok(()),
+        _ if is_partly_null => Err(violation::partly_null(cx, &child, key)),
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
         _ => Err(violation::still_referenced(cx, tables, key, values)),
     }

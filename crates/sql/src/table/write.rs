@@ -314,7 +314,7 @@ impl Target {
         }
         if let Some(new) = new {
             for key in self.parents.iter().filter(|key| changed(&key.columns)) {
-                after.push_key(foreign_key::find_parent(run.cx, &self.relation, key, new).await?);
+                after.push_key(foreign_key::find_parent(run.cx, key, new).await?);
             }
         }
         for rule in &self.after_row {
