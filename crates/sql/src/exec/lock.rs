@@ -1,9 +1,10 @@
 //! `FOR UPDATE` and its kin.
 //!
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
-//! in its newest version, if that still satisfies the query's conditions (`plan/recheck.rs`).
+//! in its newest version, if that still satisfies the query's conditions (`plan/recheck.rs`). But
+//! `FOR KEY SHARE` keeps the snapshot's version while the row has its keys, until it has had to wait.
 
-use ledgerline_engine::{Error, Followed, Isolation, Wait};
+use ledgerline_engine::{Error, Followed, Isolation, RowLock, Wait};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
@@ -43,22 +44,18 @@ impl Locker<'_> {
         let mut earlier = None;
         for target in self.targets {
             let Value::Bytea(seen) = &row[target.key] else { continue };
-            let tree = target.layout.tree;
-            seen[..].clone_into(key);
-            let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
-            let snapshot = run.state.snapshot();
-            let found =
-                match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
-                    Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
-                        return Ok(false);
-                    }
-                    Err(Error::LockNotAvailable) => bail!(
-                        LOCK_NOT_AVAILABLE,
-                        "could not obtain lock on row in relation \"{}\"",
-                        target.table
-                    ),
-                    other => other.sql()?,
-                };
+            let found = match take_lock(run, target, seen, key).await {
+                Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
+                    return Ok(false);
+                }
+                Err(Error::LockNotAvailable) => bail!(
+                    LOCK_NOT_AVAILABLE,
+                    "could not obtain lock on row in relation \"{}\"",
+                    target.table
+                ),
+                other => other.sql()?,
+            };
+            let has_moved = seen[..] != key[..];
             let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
@@ -66,6 +63,15 @@ impl Locker<'_> {
                 && run.cx.txn.isolation() != Isolation::ReadCommitted
             {
                 Box::pin(confirm_same_keys(run, target, key, newest)).await?;
+            }
+            if target.mode == RowLock::KeyShare
+                && !run.state.has_waited_for_key
+                && !has_moved
+                && target.columns.iter().all(|&(column, at)| {
+                    !target.unique_columns.contains(&column) || identical(&row[at], &newest[column])
+                })
+            {
+                continue;
             }
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &newest[column]) {
@@ -76,6 +82,29 @@ impl Locker<'_> {
         }
         let Some(earlier) = earlier else { return Ok(true) };
         Box::pin(recheck(run, self.recheck, &earlier, row)).await
+    }
+}
+
+/// Locks the row that the snapshot has at `seen`, and leaves its present key in `key`.
+async fn take_lock(
+    run: &mut Run<'_>,
+    target: &RowLocks,
+    seen: &[u8],
+    key: &mut Vec<u8>,
+) -> Result<Followed, Error> {
+    let may_wait = target.when_busy == WhenBusy::Wait;
+    let notes_wait = target.mode == RowLock::KeyShare
+        && run.cx.txn.isolation() == Isolation::ReadCommitted
+        && may_wait;
+    loop {
+        let tries_first = notes_wait && !run.state.has_waited_for_key;
+        let wait = if may_wait && !tries_first { Wait::Block } else { Wait::No };
+        seen.clone_into(key);
+        let (snapshot, tree) = (run.state.snapshot(), target.layout.tree);
+        match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
+            Err(Error::LockNotAvailable) if tries_first => run.state.has_waited_for_key = true,
+            found => return found,
+        }
     }
 }
 
