@@ -9,8 +9,7 @@ A portal took its locks and its snapshot at its first Execute. PostgreSQL takes 
 
 ## Fix
 A Bind starts a named portal's query as `DECLARE` does, without reading a row. Writes, and queries with writes in `WITH`, still start at the Execute,
-as in PostgreSQL. So does the unnamed portal, which keeps the short path for one row. Its own session could write in between only by executing
-a named portal. `docs/sql.md` lists that difference.
+as in PostgreSQL. The unnamed portal, which keeps the short path for one row, is [W332](W332-unnamed-portal-saw-writes-after-its-bind.md).
 
 ## Cost
 A named portal's query always builds its operators, even for one row. A wait for a table's lock, and the error that ends it, now come at the Bind.

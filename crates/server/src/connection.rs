@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledgerline_host::real::Place;
 use ledgerline_sql::panics::{self, Panic};
-use ledgerline_sql::session::{Formats, Interrupt, Session};
+use ledgerline_sql::session::{Block, Formats, Interrupt, Session};
 use ledgerline_value::{Result, SqlError, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -252,6 +252,9 @@ impl Connection<'_> {
             b'E' => {
                 self.home.counters.statements.fetch_add(1, Relaxed);
                 let (portal, max_rows) = client.decoded(fields.execute())?;
+                if !portal.is_empty() {
+                    session.start_unnamed_portal().await?;
+                }
                 session.execute(portal, max_rows, client).await?;
             }
             b'C' => {
@@ -263,10 +266,16 @@ impl Connection<'_> {
             }
             b'S' => {
                 self.is_skipping = false;
+                // Outside a block the portal ends here.
+                if session.block() == Block::Open {
+                    session.start_unnamed_portal().await?;
+                }
                 session.sync().await?;
             }
+            // The caller sends the replies.
+            b'H' => session.start_unnamed_portal().await?,
             b'F' => return Err(SqlError::unsupported("the function call message")),
-            // Flush is the caller's. The rest is what remains of a COPY that has failed.
+            // What remains of a COPY that has failed.
             _ => {}
         }
         Ok(())

@@ -80,6 +80,37 @@ async fn a_named_portal_reads_as_of_its_bind_and_does_nothing_until_it_is_run() 
 }
 
 #[tokio::test]
+async fn the_unnamed_portal_reads_as_of_its_bind_too() {
+    let node = Node::writer();
+    let (mut raw, mut other) = (node.raw().await, node.raw().await);
+    raw.query("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10)").await;
+    let add = "UPDATE t SET n = n + 1";
+    raw.exchange(&[parse("read", "SELECT n FROM t WHERE id = 1"), parse("add", add), sync()]).await;
+    let (read, run) = (|| bind("", "read", &[]), || execute("", 0));
+
+    let own_write = [read(), bind("p", "add", &[]), execute("p", 0), run(), sync()];
+    assert_eq!(raw.exchange(&own_write).await, "2, 2, UPDATE 1, (10), SELECT 1, ready I");
+
+    raw.send(&[read(), message(b'H', &[])].concat()).await;
+    assert_eq!(raw.reply().await, "2");
+    other.query(add).await;
+    assert_eq!(raw.exchange(&[run(), sync()]).await, "(11), SELECT 1, ready I");
+
+    raw.query("BEGIN").await;
+    assert_eq!(raw.exchange(&[read(), sync()]).await, "2, ready T");
+    other.query(add).await;
+    assert_eq!(raw.exchange(&[run(), sync()]).await, "(12), SELECT 1, ready T");
+
+    // One that is never run does not keep later statements from its table.
+    assert_eq!(raw.exchange(&[read(), sync()]).await, "2, ready T");
+    assert_eq!(raw.query("TRUNCATE t").await, "TRUNCATE TABLE, ready T");
+
+    raw.query("SET TRANSACTION READ ONLY").await;
+    let locks = [parse("", "SELECT n FROM t FOR UPDATE"), bind("", "", &[]), sync()];
+    assert_eq!(raw.exchange(&locks).await, "1, 2, ERROR 25006, ready E");
+}
+
+#[tokio::test]
 async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -7,6 +7,7 @@ use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
 
+use super::statement::Kind;
 use super::{Formats, Statement, Stream};
 use crate::rows::row_bytes;
 use crate::{Context, ResultColumn};
@@ -85,6 +86,12 @@ impl Portal {
         self.stream.close();
     }
 
+    /// Whether it is a query that must read as of its Bind, and has not started.
+    pub fn lacks_snapshot(&self) -> bool {
+        let is_lazy = |it: &Statement| matches!(&it.kind, Kind::Plan(plan) if plan.is_lazy());
+        self.progress == Progress::Ready && self.statement.as_deref().is_some_and(is_lazy)
+    }
+
     pub fn columns(&self) -> Option<&[ResultColumn]> {
         self.columns.as_deref().or_else(|| self.statement.as_ref()?.columns())
     }
@@ -139,6 +146,11 @@ impl Portals {
         } else if portal.statement.is_some() {
             self.named.insert(name.to_owned(), portal);
         }
+    }
+
+    #[inline]
+    pub fn unnamed_lacks_snapshot(&self) -> bool {
+        self.unnamed.as_deref().is_some_and(Portal::lacks_snapshot)
     }
 
     pub fn named(&self) -> impl Iterator<Item = (&String, &Portal)> {

@@ -344,11 +344,27 @@ impl Session {
             portal.charge(&self.cx, portal_name)?;
         }
         // Other statements may run before a named portal does, and its query must not see them.
-        if !portal_name.is_empty() && matches!(&statement.kind, Kind::Plan(plan) if plan.is_lazy())
-        {
+        if !portal_name.is_empty() && portal.lacks_snapshot() {
             deadline.bound(Box::pin(self.start_without_reading(&mut portal)).as_mut()).await?;
         }
         self.cx.session.portals.put(portal_name, portal);
+        Ok(())
+    }
+
+    /// The unnamed portal is nearly always executed next, and has a shorter path if it starts only then.
+    /// But it must start before another portal runs, or the client can learn that it has been bound.
+    #[inline]
+    pub async fn start_unnamed_portal(&mut self) -> Result<()> {
+        if self.block == Block::Failed || !self.cx.session.portals.unnamed_lacks_snapshot() {
+            return Ok(());
+        }
+        let mut portal = self.cx.session.portals.take("portal", "")?;
+        if let Some(statement) = &portal.statement {
+            self.show_activity(&statement.text);
+        }
+        let deadline = Deadline::of(&self.cx);
+        deadline.bound(Box::pin(self.start_without_reading(&mut portal)).as_mut()).await?;
+        self.cx.session.portals.put("", portal);
         Ok(())
     }
 
