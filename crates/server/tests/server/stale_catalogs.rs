@@ -82,6 +82,8 @@ async fn an_unnamed_statement_whose_types_change_on_a_replica_can_be_retried() {
     admin.query("CREATE TABLE payment (id int); INSERT INTO payment VALUES (1)").await;
     let replica = writer.replica();
     let mut client = replica.raw().await;
+    let explain =
+        [parse("", "EXPLAIN SELECT FROM payment WHERE id = $1"), bind("", "", &["1"])].concat();
     let (parse, bind, flush) = (parse("", "TABLE payment"), bind("", "", &[]), message(b'H', b""));
 
     client.send(&[&parse[..], &flush].concat()).await;
@@ -90,9 +92,15 @@ async fn an_unnamed_statement_whose_types_change_on_a_replica_can_be_retried() {
     let rest = [bind.clone(), execute("", 0), sync()];
     assert_eq!(client.exchange(&rest).await, "ERROR 40001, ready I");
 
+    // A query that is known to be bound has its snapshot. An `EXPLAIN` starts only at its Execute.
     client.send(&[&parse[..], &bind, &flush].concat()).await;
     assert_eq!([client.reply().await, client.reply().await], ["1", "2"]);
     admin.query("ALTER TABLE payment RENAME number TO id").await;
+    assert_eq!(client.exchange(&rest[1..]).await, "(1), SELECT 1, ready I");
+
+    client.send(&[explain, flush].concat()).await;
+    assert_eq!([client.reply().await, client.reply().await], ["1", "2"]);
+    admin.query("ALTER TABLE payment ALTER id TYPE text").await;
     assert_eq!(client.exchange(&rest[1..]).await, "ERROR 40001, ready I");
 
     let all = [parse, rest.concat()];
