@@ -111,6 +111,22 @@ async fn the_unnamed_portal_reads_as_of_its_bind_too() {
 }
 
 #[tokio::test]
+async fn a_bound_write_does_not_follow_the_search_path_to_another_table() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t (n int); CREATE SCHEMA other; CREATE TABLE other.t (n int)").await;
+    for (path, outcome) in
+        [("public, other", "INSERT 0 1, ready T"), ("other", "ERROR 0A000, ready E")]
+    {
+        raw.query("BEGIN").await;
+        raw.exchange(&[parse("", "INSERT INTO t VALUES (1)"), bind("p", "", &[]), sync()]).await;
+        raw.query(&format!("SET LOCAL search_path = {path}")).await;
+        assert_eq!(raw.exchange(&[execute("p", 0), sync()]).await, outcome);
+        raw.query("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -394,6 +394,9 @@ impl Session {
         if let Some(statement) = &portal.statement {
             self.note_intent(statement);
             self.enter(&statement.text, statement.node.as_deref())?;
+            if portal.progress == Progress::Ready {
+                statement.confirm_same_tables(&self.cx)?;
+            }
         }
         let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;

@@ -83,6 +83,13 @@ pub struct Scope {
     naming: u64,
 }
 
+impl Scope {
+    /// Whether it has the session's present settings, whatever has become of the catalog.
+    pub(super) fn names_as(&self, cx: &Context) -> bool {
+        self.naming == cx.session.naming
+    }
+}
+
 impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {

@@ -212,6 +212,20 @@ impl Statement {
         Err(altered_concurrently())
     }
 
+    /// For a statement that is bound and has not started. If the search path has changed since, compiling
+    /// it again must not turn it on other tables.
+    #[inline]
+    pub(super) fn confirm_same_tables(&self, cx: &Context) -> Result<()> {
+        if let Kind::Plan(plan) = &self.kind
+            && !self.scope.names_as(cx)
+            && let Kind::Plan(fresh) = &self.recompile(cx)?.kind
+            && !plan.has_tables_of(fresh)
+        {
+            bail!(FEATURE_NOT_SUPPORTED, "the search path has changed since the portal was bound");
+        }
+        Ok(())
+    }
+
     fn has_columns_of(&self, other: &Statement) -> bool {
         fn shape(statement: &Statement) -> impl Iterator<Item = (&str, Oid, i32)> {
             let columns = statement.columns().into_iter().flatten();

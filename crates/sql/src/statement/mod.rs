@@ -139,6 +139,10 @@ impl Plan {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
     }
 
+    pub(crate) fn has_tables_of(&self, other: &Plan) -> bool {
+        self.tables == other.tables
+    }
+
     pub(crate) fn hold_tables(&self, cx: &mut Context) -> InUse {
         cx.exec.tables_in_use.hold(&self.tables)
     }
