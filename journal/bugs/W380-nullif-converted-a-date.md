@@ -7,11 +7,10 @@
 The result is the left operand as `=` takes it. PostgreSQL has an `=` for each pair of these types, while here one operand is converted.
 
 ## Fix
-A date or a timestamp is converted only for the test. A view that an earlier build made keeps its column's type, and an index on such a `NULLIF` its keys' type.
+A date or a timestamp is converted only for the test. Stored SQL keeps the old meaning: see W383.
 
 ## Cost
-Arithmetic on the result may have another type than before: `nullif(date, timestamp) - date` is now an integer. A view or an index
-of that form that an earlier build made must be made again.
+Arithmetic on the result may have another type than before: `nullif(date, timestamp) - date` is now an integer. Such a `NULLIF` can no longer be stored.
 
 ## Test
 The fifth part of `crates/server/tests/scripts/two_types.sql`, whose answers were recorded from PostgreSQL.

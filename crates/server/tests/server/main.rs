@@ -4,6 +4,7 @@ mod bad_input;
 mod catalog_size;
 mod commutative;
 mod concurrent_ddl;
+mod earlier_builds;
 mod extended;
 mod handshakes;
 mod held_replies;

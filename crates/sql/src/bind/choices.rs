@@ -46,6 +46,10 @@ pub struct Choices {
 }
 
 impl Choices {
+    pub fn widens_null_if(&self) -> bool {
+        self.meanings.contains(&Meaning::WidenedNullIf)
+    }
+
     /// [`Choices::reads`] for a query, whose columns get other ids when one of its sources gains any.
     pub fn traced_reads(&self) -> Vec<Read> {
         let trace = |read: &Read| match read {
@@ -98,6 +102,8 @@ pub enum Meaning {
     Columns(Vec<ColId>),
     /// With the function, if it is a user's.
     Call(Option<Oid>),
+    /// A `NULLIF` that gives a date or a timestamp its other operand's type, as only stored SQL does.
+    WidenedNullIf,
 }
 
 fn add_enums(ty: &Type, enums: &mut BTreeSet<Oid>) {

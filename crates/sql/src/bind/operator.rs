@@ -6,6 +6,7 @@ use ledgerline_value::{
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
 
+use super::choices::Meaning;
 use super::expr::sharing;
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
@@ -106,17 +107,25 @@ impl Binder<'_> {
 
     /// Its value is the left operand as `=` takes it. In PostgreSQL that takes dates and timestamps
     /// of any two kinds as they are, so those are converted only for the test.
+    ///
+    /// Earlier builds converted the value too, and built indexes from that. So stored SQL is still read
+    /// their way, and new SQL that would mean something else by it is not stored.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let unless = |test, left: Expr| {
             left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
         };
-        if matches!(left.ty, Type::Date | Type::Timestamp) {
+        let (written, is_moment) =
+            (left.ty.clone(), matches!(left.ty, Type::Date | Type::Timestamp));
+        if is_moment && self.stored_uses.is_none() {
             return sharing(left, |left| {
                 Ok(unless(self.operator("=", vec![left.clone(), right])?, left))
             });
         }
         let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
         let (right, left) = (args.remove(1), args.remove(0));
+        if let Some(choices) = self.choices().filter(|_| is_moment && left.ty != written) {
+            choices.meanings.push(Meaning::WidenedNullIf);
+        }
         sharing(left, |left| {
             Ok(unless(applied(equal, vec![left.clone(), right], Type::Bool), left))
         })

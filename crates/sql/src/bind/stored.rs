@@ -106,13 +106,7 @@ impl Binder<'_> {
         for key in &index.keys {
             let value = match &key.source {
                 KeySource::Column(id) => Expr::column(ids[*id], key.ty.clone()),
-                KeySource::Expression(stored) => match self.stored_expr(stored, items())? {
-                    // Earlier builds took `nullif(date, timestamp)` for a timestamp, and stored such keys.
-                    value if (&value.ty, &key.ty) == (&Type::Date, &Type::Timestamp) => {
-                        self.coerce(value, &key.ty, Coercion::Implicit)?
-                    }
-                    value => value,
-                },
+                KeySource::Expression(stored) => self.stored_expr(stored, items())?,
             };
             keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
         }

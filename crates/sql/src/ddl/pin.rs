@@ -186,6 +186,12 @@ pub(super) fn alias_namesakes(query: &mut NodeEnum, choices: &Choices) -> Result
 pub(super) fn confirm_same(written: &Choices, again: Result<Option<Box<Choices>>>) -> Result<()> {
     let why = match again {
         Ok(Some(again)) if again.meanings == written.meanings => return Ok(()),
+        Ok(Some(again)) if again.widens_null_if() => {
+            return Err(SqlError::unsupported(
+                "storing a NULLIF of two kinds of date or timestamp",
+            )
+            .with_hint("Cast one operand to the other's type."));
+        }
         Ok(_) => "Once stored, one of its names would mean something else.".to_owned(),
         Err(error) if crate::session::is_refusal(&error) => return Err(error),
         Err(error) => format!("Once stored, it would fail: {}.", error.message),

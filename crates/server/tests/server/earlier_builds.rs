@@ -1,0 +1,95 @@
+//! SQL that an earlier build stored keeps the meaning that its indexes and rows were made by.
+
+use std::sync::Arc;
+
+use ledgerline_engine::{Isolation, TreeId};
+use ledgerline_sql::catalog::encoding::encode;
+use ledgerline_sql::catalog::{Catalog, CatalogCache, KeySource, Object, RelationKind};
+
+use crate::node::Node;
+
+/// Earlier builds implied this cast in `nullif(d, at)`.
+const CAST: &str = "::timestamp";
+
+/// A server on `schema` as an earlier build would have stored it without its casts.
+async fn upgraded(schema: &str) -> Node {
+    let node = Node::writer();
+    node.client().await.batch_execute(schema).await.unwrap();
+    let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    let mut catalog = Arc::<Catalog>::default();
+    CatalogCache::default().refresh(&mut transaction, &mut catalog).await.unwrap();
+    for relation in catalog.user_relations() {
+        let (mut relation, mut texts) = (relation.as_ref().clone(), Vec::new());
+        match &mut relation.kind {
+            RelationKind::View(view) => texts.extend([&mut view.query.sql, &mut view.original]),
+            RelationKind::Table(table) => {
+                texts.extend(table.checks.iter_mut().map(|check| &mut check.expression.sql));
+                for key in table.indexes.iter_mut().flat_map(|index| &mut index.keys) {
+                    if let KeySource::Expression(stored) = &mut key.source {
+                        texts.push(&mut stored.sql);
+                    }
+                }
+            }
+            _ => {}
+        }
+        for text in texts {
+            assert!(text.contains(CAST), "{text}");
+            *text = text.replace(CAST, "");
+        }
+        let key = relation.oid.to_be_bytes();
+        let value = encode(&Object::Relation(Arc::new(relation)));
+        transaction.put(TreeId::CATALOG, &key, &value).await.unwrap();
+    }
+    transaction.commit().await.unwrap().wait().await.unwrap();
+    let Node { engine, volume, server } = node;
+    drop(server);
+    Node::start(engine, volume, |_| {})
+}
+
+#[tokio::test]
+async fn a_stored_nullif_of_a_date_is_still_a_timestamp() {
+    let node = upgraded(
+        "CREATE TABLE t (id int PRIMARY KEY, d date, at timestamp, since date,
+             CHECK (extract(hour FROM nullif(d::timestamp, at)) = 0));
+         CREATE UNIQUE INDEX ON t (nullif(d::timestamp, at));
+         CREATE UNIQUE INDEX ON t ((nullif(d::timestamp, at) - since));
+         CREATE UNIQUE INDEX ON t (date_trunc('month', nullif(d::timestamp, at)));
+         CREATE VIEW ages AS SELECT nullif(d::timestamp, at) - since AS age FROM t;
+         INSERT INTO t VALUES (1, '2020-01-05', NULL, '2020-01-01')",
+    )
+    .await;
+    let mut raw = node.raw().await;
+    for (sql, answer) in [
+        ("SELECT count(*) FROM pg_indexes WHERE indexdef LIKE '%d::%'", "T, (0), SELECT 1"),
+        ("SET TimeZone = 'Asia/Tokyo'", "SET"),
+        ("INSERT INTO t VALUES (2, '2020-02-05', NULL, '2020-02-01')", "ERROR 23505"),
+        ("INSERT INTO t VALUES (2, '2020-01-06', NULL, '2020-01-01')", "ERROR 23505"),
+        ("INSERT INTO t VALUES (2, '2020-02-06', NULL, '2020-02-01')", "INSERT 0 1"),
+        ("ALTER TABLE t RENAME d TO due", "ALTER TABLE"),
+        ("SELECT max(age) FROM ages", "T, (5 days), SELECT 1"),
+        ("SELECT count(*) FROM ledgerline_verify('t')", "T, (0), SELECT 1"),
+    ] {
+        let replies = raw.query(sql).await;
+        assert!(replies.contains(answer), "{sql}: {replies}");
+    }
+}
+
+#[tokio::test]
+async fn a_nullif_that_would_change_its_type_is_not_stored() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t (d date, at timestamp)").await;
+    for sql in [
+        "CREATE INDEX ON t (nullif(d, at))",
+        "CREATE VIEW v AS SELECT nullif(at, now()) FROM t",
+        "CREATE MATERIALIZED VIEW v AS SELECT nullif(d, at) FROM t",
+        "ALTER TABLE t ADD CHECK (nullif(d, at) IS NULL)",
+        "ALTER TABLE t ADD g date GENERATED ALWAYS AS (nullif(d, at)) STORED",
+        "ALTER TABLE t ALTER d SET DEFAULT nullif(current_date, now())",
+        "CREATE FUNCTION f(d date) RETURNS text RETURN nullif(d, now())::text",
+    ] {
+        assert_eq!(raw.query(sql).await, "ERROR 0A000, ready I", "{sql}");
+    }
+    let kept = "CREATE VIEW v AS SELECT nullif(at, d) AS a, nullif(d, 'infinity') AS b FROM t";
+    assert_eq!(raw.query(kept).await, "CREATE VIEW, ready I");
+}
