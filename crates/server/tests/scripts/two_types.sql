@@ -13,6 +13,8 @@ SELECT s, s::text, upper(s), count(*) FROM t GROUP BY ROLLUP (s, s::text) ORDER 
 SELECT count(*) FROM t GROUP BY DISTINCT GROUPING SETS (n, n::bigint);
 SELECT s::text, upper(s), n::bigint, GROUPING(s, n) FROM t GROUP BY ROLLUP (s, n) ORDER BY 1, 3;
 SELECT n::bigint, n FROM t GROUP BY n, n::bigint ORDER BY 1;
+SELECT n, n + 1::bigint, n::bigint FROM t GROUP BY id, ROLLUP (n::bigint) ORDER BY 1, 3;
+SELECT s, upper(s), n::bigint FROM t GROUP BY id, ROLLUP (s::text, n) ORDER BY 1, 2, 3;
 -- No condition keeps a row from being cancelled by one that is equal and is written otherwise.
 CREATE TABLE booked (amount numeric, term interval);
 CREATE TABLE settled (amount numeric, term interval);

@@ -204,7 +204,12 @@ impl Binder<'_> {
                 continue;
             }
             *expr = expr.rewrite(&mut |node| {
-                if let Some(at) = key_like(&written, node) {
+                // A key that is a column's cast may be null in a set that has the column itself.
+                if let Some(at) = key_like(&written, node)
+                    && (written[at].value.ty == node.ty
+                        || in_all(&at)
+                        || !self.is_dependent_column(node, &fixed))
+                {
                     return Ok(Some(node.stored_in(keys[at])));
                 }
                 match node.kind {
@@ -232,6 +237,13 @@ impl Binder<'_> {
                 .collect()
         });
         Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
+    }
+
+    /// Whether it is a column, without any cast, whose table's primary key is among the keys.
+    fn is_dependent_column(&mut self, expr: &Expr, keys: &[ColId]) -> bool {
+        let Some(id) = expr.as_column() else { return false };
+        let mut columns = self.level().items.iter().flat_map(|item| &item.columns);
+        columns.any(|(_, column)| is_same(column, expr)) && self.require_dependent(id, keys).is_ok()
     }
 
     /// A column that is not a key may be read if its table's primary key is among the keys.
