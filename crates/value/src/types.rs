@@ -241,6 +241,16 @@ impl Type {
         )
     }
 
+    /// Whether it is or holds a `record` whose fields may differ in type from one value to the next.
+    pub fn has_unknown_fields(&self) -> bool {
+        match self {
+            Type::Record => true,
+            Type::Array(element) => element.has_unknown_fields(),
+            Type::Composite(ty) => ty.fields.iter().any(|field| field.ty.has_unknown_fields()),
+            _ => false,
+        }
+    }
+
     /// Whether SQL may sort, group and index by this type.
     pub fn is_ordered(&self) -> bool {
         match self {

@@ -30,6 +30,7 @@ mod short_of_room;
 mod spills;
 mod stale_catalogs;
 mod starved;
+mod unlike_types;
 mod verify;
 
 use ledgerline_memory::meter::Metered;

@@ -17,6 +17,17 @@ use crate::catalog::{self, Privileges};
 use crate::expr::{AggregateCall, Expr, Kind};
 use crate::system;
 
+/// The built-in functions that compare values of any type.
+const COMPARING_FUNCTIONS: [&str; 7] = [
+    "array_position",
+    "array_positions",
+    "array_remove",
+    "array_replace",
+    "max",
+    "min",
+    "width_bucket",
+];
+
 enum Callee<'c> {
     Builtin(&'static Builtin),
     System(&'static system::Function),
@@ -306,6 +317,9 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported(format!("{name} with these arguments")));
             }
             Callee::Builtin(function) => {
+                if COMPARING_FUNCTIONS.contains(&name) {
+                    super::coerce::require_known_fields(&chosen.args)?;
+                }
                 applied(function, args, row_type(&function.columns, chosen.returns))
             }
             Callee::System(function) => {

@@ -18,6 +18,15 @@ pub fn involves_time(ty: &Type) -> bool {
     }
 }
 
+/// For what compares values as keys. That cannot fail, so it would take `ROW(1)` and `ROW(1.0)` to differ.
+pub(super) fn require_known_fields<'t>(types: impl IntoIterator<Item = &'t Type>) -> Result<()> {
+    if types.into_iter().any(Type::has_unknown_fields) {
+        let what = "sorting, grouping or searching records whose fields are unknown or unlike";
+        return Err(SqlError::unsupported(what).with_hint("Cast them to a named row type."));
+    }
+    Ok(())
+}
+
 impl Binder<'_> {
     /// `None` if there is no such cast. Literals and parameters of unknown type take the type.
     pub fn try_coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
@@ -221,6 +230,7 @@ impl Binder<'_> {
             );
             return Err(error.at(expr.location));
         }
+        require_known_fields([&expr.ty])?;
         Ok(expr)
     }
 }

@@ -277,6 +277,8 @@ impl Binder<'_> {
             refuse_sets(name, &args)?;
         } else if !ty.is_ordered() {
             bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {ty}");
+        } else {
+            super::coerce::require_known_fields([&ty])?;
         }
         Ok(Expr::new(kind, args, ty).with_typmod(typmod))
     }

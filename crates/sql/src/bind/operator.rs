@@ -7,6 +7,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
 
 use super::choices::Meaning;
+use super::coerce::require_known_fields;
 use super::expr::sharing;
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
@@ -45,6 +46,9 @@ impl Binder<'_> {
             && let Some(ty) = chosen.args.iter().find(|ty| !ty.is_ordered())
         {
             bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
+        }
+        if matches!(name, "@>" | "<@" | "&&") {
+            require_known_fields(&chosen.args)?;
         }
         if let [Type::Composite(left), Type::Composite(right)] = &chosen.args[..]
             && !left

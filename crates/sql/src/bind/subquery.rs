@@ -49,6 +49,9 @@ impl Binder<'_> {
                 let name = strings(&link.oper_name).pop().unwrap_or("=");
                 let (names, right): (Vec<_>, Vec<_>) = query.outputs.into_iter().unzip();
                 let (operator, converted, right) = self.pair_up(name, left, right)?;
+                super::coerce::require_known_fields(
+                    converted.iter().chain(&right).map(|it| &it.ty),
+                )?;
                 (left, query.outputs) = (converted, names.into_iter().zip(right).collect());
                 (
                     SubqueryTest::Quantified { operator, all: kind == SubLinkType::AllSublink },

@@ -185,6 +185,7 @@ impl Expr {
             Kind::Compare(comparison) => compare(*comparison, &args[0], &args[1])?.into(),
             Kind::CompareRows(comparison) => {
                 let (left, right) = args.split_at(args.len() / 2);
+                check_items(left, right)?;
                 compare_rows(*comparison, left, right).into()
             }
             Kind::Distinct(equality) => match (args[0].is_null(), args[1].is_null()) {
@@ -290,12 +291,27 @@ fn compare(comparison: Comparison, left: &Value, right: &Value) -> Result<Option
 /// Fails for two records whose order would be decided by fields of unlike types, such as `1` and `1.0`.
 /// The binder cannot tell that of a function's `record`.
 fn check_fields(left: &Value, right: &Value) -> Result<()> {
-    let (Value::Record(left), Value::Record(right)) = (left, right) else { return Ok(()) };
-    match left.values.iter().zip(&right.values).find(|(a, b)| a != b) {
-        None | Some((Value::Null, _) | (_, Value::Null)) => Ok(()),
+    let (left, right) = match (left, right) {
+        (Value::Record(left), Value::Record(right)) => (&left.values, &right.values),
+        (Value::Array(left), Value::Array(right)) => {
+            return check_items(left.items(), right.items());
+        }
+        _ => return Ok(()),
+    };
+    match left.iter().zip(right).find(|(a, b)| a != b) {
+        None if left.len() == right.len() => Ok(()),
+        Some((Value::Null, _) | (_, Value::Null)) => Ok(()),
         Some((a, b)) if discriminant(a) == discriminant(b) => check_fields(a, b),
-        Some(_) => bail!(DATATYPE_MISMATCH, "cannot compare records whose columns differ in type"),
+        _ => bail!(
+            DATATYPE_MISMATCH,
+            "cannot compare records whose columns differ in type or number"
+        ),
     }
+}
+
+/// The same for the first pair that differs.
+fn check_items(left: &[Value], right: &[Value]) -> Result<()> {
+    left.iter().zip(right).find(|(a, b)| a != b).map_or(Ok(()), |(a, b)| check_fields(a, b))
 }
 
 /// SQL's comparison of two row constructors. A null ends an ordering at once, but a later

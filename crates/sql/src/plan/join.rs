@@ -51,6 +51,10 @@ fn as_keys<'e>(
     right: &ColumnSet,
 ) -> Option<(&'e Expr, &'e Expr)> {
     let (Kind::Compare(Comparison::Eq), [a, b]) = (&term.kind, &term.args[..]) else { return None };
+    // Only the operator can report that two records' fields differ in type.
+    if a.ty.has_unknown_fields() || b.ty.has_unknown_fields() {
+        return None;
+    }
     let only = |expr: &Expr, own, other| {
         expr.columns().intersects(own) && !expr.columns().intersects(other)
     };

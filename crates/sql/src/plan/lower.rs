@@ -46,6 +46,7 @@ fn as_search(expr: &Expr) -> Option<Expr> {
     if operator.comparison != Some(membership)
         || items.len() < LEAST_SEARCHED_ITEMS
         || items.contains(&Value::Null)
+        || expr.args.iter().any(|arg| arg.ty.has_unknown_fields())
     {
         return None;
     }
