@@ -23,12 +23,12 @@ test: ## Every test, optimised because many run whole clusters
 	$(PROMTOOL) test rules deploy/tests/alerts.yml
 	cargo test --workspace --locked --profile quick --no-fail-fast
 
-known-bugs: ## The tests of the known issues, which are expected to fail
+known-bugs: ## The scripts of the known issues, which are expected to fail
 	@scripts/setup.sh test
 	cargo build --workspace --locked --profile quick --bins
 	$(PYTHON) checks/known-bugs/run --binary target/quick/ledgerline
 
-check-promises: build ## Twenty minutes of faults under load, judged from outside. Needs root
+check-promises: build ## Some 35 minutes of faults under load, judged from outside. Needs root
 	@scripts/setup.sh test
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,restart-all \

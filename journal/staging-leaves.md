@@ -35,7 +35,7 @@ breaks R2. With staging it would also have let a REPEATABLE READ transaction ove
 since its snapshot. It was found by reading, while arguing why staging is right. The linking batch now stamps
 each such page with an empty record.
 
-**Both tests of that were wrong at first,** as a second reader showed. One passed with the stamp removed,
+**Both tests of that were wrong at first,** as a review showed. One passed with the stamp removed,
 as it tried only one key.
 The other failed on correct code whenever the commit became durable before the test could stall the volume.
 

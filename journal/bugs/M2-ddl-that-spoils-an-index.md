@@ -26,8 +26,8 @@ all the columns, so it would have to be built again for each that is added or dr
 its owner can drop it and make it again in the migration's transaction. PostgreSQL refuses to drop an array type
 too, with 2BP01.
 
-The reproducers of M8 and M11 expect PostgreSQL's answers. A second reader compared both refusals with PostgreSQL 15,
-and agrees with them. M11's differs only in its code, and nothing is dropped. M8's names the index and the way round
+The reproducers of M8 and M11 expect PostgreSQL's answers. Both refusals were compared with PostgreSQL 15 in a review,
+and kept. M11's differs only in its code, and nothing is dropped. M8's names the index and the way round
 it, and changes nothing. It also covers a whole row in a predicate and a column that goes with its type, but not an
 index on one field of the row, and none of the client and tool tests meets it.
 
