@@ -1,7 +1,8 @@
 //! A small volume, as the folders of six storage nodes and of the metadata store. It pins what is
 //! not a struct: journal frames, layers, log records, pages, trees, rows and keys.
 //!
-//! The archive also holds the versions and scripts that it was made with.
+//! The archive also holds the versions and scripts that it was made with. One is made again when
+//! those change. Each release has another, which is never replaced.
 
 use std::fs;
 use std::path::Path;
@@ -16,6 +17,7 @@ use super::{is_pinning, pinned_file};
 use crate::harness::{Cluster, ledgerline, query, run, succeed, until};
 
 const ARCHIVE: &str = "volume.tar.gz";
+const RELEASE_PREFIX: &str = "volume-";
 /// The first script's changes are flushed to layers, and the second's stay in the journals.
 const SCRIPTS: [&str; 2] = ["flushed.sql", "journaled.sql"];
 const CHECKS: &str = "checks.txt";
@@ -27,10 +29,10 @@ const PASSWORD: &str = "not-a-secret";
 #[tokio::test]
 async fn the_pinned_volume_opens_and_behaves_as_it_did() {
     let old = tempfile::tempdir().unwrap();
-    unpack(old.path()).await;
-    let made_with = |name| fs::read_to_string(old.path().join(name)).unwrap();
-    let current = |name| fs::read_to_string(pinned_file(name)).unwrap();
-    let pinned: Vec<u8> = made_with(VERSIONS).split_whitespace().flat_map(str::parse).collect();
+    unpack(ARCHIVE, old.path()).await;
+    let made_with = |name: &str| fs::read_to_string(old.path().join(name)).unwrap();
+    let current = |name: &str| fs::read_to_string(pinned_file(name)).unwrap();
+    let pinned = versions_in(old.path());
     assert!(versions().iter().zip(&pinned).all(|(now, then)| now >= then), "a version has fallen");
 
     let same_versions = pinned == versions();
@@ -43,23 +45,51 @@ async fn the_pinned_volume_opens_and_behaves_as_it_did() {
         // has to pass the checks of its own time.
         check(old.path(), &made_with(CHECKS)).await;
     }
+    pin(ARCHIVE).await;
+}
+
+/// The other volume lacks whatever builds have begun to store since its scripts last changed.
+#[tokio::test]
+async fn the_volume_of_each_release_opens_and_behaves_as_it_did() {
+    let own = format!("{RELEASE_PREFIX}{}.tar.gz", env!("CARGO_PKG_VERSION"));
+    if !pinned_file(&own).exists() {
+        assert!(is_pinning(), "Run `make pin-formats`: {own} is missing");
+        pin(&own).await;
+    }
+    let files = pinned_file("").read_dir().unwrap();
+    let names = Vec::from_iter(files.map(|it| it.unwrap().file_name().into_string().unwrap()));
+    for archive in names.iter().filter(|name| name.starts_with(RELEASE_PREFIX)) {
+        let old = tempfile::tempdir().unwrap();
+        unpack(archive, old.path()).await;
+        if versions_in(old.path()) == versions() {
+            check(old.path(), &fs::read_to_string(old.path().join(CHECKS)).unwrap()).await;
+        }
+    }
+}
+
+async fn pin(archive: &str) {
     let new = tempfile::tempdir().unwrap();
     make(new.path()).await;
-    check(new.path(), &current(CHECKS)).await;
-    pack(new.path()).await;
+    check(new.path(), &fs::read_to_string(pinned_file(CHECKS)).unwrap()).await;
+    pack(archive, new.path()).await;
 }
 
 fn versions() -> [u8; 3] {
     [DISK_VERSION, METADATA_VERSION, CATALOG_VERSION]
 }
 
-async fn unpack(folder: &Path) {
-    succeed(Command::new("tar").arg("-xzf").arg(pinned_file(ARCHIVE)).current_dir(folder)).await;
+fn versions_in(folder: &Path) -> Vec<u8> {
+    let text = fs::read_to_string(folder.join(VERSIONS)).unwrap();
+    text.split_whitespace().flat_map(str::parse).collect()
 }
 
-async fn pack(folder: &Path) {
+async fn unpack(archive: &str, folder: &Path) {
+    succeed(Command::new("tar").arg("-xzf").arg(pinned_file(archive)).current_dir(folder)).await;
+}
+
+async fn pack(archive: &str, folder: &Path) {
     let mut tar = Command::new("tar");
-    tar.args(["--owner=0", "--group=0", "--numeric-owner", "-czf"]).arg(pinned_file(ARCHIVE));
+    tar.args(["--owner=0", "--group=0", "--numeric-owner", "-czf"]).arg(pinned_file(archive));
     succeed(tar.arg(".").current_dir(folder)).await;
 }
 
@@ -117,7 +147,7 @@ async fn is_flushed(folder: &Path) -> bool {
 /// Each paragraph of `checks` is some SQL, a line `----`, and the rows or the error's code.
 async fn check(folder: &Path, checks: &str) {
     eprintln!(
-        "If this fails, the build misreads {ARCHIVE}. To break a format on purpose, raise \
+        "If this fails, the build misreads a pinned volume. To break a format on purpose, raise \
          DISK_VERSION, METADATA_VERSION or CATALOG_VERSION, and run `make pin-formats`."
     );
     let data = folder.join("data");
