@@ -22,4 +22,6 @@ On metadata that the other nodes know to be old, a damaged disk waits until the 
 
 ## Test
 `a_damaged_disk_keeps_its_layers_though_old_metadata_does_not_know_its_seats` and `files_that_are_set_aside_are_not_erased_when_old_metadata_is_put_back`,
-in `crates/sim/tests/scenarios/disks.rs`. No test has a missing record of the volume, or a group that the metadata lacks.
+in `crates/sim/tests/scenarios/disks.rs`. There too, `a_damaged_disk_waits_while_the_metadata_is_from_before_the_volume_was_made` has no record of the volume,
+and `a_damaged_disk_waits_while_the_metadata_lacks_a_stripe_that_it_has_commits_of` has a group that the metadata lacks. The two tests after those bound the cost:
+a recovery that needs a damaged disk's node still gets it.

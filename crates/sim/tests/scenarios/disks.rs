@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use ledgerline_log::Lsn;
+use ledgerline_log::{Lsn, PAGE_SIZE};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
@@ -16,7 +16,9 @@ use ledgerline_volume::admin::{self, Grounds};
 use ledgerline_volume::status::{Reason, StorageState};
 
 use crate::recovery::witnesses;
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes};
+use crate::stage::{
+    MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes, spare_nodes,
+};
 
 #[test]
 fn recovery_that_reaches_only_a_bad_disk_and_two_copies_that_missed_commits_waits() {
@@ -1022,5 +1024,133 @@ fn files_that_are_set_aside_are_not_erased_when_old_metadata_is_put_back() {
         ledgerline_meta::update(store, &key, |_| Some(entry.value.clone())).await.unwrap();
         right.resume();
         stage.always("the only copy of a commit is kept", 30 * SECOND, has_journal).await;
+    });
+}
+
+/// Starts a node whose disk is damaged, and demands that it is not given up.
+async fn boot_and_keep(stage: &Stage, node: &Node) {
+    let key = format!("{STORAGE_PREFIX}{}", node.name());
+    stage.boot(node);
+    stage.wait(30 * SECOND).await;
+    let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
+    assert!(entry.unwrap().unwrap().value.condemned.is_empty(), "the disk was given up");
+}
+
+#[test]
+fn a_damaged_disk_waits_while_the_metadata_is_from_before_the_volume_was_made() {
+    play_from_the_start(2, six_nodes, async |stage| {
+        let (node, meta) = (stage.named("a1"), stage.named("meta"));
+        stage.power_off(&stage.of_kind(Kind::Database));
+        stage.wait(2 * SECOND).await;
+        let early = meta.drive().image();
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+
+        stage.power_off(&stage.all());
+        let newest = meta.drive().image();
+        meta.drive().restore(&early);
+        stage.referee().forget_metadata();
+        stage.boot(&meta);
+        damage(&node, "manifest");
+        boot_and_keep(stage, &node).await;
+
+        meta.power_off();
+        meta.drive().restore(&newest);
+        stage.referee().forget_metadata();
+        stage.heal_and_audit().await;
+    });
+}
+
+const GROUP_PAGES: u64 = 8;
+
+fn small_groups(plan: &mut Plan) {
+    plan.group_bytes = GROUP_PAGES * PAGE_SIZE as u64;
+}
+
+/// Commits to a stripe that is not yet recorded, and to no other.
+async fn commit_to_a_new_stripe(stage: &Stage) -> Lsn {
+    let page = GROUP_PAGES * stage.recorded().unwrap().layout.groups.len() as u64;
+    let mut lsn = Lsn::ZERO;
+    for _ in 0..50 {
+        lsn = stage.append([page]);
+        stage.until("the batch is durable", || stage.is_kept(lsn)).await;
+    }
+    stage.wait(15 * SECOND).await;
+    lsn
+}
+
+/// The old copies have all that the disk has of the groups that they know.
+#[test]
+fn a_damaged_disk_waits_while_the_metadata_lacks_a_stripe_that_it_has_commits_of() {
+    play_times(2, small_groups, async |stage| {
+        let (node, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
+        let (disk, kept) = (stage.disk_of(&node), stage.commit().await);
+        stage.wait(2 * SECOND).await;
+        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+        commit_to_a_new_stripe(stage).await;
+
+        stage.power_off(&stage.all());
+        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().forget_metadata();
+        stage.referee().lose_commits_after(kept);
+        stage.restart(&old);
+        damage(&node, "manifest");
+        boot_and_keep(stage, &node).await;
+
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.await_writer().await;
+        stage.wait(10 * SECOND).await;
+        let key = format!("{STORAGE_PREFIX}a1");
+        let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
+        assert!(entry.unwrap().unwrap().value.lost_commits.is_some_and(|it| it.disk == disk));
+    });
+}
+
+/// The volume has grown since, and a zone and a node are lost.
+#[test]
+fn a_damaged_disk_that_was_replaced_is_given_up_when_recovery_has_no_other_spare() {
+    let adjust = |plan: &mut Plan| {
+        spare_nodes(plan);
+        small_groups(plan);
+        plan.repair.away_grace = SECOND;
+    };
+    for kind in ["identity", "manifest", "orders"] {
+        play_times(2, adjust, async |stage| {
+            let (node, databases) = (stage.voters(0)[0].clone(), stage.of_kind(Kind::Database));
+            stage.commit_many(50).await;
+            stage.wait(15 * SECOND).await;
+            node.power_off();
+            damage(&node, kind);
+            stage.until("it is replaced", || stage.segments_on(&node) == 0).await;
+            let acknowledged = commit_to_a_new_stripe(stage).await;
+
+            let lost = [stage.nodes("b1 b2 b3"), vec![stage.voters(0)[0].clone()]].concat();
+            stage.power_off(&[lost, databases.clone()].concat());
+            stage.restart(&databases);
+            stage.always("there is no writer", 5 * SECOND, || stage.writer().is_none()).await;
+            stage.boot(&node);
+            stage.commit().await;
+            assert!(stage.last_cut() >= acknowledged);
+        });
+    }
+}
+
+/// The volume has grown since they stopped, and a third node is lost.
+#[test]
+fn two_damaged_disks_of_six_are_given_up_when_recovery_needs_one_of_their_nodes() {
+    play_times(2, small_groups, async |stage| {
+        let (damaged, databases) = (stage.nodes("a1 b1"), stage.of_kind(Kind::Database));
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        stage.power_off(&damaged);
+        damaged.iter().for_each(|node| damage(node, "manifest"));
+        let acknowledged = commit_to_a_new_stripe(stage).await;
+
+        stage.power_off(&[stage.nodes("c1"), databases.clone()].concat());
+        stage.restart(&[databases, damaged].concat());
+        stage.commit().await;
+        assert!(stage.last_cut() >= acknowledged);
+        stage.heal_and_audit().await;
     });
 }
