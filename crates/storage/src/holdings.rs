@@ -109,6 +109,13 @@ impl Holdings {
                 .flat_map(|(group, seats)| seats.map(|seat| (seat.voter.id, group)))
                 .collect(),
         };
+        // The other copies cannot be asked about a segment whose group only the lost orders knew.
+        let assigned = orders.assignment.iter().flat_map(|assign| &assign.segments);
+        let assigned = BTreeSet::from_iter(assigned.map(|it| it.segment));
+        let knows_layers = manifest.as_ref().is_some_and(|it| {
+            it.orders <= orders.generation
+                || it.segments.iter().all(|(id, layers)| layers.is_empty() || assigned.contains(id))
+        });
         let mut durable = Prefix { history: history.clone(), end: told, tails: BTreeMap::new() };
         let mut all = Prefix { history, end, tails: BTreeMap::new() };
         for (segment, group) in groups {
@@ -123,10 +130,9 @@ impl Holdings {
             .is_some_and(|it| it.history == all.history && it.history.opener(it.epoch).is_some());
         let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
         let is_covered = told.epoch() <= served.map_or(known_epoch, |cut| cut.epoch);
-        let bounds_layers = !has_failed && (manifest.is_some() || is_same_writer) && is_covered;
+        let bounds_layers = !has_failed && (knows_layers || is_same_writer) && is_covered;
         // Without the manifest, nothing shows that the journal has not lost its end.
-        let is_all_read =
-            manifest.is_some() || journaled.is_some() && (is_same_writer || !has_layers);
+        let is_all_read = knows_layers || journaled.is_some() && (is_same_writer || !has_layers);
         let is_empty = !has_layers && !names.contains(&name);
         let is_certain = !has_failed && (is_empty || is_all_read && end.epoch() <= known_epoch);
         Self { durable, all, bounds_layers, is_certain }

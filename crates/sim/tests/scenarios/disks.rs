@@ -1154,3 +1154,42 @@ fn two_damaged_disks_of_six_are_given_up_when_recovery_needs_one_of_their_nodes(
         stage.heal_and_audit().await;
     });
 }
+
+/// Only its last orders said which groups its segments are of.
+#[test]
+fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_old() {
+    for kind in ["orders-0", "orders-1"] {
+        play_times(3, six_nodes, async |stage| {
+            let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
+            let kept = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+            stage.wipe(std::slice::from_ref(&right));
+            stage.boot(&right);
+            stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
+            old[0].power_off();
+            stage.commit_many(50).await;
+            stage.wait(15 * SECOND).await;
+            assert!(!stage.newcomers().is_empty());
+
+            let disk = stage.disk_of(&right);
+            let layers = format!("{:016x}-layers", disk.0);
+            let has_layers = || right.drive().files().iter().any(|it| it.0.starts_with(&layers));
+            stage.power_off(&stage.all());
+            old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+            damage(&right, kind);
+            stage.referee().forget_metadata();
+            stage.referee().lose_commits_after(kept);
+            stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
+            stage.wait(5 * SECOND).await;
+            for node in &old[1..4] {
+                admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+            }
+            let used: u64 = right.drive().files().iter().map(|it| it.1).sum();
+            let room = stage.plan.limits.journal_bytes;
+            right.drive().change_conditions(|disk| disk.capacity = Some(used + room));
+            stage.restart(&stage.of_kind(Kind::Database));
+            stage.always("the only copy of a commit is kept", 30 * SECOND, has_layers).await;
+        });
+    }
+}
