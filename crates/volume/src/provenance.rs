@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_meta::{self as meta, Store, Version};
+use ledgerline_meta::{self as meta, Put, Store, Version};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
@@ -20,7 +20,7 @@ use ledgerline_protocol::metadata::{
     VolumeState,
 };
 
-use crate::claim::Registrations;
+use crate::claim::{ClaimId, Registrations};
 use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
@@ -203,17 +203,44 @@ async fn compare_clocks(node: &Node, enough: usize) -> usize {
 
 /// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value
 /// current, with that settled `layout`. The old tie is undone first, so stopping halfway raises no doubt.
-pub async fn confirm(store: &dyn Store, incarnation: u64, layout: u64) -> Result<(), meta::Error> {
-    let set = async |key, value: u64| {
-        meta::update(store, key, |stored| (stored != Some(value)).then_some(value)).await
-    };
-    let mut stored = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
-    if stored.as_ref().is_none_or(|it| it.value != layout) {
-        set(CONFIRMED_KEY, incarnation).await?;
-        stored = meta::update(store, CONFIRMED_LAYOUT_KEY, |_| Some(layout)).await?;
+/// False if a successor has claimed.
+pub async fn confirm(
+    store: &dyn Store,
+    ours: ClaimId,
+    incarnation: u64,
+    layout: u64,
+) -> Result<bool, meta::Error> {
+    let set = |key, value| set_as_holder(store, ours, key, value);
+    let stored = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
+    let mut written = stored.filter(|it| it.value == layout).map(|it| it.version);
+    if written.is_none() && set(CONFIRMED_KEY, incarnation).await?.is_some() {
+        written = set(CONFIRMED_LAYOUT_KEY, layout).await?;
     }
-    set(CONFIRMED_KEY, stored.map_or(incarnation, |it| tie(incarnation, it.version))).await?;
-    Ok(())
+    let Some(written) = written else { return Ok(false) };
+    Ok(set(CONFIRMED_KEY, tie(incarnation, written)).await?.is_some())
+}
+
+/// Gives the version that has `value`, or `None` if a successor has claimed. A successor confirms only once,
+/// so nothing of ours may land on top of that. The claim is therefore checked after the key is read.
+async fn set_as_holder(
+    store: &dyn Store,
+    ours: ClaimId,
+    key: &str,
+    value: u64,
+) -> Result<Option<Version>, meta::Error> {
+    loop {
+        let expected = match meta::read::<u64>(store, key).await? {
+            Some(stored) if stored.value == value => return Ok(Some(stored.version)),
+            stored => stored.map(|it| it.version),
+        };
+        let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
+        if volume.is_none_or(|it| ClaimId::of(&it.value) != ours) {
+            return Ok(None);
+        }
+        if let Put::Written(version) = meta::write_if(store, key, expected, &value).await? {
+            return Ok(Some(version));
+        }
+    }
 }
 
 /// Takes back an operator's word for each boot that `state` records as checked, which has no more need of

@@ -99,7 +99,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some((it, layout)))
             && provenance::is_awake(&node).await
             && watch.is_unbroken(host.now())
-            && provenance::confirm(&*node.meta, incarnation, layout).await.is_ok()
+            && provenance::confirm(&*node.meta, ours, incarnation, layout).await == Ok(true)
         {
             confirmed = Some((incarnation, layout));
         }

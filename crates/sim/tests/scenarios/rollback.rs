@@ -8,7 +8,7 @@ use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, CONFIRMED_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
@@ -16,7 +16,7 @@ use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{SECOND, Stage, play, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
 
 async fn registration(stage: &Stage, node: &Node) -> Registration {
     let key = format!("{STORAGE_PREFIX}{}", node.name());
@@ -631,6 +631,33 @@ fn three_copies_suffice_for_a_new_process_if_a_writer_has_seen_the_store_restart
         stage.add(Kind::Storage, 0);
         stage.commit().await;
     });
+}
+
+/// The store never restarts. The writer is paused at each step of confirming it, and wakes up deposed (W440).
+#[test]
+fn three_copies_suffice_for_a_new_process_though_a_deposed_writer_confirmed_the_store_late() {
+    for step in 0..16 {
+        play_times(1, six_nodes, async |stage| {
+            let (deposed, epoch) = (stage.writer().unwrap(), stage.epoch());
+            let confirmation = async || stage.bystander.get(CONFIRMED_KEY).await.unwrap();
+            let first = confirmation().await;
+            stage.add(Kind::Storage, 0);
+            while confirmation().await == first {}
+            stage.wait(step * MILLISECOND / 2).await;
+            deposed.pause();
+            stage.until("a replica claims", || stage.epoch() > epoch).await;
+            stage.add(Kind::Storage, 1);
+            stage.wait(6 * SECOND).await;
+            deposed.resume();
+            stage.wait(2 * SECOND).await;
+
+            let lost = stage.nodes("c1 c2");
+            stage.power_off(&[lost, vec![stage.voters(0)[0].clone()]].concat());
+            stage.restart(&stage.of_kind(Kind::Database));
+            let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+            assert!(opens, "step {step} waits for an operator: {}", stage.describe());
+        });
+    }
 }
 
 /// Four replies are enough, since the loss of a zone must need no operator. So one of them must know.
