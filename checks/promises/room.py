@@ -41,16 +41,19 @@ class Squeeze:
         return answer != "53100"
 
     def fill(self, value, most):
-        """Until even one row is refused for good, and not only during a merge. Returns how many rows there are."""
-        count, rows, written = 0, most, now()
-        while now() < written + 6:
+        """Until even one row is refused for good, and not only during a merge. Returns how many rows there are.
+
+        Status must then say so within 5 s. A merge may end just then, so if a row goes in meanwhile, filling starts again."""
+        count, rows, written, is_reported = 0, most, now(), False
+        while now() < written + 6 + 5 and not is_reported:
             if self.send(f"INSERT INTO big SELECT id, {value} FROM generate_series({count}, {count + rows - 1}) id"):
                 count, rows, written = count + rows, min(2 * rows, most), now()
             else:
                 rows = max(rows // 2, 1)
+                is_reported = now() >= written + 6 and self.cluster.status()["short_of_room"]
             sleep(0.1)
         self.cluster.note(f"53100 after {count} rows, with MB free:", *(free >> 20 for free in self.free()))
-        expect(self.run, "status-lies", "inserts are refused, but `short_of_room` is false", until(lambda: self.cluster.status()["short_of_room"], 5))
+        expect(self.run, "status-lies", "inserts are refused, but `short_of_room` is false", is_reported)
         return count
 
     def must_hold(self, rows):
