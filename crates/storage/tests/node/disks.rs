@@ -209,6 +209,32 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
     });
 }
 
+/// Answers are forgotten every eight seconds or so, and some of these take longer than that to come.
+#[test]
+fn a_condemned_disk_is_erased_however_slowly_three_other_copies_answer() {
+    for (seed, millis) in [[300, 500, 700], [0, 1750, 3500], [3500, 3750, 4000], [0, 4000, 9000]]
+        .into_iter()
+        .enumerate()
+    {
+        simulate(seed as u64, 6, async |fleet| {
+            fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
+            record_seats_of_the_first_group(fleet).await;
+            let old = fleet.id(0);
+            fleet.send(0, Ask::Condemn { boot: 1 });
+            while fleet.registration(0).await.id == old {}
+            fleet.meet_again(0).await;
+
+            fleet.machines[4..].iter().for_each(|machine| machine.kill());
+            for (machine, millis) in fleet.machines[1..].iter().zip(millis) {
+                fleet.sim.net().set_extra_latency(machine.id(), Duration::from_millis(millis));
+            }
+            fleet.assign(0).await;
+            fleet.sim.sleep(Duration::from_secs(120)).await;
+            assert!(fleet.files(0, &format!("{:016x}", old.0)).is_empty(), "{millis:?}");
+        });
+    }
+}
+
 /// The second time puts every bit back.
 fn spoil(fleet: &Fleet, node: usize) {
     let drive = fleet.machines[node].drive();
