@@ -26,7 +26,7 @@ done, since cached leaves are moved and split too.
 On nearly full disks, an insert of over 64 kB into leaves that are not cached is refused sooner: by 9 kB for each leaf, and at most by 150 MB.
 
 Within 1 GB of the reserve, small commits pass one lock, and about 80 rows for each MB of `journal_mb` are in flight at once. One that waits keeps its row locks,
-and can be cancelled. A commit that is alone is let in as before, by what it is likely to log and not by the most.
+can be cancelled, and is refused after a minute ([W294](W294-paced-commits-were-never-refused.md)). A commit that is alone is let in as before, by what it is likely to log and not by the most.
 
 ## Test
 `large_blind_commits_that_overrun_a_batch_only_together_stop_at_the_reserve`, in `crates/engine/tests/engine/room.rs`. Beside it,

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_log::port::Room;
@@ -27,6 +28,8 @@ const MAX_ROWS_IN_PLACE: usize = 1 << 20;
 const OVERHEAD_SHARE: u64 = 8;
 /// With this much room above the reserve, all that R3 lets be in flight fits, even at a page for each row.
 const AMPLE_BYTES: u64 = 1 << 30;
+/// How long a commit waits for a [`Place`] before it is refused. A long queue is normal, as few go at once.
+const MAX_PLACE_WAIT: Duration = Duration::from_secs(60);
 
 /// What some work may add to the log. Nothing is taken off for compression.
 #[derive(Clone, Copy)]
@@ -125,8 +128,13 @@ impl Writer {
         matches!(need, Need::Upkeep(_)) && self.log.room().for_growth < AMPLE_BYTES
     }
 
-    /// Waits until the writes fit the reserve beside the crowd, or would be alone, or are sure to be refused.
+    /// The crowd keeps the log in flight below its bound, so this has to refuse in the bound's stead (R3).
     pub async fn place_for(&self, writes: &Writes) -> Result<Place> {
+        self.refuse_after(MAX_PLACE_WAIT, self.wait_for_place(writes)).await
+    }
+
+    /// Waits until the writes fit the reserve beside the crowd, or would be alone, or are sure to be refused.
+    async fn wait_for_place(&self, writes: &Writes) -> Result<Place> {
         let bytes = Need::Upkeep((writes.memory() + writes.all().len() * PAGE_SIZE) as u64).bytes();
         let mut crowd = self.crowd.0.clone().lock_owned().await;
         let is_free = || {

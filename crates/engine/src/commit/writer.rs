@@ -227,7 +227,16 @@ impl Writer {
 
     /// For a client's commit, once `has_room` has said no.
     pub async fn admit(&self) -> Result<()> {
-        self.host.timeout(MAX_ADMISSION_WAIT, self.room()).await.unwrap_or_else(|| {
+        self.refuse_after(MAX_ADMISSION_WAIT, self.room()).await
+    }
+
+    /// Bounds a wait of a commit that is not ordered yet (R3).
+    pub(super) async fn refuse_after<T>(
+        &self,
+        limit: Duration,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.host.timeout(limit, wait).await.unwrap_or_else(|| {
             self.counters.refused_commits.inc();
             Err(Error::Overloaded)
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::Error;
+use ledgerline_engine::{Error, Ticket};
 use ledgerline_log::port::Room;
 
 use crate::*;
@@ -201,6 +201,51 @@ fn a_commit_that_waits_for_a_crowd_is_not_refused_and_can_be_cancelled() {
         volume.set_stalled(false);
         first.wait().await.unwrap();
         patient.await.unwrap();
+    });
+}
+
+/// Disks of 500 MB, nearly empty, hang with one commit in flight. Returns one that must wait for it.
+async fn behind_a_crowd(
+    volume: &MemoryVolume,
+    writer: &Arc<Engine>,
+    tree: TreeId,
+) -> (Ticket, Transaction) {
+    volume.set_room(above_reserve(500 * MB));
+    volume.set_stalled(true);
+    let first = filling(writer, tree, 250, 8).await.commit().await.unwrap();
+    (first, filling(writer, tree, 250, 9).await)
+}
+
+#[test]
+fn a_commit_that_waits_for_a_crowd_is_refused_in_the_end_if_storage_stays_away() {
+    large::simulate(async |sim, volume| {
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        let (first, second) = behind_a_crowd(volume, &writer, tree).await;
+        tokio::select! {
+            biased;
+            outcome = second.commit() => assert_eq!(outcome.err(), Some(Error::Overloaded)),
+            () = sim.sleep(Duration::from_secs(120)) => panic!("it is never refused"),
+        }
+        assert_eq!(writer.stats().refused_commits, 1);
+
+        volume.set_stalled(false);
+        first.wait().await.unwrap();
+        commit(filling(&writer, tree, 250, 10).await).await;
+    });
+}
+
+#[test]
+fn a_commit_that_waits_for_a_crowd_fails_with_its_term() {
+    large::simulate(async |sim, volume| {
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        let (_first, second) = behind_a_crowd(volume, &writer, tree).await;
+        let take_over = async {
+            sim.sleep(Duration::from_secs(1)).await;
+            volume.writer()
+        };
+        assert_eq!(futures::join!(second.commit(), take_over).0.err(), Some(Error::Deposed));
     });
 }
 
