@@ -91,9 +91,16 @@ impl Holder {
         let mut room = Room::UNLIMITED;
         for seats in &self.state.layout.groups {
             let voters = seats.iter().map(|seat| seat.voter.node);
-            let answering = voters.filter(|&node| self.roster.answers(now, node));
-            let healths: Vec<_> =
-                answering.filter_map(|node| Some(self.roster.get(node)?.health)).collect();
+            let answers = |&node: &NodeId| self.roster.answers(now, node);
+            // With too few copies, commits are still ordered, and wait for the silent ones to return.
+            let is_blocked = voters.clone().filter(answers).count() < WRITE_QUORUM;
+            let health_of = |node| {
+                let contact = self.roster.get(node)?;
+                let is_awaited =
+                    is_blocked && !contact.condemned && contact.health.journal_bytes > 0;
+                (answers(&node) || is_awaited).then_some(contact.health)
+            };
+            let healths: Vec<_> = voters.filter_map(health_of).collect();
             let on_quorum = |kept_share: u64| {
                 let on_disk = |health: &Health| match health.journal_bytes {
                     // It has sent no acknowledgment yet.
@@ -102,7 +109,7 @@ impl Holder {
                 };
                 let mut rooms: Vec<_> = healths.iter().map(on_disk).collect();
                 rooms.sort_unstable_by_key(|&bytes| Reverse(bytes));
-                // With too few copies commits wait, and those that return will be much like these.
+                // Copies that have never been heard will be much like these.
                 rooms.get(WRITE_QUORUM - 1).or(rooms.first()).copied().unwrap_or(u64::MAX)
             };
             room.for_growth = room.for_growth.min(on_quorum(1));

@@ -1,0 +1,53 @@
+//! What the holder takes storage's room to be.
+
+use ledgerline_log::Epoch;
+use ledgerline_protocol::holder::Holder;
+use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply};
+use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::relay::FanOut;
+use ledgerline_protocol::{History, NodeId};
+
+use crate::{at, layout, registrations};
+
+const MB: u64 = 1 << 20;
+
+/// The MB that may be added once node `i` has said that it has `spare[i]`, and only some answer any more.
+fn room_with(spare: [u64; 6], answering: &[u64]) -> u64 {
+    let state = VolumeState {
+        epoch: Epoch(1),
+        holder: Default::default(),
+        history: History::default(),
+        layout: layout(6, 1),
+        marks: Default::default(),
+        durable: Default::default(),
+        cluster: None,
+        inherited_layout: None,
+        rebuilt_from: None,
+        sealed: false,
+    };
+    let mut holder =
+        Holder::new(at(0), state, registrations(6), FanOut::Direct, Default::default(), true);
+    for (millis, node) in (0..6).map(|it| (1, it)).chain(answering.iter().map(|&it| (1300, it))) {
+        let (journal_bytes, usable_bytes) = (16 * MB, (16 + spare[node as usize]) * MB);
+        let ack = Ack {
+            boot: Boot { number: 1, position: 0, author: 0 },
+            health: Health { journal_bytes, usable_bytes, ..Health::default() },
+            ..Ack::default()
+        };
+        let reply = Reply { from: NodeId(node), view: holder.view(), body: Answer::Ack(ack) };
+        holder.handle_reply(at(millis), reply);
+    }
+    holder.room(at(1300)).for_growth / MB
+}
+
+#[test]
+fn the_room_is_that_of_the_fourth_roomiest_copy_that_answers() {
+    assert_eq!(room_with([1, 2, 3, 4, 5, 6], &[0, 1, 2, 3, 4, 5]), 3);
+    assert_eq!(room_with([1, 2, 3, 4, 5, 6], &[0, 1, 2, 3]), 1);
+}
+
+#[test]
+fn nearly_full_disks_do_not_gain_room_by_falling_silent() {
+    assert_eq!(room_with([1, 2, 3, 4, 5, 5000], &[]), 3);
+    assert_eq!(room_with([1, 2, 3, 4, 5, 5000], &[5]), 3);
+}
