@@ -20,6 +20,9 @@ use super::uncached::{self, Uncached};
 use super::{memo, random_reads};
 use crate::{Disk, File, KernelCache, Memo, RandomReader};
 
+/// A file system that reports no size is full only when it refuses a write.
+const FREE_BYTES_IF_UNKNOWN: u64 = 1 << 50;
+
 pub struct Folder {
     path: PathBuf,
     /// The lock is on the folder itself, so there is no lock file to delete, copy or restore.
@@ -176,6 +179,9 @@ impl Disk for Folder {
     fn free_bytes(&self) -> BoxFuture<'_, io::Result<u64>> {
         Box::pin(async move {
             let space = rustix::fs::fstatvfs(&self.handle)?;
+            if space.f_blocks == 0 {
+                return Ok(FREE_BYTES_IF_UNKNOWN);
+            }
             Ok(space.f_bavail.saturating_mul(space.f_frsize))
         })
     }
@@ -242,6 +248,13 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    /// `/proc` reports no blocks at all, as do ramfs and some file systems in user space (W249).
+    #[test]
+    fn a_file_system_that_reports_no_size_is_not_full() {
+        let folder = Folder::read_only(Path::new("/proc")).unwrap();
+        assert!(futures::FutureExt::now_or_never(folder.free_bytes()).unwrap().unwrap() > 1 << 40);
+    }
 
     #[test]
     fn a_folder_has_no_other_fingerprint_where_its_time_of_birth_is_not_shown() {
