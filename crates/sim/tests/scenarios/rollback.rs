@@ -8,7 +8,8 @@ use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, CONFIRMED_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
+    VolumeState,
 };
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
@@ -534,6 +535,44 @@ fn old_metadata_is_refused_though_just_the_keys_that_change_were_put_back() {
     play(six_nodes, async |stage| {
         put_keys_back_while_only_replaced_nodes_answer(stage, |key| key != CLUSTER_KEY).await;
     });
+}
+
+/// It was paused at one of the three writes that confirm a layout (W248).
+#[test]
+fn a_deposed_writer_leaves_its_successors_confirmation_alone() {
+    for step in 0..3 {
+        play(six_nodes, async |stage| {
+            let (store, deposed) = (&*stage.bystander, stage.writer().unwrap());
+            let (victim, mut writes) = (deposed.clone(), 0);
+            *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
+                if machine == victim.id() && key.starts_with(CONFIRMED_KEY) {
+                    if writes == step {
+                        victim.pause_with_clock();
+                    }
+                    writes += 1;
+                }
+                None
+            }));
+            stage.referee().stopped_clocks.insert(deposed.id());
+            stage.add(Kind::Storage, 0);
+            stage.until("it is paused", || deposed.is_paused()).await;
+            let is_succeeded = || stage.recorded().unwrap().holder.name != deposed.name();
+            stage.until("it has a successor", is_succeeded).await;
+            stage.add(Kind::Storage, 1);
+            stage.wait(10 * SECOND).await;
+
+            let confirmation = async || {
+                let read = async |key| meta::read::<u64>(store, key).await.unwrap().unwrap().value;
+                (read(CONFIRMED_KEY).await, read(CONFIRMED_LAYOUT_KEY).await)
+            };
+            let successors = confirmation().await;
+            assert_eq!(successors.1, stored_volume(stage).await.settled_layout());
+            deposed.resume();
+            stage.wait(5 * SECOND).await;
+            assert_eq!(confirmation().await, successors);
+            *stage.write_fault.lock() = None;
+        });
+    }
 }
 
 /// The writer dies with a zone and a node, and the metadata store is off for so long.
