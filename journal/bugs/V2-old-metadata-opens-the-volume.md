@@ -82,7 +82,7 @@ The volume can still open on old metadata that no answering node contradicts, in
 
 - Three replaced nodes answer, and the restore leaves the incarnation as it was: the store's machine is put back with its memory, or [in rare cases](W241-an-etcd-snapshot-was-restored-unseen.md)
   etcd is restored from a snapshot. So does writing keys back, without the cluster's, from a copy that was made in the middle of a confirmation.
-- The copy is from before any writer of this build confirmed the store, or was made under a seal or [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
+- The copy is from before any writer had confirmed [a new or rebuilt store](W247-old-metadata-without-its-confirmation.md), or was made under a seal or [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
   `old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word` shows the last, and is expected to fail.
 - The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
 - Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.

@@ -160,7 +160,13 @@ pub async fn claim(
             }
             _ => return Ok(None),
         };
-        let written = meta::write_if(store, VOLUME_KEY, expected, &state).await;
+        let write = async {
+            if expected.is_none() {
+                provenance::mark_as_new(store).await?;
+            }
+            meta::write_if(store, VOLUME_KEY, expected, &state).await
+        };
+        let written = write.await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
             return Ok(Some(Claim {

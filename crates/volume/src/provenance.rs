@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_meta::{self as meta, Put, Store, Version};
+use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
 use ledgerline_protocol::message::{Answer, Ask};
@@ -31,6 +31,8 @@ const CLOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A clock that gains this much on ours shows that ours stood still. If it was only set, the watch is
 /// lost in vain until the next lease or look.
 const SUSPENSION_MICROS: i64 = 2_000_000;
+/// Stands for the confirmation of a volume that has just been made, rebuilt or put back by its writer.
+const NEWLY_WRITTEN: u64 = 0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
@@ -108,7 +110,7 @@ pub async fn judge(node: &Node) -> Result<Standing, meta::Error> {
     if node.bulletin.lock().watch.is_unbroken(now) {
         return Ok(Standing::Current);
     }
-    // First, or the confirmation that an empty store lacks would excuse the copy that replaces it.
+    // First, since an empty store lacks a confirmation too.
     if store.get(VOLUME_KEY).await?.is_none() {
         return Ok(Standing::Empty);
     }
@@ -123,14 +125,17 @@ pub async fn judge(node: &Node) -> Result<Standing, meta::Error> {
     })
 }
 
-/// `None` if the store has started again since it was confirmed, or the confirmation was written back.
+/// `None` if the store has started again since it was confirmed, or the confirmation was written back
+/// or left out.
 async fn confirmed_layout(store: &dyn Store) -> Result<Option<u64>, meta::Error> {
     let mut confirmed = meta::read::<u64>(store, CONFIRMED_KEY).await?;
     loop {
         let layout = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
         let number = layout.as_ref().map_or(0, |it| it.value);
-        // A store that was rebuilt, or that only an older build has used, has no confirmation.
-        let Some(first) = confirmed else { return Ok(Some(number)) };
+        let Some(first) = confirmed else { return Ok(None) };
+        if first.value == NEWLY_WRITTEN {
+            return Ok(Some(number));
+        }
         let present = incarnation(store).await?;
         if first.value == present
             || layout.is_some_and(|it| first.value == tie(present, it.version))
@@ -199,6 +204,15 @@ async fn compare_clocks(node: &Node, enough: usize) -> usize {
     };
     host.timeout(CLOCK_TIMEOUT, collect).await;
     answers
+}
+
+/// For whoever is about to write the volume's value into a store that has none. A value that comes
+/// without this, or a confirmation, was copied from somewhere.
+pub async fn mark_as_new(store: &dyn Store) -> Result<(), Unavailable> {
+    if store.get(VOLUME_KEY).await?.is_none() {
+        let _: Put = meta::write_if(store, CONFIRMED_KEY, None, &NEWLY_WRITTEN).await?;
+    }
+    Ok(())
 }
 
 /// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value

@@ -11,6 +11,7 @@ use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, Vol
 
 use crate::claim::Registrations;
 use crate::node::{META_RETRY, Node};
+use crate::provenance;
 
 #[derive(Debug, thiserror::Error)]
 enum Error {
@@ -61,6 +62,7 @@ async fn write_missing(
         let key = format!("{STORAGE_PREFIX}{name}");
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
+    provenance::mark_as_new(store).await.map_err(unavailable)?;
     let _: Put = meta::write_if(store, VOLUME_KEY, None, state).await.map_err(unavailable)?;
     // Last, since no storage node starts, and no new volume is made, without it. Should we die
     // first, any node finishes this (`meta::cluster_id`).

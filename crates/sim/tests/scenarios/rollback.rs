@@ -537,6 +537,33 @@ fn old_metadata_is_refused_though_just_the_keys_that_change_were_put_back() {
     });
 }
 
+/// The store has lost its disk, and is given a copy that leaves out the confirmation (W247).
+#[test]
+fn old_metadata_is_refused_though_an_emptied_store_was_given_it_without_its_confirmation() {
+    let choices: [fn(&str) -> bool; 2] =
+        [|key| key != CONFIRMED_KEY, |key| !key.starts_with(CONFIRMED_KEY)];
+    for chosen in choices {
+        play(six_nodes, async |stage| {
+            let (store, kept) = (&*stage.bystander, stage.commit().await);
+            stage.wait(2 * SECOND).await;
+            let (old_keys, deposed) = (store.list("").await.unwrap(), stage.writer().unwrap());
+            replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+            deposed.power_off();
+            stage.wipe(&stage.nodes("meta"));
+            stage.restart(&stage.nodes("meta"));
+            stage.wait(2 * SECOND).await;
+            for (key, old) in old_keys.into_iter().filter(|(key, _)| chosen(key)) {
+                while store.put_if(&key, None, old.value.clone()).await.is_err() {}
+            }
+            stage.boot(&deposed);
+            stage.add(Kind::Storage, 0);
+            let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+            assert!(!opens, "the volume opens without acknowledged commits");
+            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        });
+    }
+}
+
 /// It was paused at one of the three writes that confirm a layout (W248).
 #[test]
 fn a_deposed_writer_leaves_its_successors_confirmation_alone() {
