@@ -8,16 +8,16 @@ In the simulator, three storage nodes were replaced and commits went on. The met
 A store with no confirmation raised no doubt, because a new volume has none, nor has one that was rebuilt or that its writer has put back.
 
 ## Fix
-Those three now mark their own work: before they write the volume's value into a store that has none, they write 0 under `confirmed` (`volume/src/provenance.rs`).
+Those three now mark their own work: before they write the volume's value into a store that has none, they write a mark under `confirmed` (`volume/src/provenance.rs`).
 That mark raises no doubt, and the first confirmation replaces it. A store with neither is in doubt, like one that has restarted unseen.
 
 ## Cost
-One read and one write when a volume is made, rebuilt or put back. A store that only an earlier build has used has no confirmation either. So the first recovery
-after an upgrade needs four copies of each group, or `vouch` for three.
+Two reads and two writes when a volume is made, rebuilt or put back. A store that only a build with wire version 6 has used has no confirmation either. So the first recovery
+after an upgrade from one needs `vouch` if a group has only three copies. That is seldom new: such a build left no local marks, so even four wait for a fifth.
 
 ## Test
 `old_metadata_is_refused_though_an_emptied_store_was_given_it_without_its_confirmation`, in `crates/sim/tests/scenarios/rollback.rs`.
 
 ## What remains
-Until a writer has confirmed the store, the mark also excuses an old value that is written over the new one, and a copy that is made in that time carries the mark with it.
-That is normally half a second, but after `rebuild-metadata` it lasts until the cluster has started.
+Until a writer has confirmed the store, a copy of its disk carries the mark with it, and raises no doubt when it is put back.
+That is normally half a second, but after `rebuild-metadata` it lasts until the cluster has started. At first the mark [excused any old value](W420-the-mark-of-a-new-store-excused-old-metadata.md) too.

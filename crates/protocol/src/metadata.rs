@@ -19,7 +19,8 @@ pub const VOLUME_KEY: &str = "volume";
 /// A `u64`, drawn by the first storage node. A disk that bears another is refused.
 pub const CLUSTER_KEY: &str = "cluster";
 /// A `u64`: the store's own incarnation when a writer last found the volume's value current, and
-/// mixed into it the store's version of the next key, unless that is being changed.
+/// mixed into it the store's version of the next key, unless that is being changed. The incarnation
+/// is zero from when the volume is made, rebuilt or put back until a writer first finds that.
 pub const CONFIRMED_KEY: &str = "confirmed";
 /// A `u64`: [`VolumeState::settled_layout`] at that time. It shows a volume's value that was put back alone.
 pub const CONFIRMED_LAYOUT_KEY: &str = "confirmed-layout";

@@ -129,7 +129,7 @@ pub async fn rebuild_metadata_on(
         })
         .await?;
     }
-    crate::provenance::mark_as_new(store).await.map_err(meta::Error::from)?;
+    crate::provenance::mark_as_new(store, &state).await.map_err(meta::Error::from)?;
     let written =
         meta::write_if(store, VOLUME_KEY, None, &state).await.map_err(meta::Error::from)?;
     if written == Put::Conflict

@@ -162,7 +162,7 @@ pub async fn claim(
         };
         let write = async {
             if expected.is_none() {
-                provenance::mark_as_new(store).await?;
+                provenance::mark_as_new(store, &state).await?;
             }
             meta::write_if(store, VOLUME_KEY, expected, &state).await
         };

@@ -31,7 +31,7 @@ const CLOCK_TIMEOUT: Duration = Duration::from_millis(500);
 /// A clock that gains this much on ours shows that ours stood still. If it was only set, the watch is
 /// lost in vain until the next lease or look.
 const SUSPENSION_MICROS: i64 = 2_000_000;
-/// Stands for the confirmation of a volume that has just been made, rebuilt or put back by its writer.
+/// Stands for any incarnation until a volume that was made, rebuilt or put back by its writer is confirmed.
 const NEWLY_WRITTEN: u64 = 0;
 
 #[derive(Clone, Copy, Default)]
@@ -133,13 +133,9 @@ async fn confirmed_layout(store: &dyn Store) -> Result<Option<u64>, meta::Error>
         let layout = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
         let number = layout.as_ref().map_or(0, |it| it.value);
         let Some(first) = confirmed else { return Ok(None) };
-        if first.value == NEWLY_WRITTEN {
-            return Ok(Some(number));
-        }
         let present = incarnation(store).await?;
-        if first.value == present
-            || layout.is_some_and(|it| first.value == tie(present, it.version))
-        {
+        let is_tied = |to| layout.as_ref().is_some_and(|it| first.value == tie(to, it.version));
+        if first.value == present || is_tied(present) || is_tied(NEWLY_WRITTEN) {
             return Ok(Some(number));
         }
         // A holder may have confirmed another layout between our reads.
@@ -206,11 +202,17 @@ async fn compare_clocks(node: &Node, enough: usize) -> usize {
     answers
 }
 
-/// For whoever is about to write the volume's value into a store that has none. A value that comes
-/// without this, or a confirmation, was copied from somewhere.
-pub async fn mark_as_new(store: &dyn Store) -> Result<(), Unavailable> {
-    if store.get(VOLUME_KEY).await?.is_none() {
-        let _: Put = meta::write_if(store, CONFIRMED_KEY, None, &NEWLY_WRITTEN).await?;
+/// For whoever is about to write `state` into a store that has no volume. A value that comes without
+/// this, or a confirmation, was copied from somewhere. Like a confirmation, it excuses no earlier layout.
+pub async fn mark_as_new(store: &dyn Store, state: &VolumeState) -> Result<(), Unavailable> {
+    if store.get(VOLUME_KEY).await?.is_some() {
+        return Ok(());
+    }
+    let _: Put = meta::write_if(store, CONFIRMED_LAYOUT_KEY, None, &state.settled_layout()).await?;
+    // An earlier attempt, or a rival, may have written it.
+    if let Some(layout) = store.get(CONFIRMED_LAYOUT_KEY).await? {
+        let mark = tie(NEWLY_WRITTEN, layout.version);
+        let _: Put = meta::write_if(store, CONFIRMED_KEY, None, &mark).await?;
     }
     Ok(())
 }

@@ -62,7 +62,7 @@ async fn write_missing(
         let key = format!("{STORAGE_PREFIX}{name}");
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
-    provenance::mark_as_new(store).await.map_err(unavailable)?;
+    provenance::mark_as_new(store, state).await.map_err(unavailable)?;
     let _: Put = meta::write_if(store, VOLUME_KEY, None, state).await.map_err(unavailable)?;
     // Last, since no storage node starts, and no new volume is made, without it. Should we die
     // first, any node finishes this (`meta::cluster_id`).

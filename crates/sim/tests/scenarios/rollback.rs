@@ -13,11 +13,13 @@ use ledgerline_protocol::metadata::{
 };
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
+use crate::stewardship::empty_the_store;
 
 async fn registration(stage: &Stage, node: &Node) -> Registration {
     let key = format!("{STORAGE_PREFIX}{}", node.name());
@@ -487,6 +489,15 @@ async fn wake_to_old_metadata(stage: &Stage, wrong_clocks: &str) {
 
 /// The store keeps running, and the `chosen` keys are written back to what they were.
 async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, chosen: fn(&str) -> bool) {
+    put_keys_back_after(stage, chosen, async {}).await;
+}
+
+/// `last_event` comes between the last commit and the loss of all who know of it.
+async fn put_keys_back_after(
+    stage: &Stage,
+    chosen: fn(&str) -> bool,
+    last_event: impl Future<Output = ()>,
+) {
     let (store, kept) = (&*stage.bystander, stage.commit().await);
     stage.wait(2 * SECOND).await;
     let (old_keys, replaced) = (store.list("").await.unwrap(), stage.nodes(REPLACED));
@@ -497,6 +508,7 @@ async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, chosen: f
     let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
     stage.until("they are replaced", is_repaired).await;
     stage.commit().await;
+    last_event.await;
 
     let databases = stage.of_kind(Kind::Database);
     stage.power_off(&[&databases[..], &added, &stage.nodes(STAYED)].concat());
@@ -562,6 +574,53 @@ fn old_metadata_is_refused_though_an_emptied_store_was_given_it_without_its_conf
             assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
         });
     }
+}
+
+/// Empties the store, and waits until the writer, in putting it back, writes `fatal`. That never arrives.
+async fn put_the_store_back_as_far_as(stage: &Stage, fatal: &'static str) {
+    let (reach, mut reached) = tokio::sync::mpsc::channel(1);
+    *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+        (key == fatal).then(|| {
+            _ = reach.try_send(());
+            Unsure::ArrivesAfter(3600 * SECOND)
+        })
+    }));
+    empty_the_store(stage);
+    reached.recv().await;
+    stage.power_off(&stage.of_kind(Kind::Database));
+    *stage.write_fault.lock() = None;
+}
+
+/// The writer dies after it has marked the store as new, before or after it writes the volume (W420).
+#[test]
+fn old_metadata_is_refused_though_the_store_was_marked_as_new_for_another_value() {
+    let choices: [fn(&str) -> bool; 2] =
+        [|key| key != CONFIRMED_KEY, |key| !key.starts_with(CONFIRMED_KEY)];
+    for fatal in [VOLUME_KEY, CLUSTER_KEY] {
+        for chosen in choices {
+            play_times(2, six_nodes, async |stage| {
+                let interrupted = async {
+                    put_the_store_back_as_far_as(stage, fatal).await;
+                    stage.referee().forget_metadata();
+                };
+                put_keys_back_after(stage, chosen, interrupted).await;
+            });
+        }
+    }
+}
+
+/// No writer has confirmed the store yet, so only its mark speaks for it.
+#[test]
+fn three_copies_suffice_for_a_new_process_if_the_writer_has_just_put_the_store_back() {
+    play(six_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        put_the_store_back_as_far_as(stage, CLUSTER_KEY).await;
+        stage.power_off(&stage.nodes(STAYED));
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.add(Kind::Storage, 0);
+        stage.commit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
 }
 
 /// It was paused at one of the three writes that confirm a layout (W248).

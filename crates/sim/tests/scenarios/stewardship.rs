@@ -2,7 +2,7 @@
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_meta as meta;
-use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, VOLUME_KEY};
 use ledgerline_protocol::status::Reason;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
@@ -21,7 +21,7 @@ fn cut_between(stage: &Stage, node: &Node, others: &[Node]) {
     }
 }
 
-fn empty_the_store(stage: &Stage) {
+pub fn empty_the_store(stage: &Stage) {
     stage.wipe(&stage.nodes("meta"));
     stage.referee().forget_metadata();
     stage.restart(&stage.nodes("meta"));
@@ -153,7 +153,8 @@ fn a_writer_that_has_only_just_made_the_volume_puts_an_emptied_store_back() {
 #[test]
 fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
     let registrations = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| format!("storage/{name}"));
-    let keys = registrations.into_iter().chain([VOLUME_KEY, CLUSTER_KEY].map(String::from));
+    let rest = [CONFIRMED_LAYOUT_KEY, CONFIRMED_KEY, VOLUME_KEY, CLUSTER_KEY];
+    let keys = registrations.into_iter().chain(rest.map(String::from));
     for (fatal, disk_is_replaced) in keys.flat_map(|key| [(key.clone(), false), (key, true)]) {
         play_times(1, six_nodes, async |stage| {
             let acknowledged = stage.commit().await;
