@@ -132,7 +132,7 @@ async fn folders_from_different_moments_open_only_on_an_operators_word_and_say_s
     }
     kill_all(&cluster).await;
     old.iter().for_each(|name| cluster.restore(name));
-    cluster.wipe("meta").await;
+    std::fs::remove_dir_all(cluster.data("meta")).unwrap();
     cluster.run("rebuild-metadata").await;
     // While zone b is away, recovery cannot do without the newer folder's report.
     let first = Vec::from_iter(storage.iter().filter(|name| !zone_b.contains(name)).cloned());
