@@ -13,7 +13,7 @@ A `BEFORE DELETE` trigger that skips a cascaded deletion still leaves its row, a
 rows as deleted may rely on that.
 
 ## Cost
-One more lookup for each such parent. A statement fails where PostgreSQL would leave an orphan, at once even if the key is deferred.
+One more lookup for each such parent. A statement or a commit fails where PostgreSQL would leave an orphan. W400 says when.
 
 ## Test
 The schedule "a trigger that puts the old key back…" in `crates/server/tests/schedules/migrations.txt`.

@@ -37,6 +37,8 @@ enum Cause {
     ChildWritten,
     ParentDeleted,
     ParentUpdated(Vec<Value>),
+    /// The key's action was taken, and left a child with the old key.
+    ChildLeftBehind,
 }
 
 /// One connection's statements that act on children, by their text.
@@ -73,7 +75,7 @@ impl Obligation {
 
     fn action(&self, key: &ForeignKey) -> ReferentialAction {
         match self.cause {
-            Cause::ChildWritten => ReferentialAction::NoAction,
+            Cause::ChildWritten | Cause::ChildLeftBehind => ReferentialAction::NoAction,
             Cause::ParentDeleted => key.on_delete,
             Cause::ParentUpdated(_) => key.on_update,
         }
@@ -271,6 +273,11 @@ pub async fn meet(
         0 => Ok(()),
         _ if is_partly_null => Err(violation::partly_null(cx, &child, key)),
         _ if from_child => Err(violation::no_parent(cx, tables, key, values)),
+        // An `AFTER` trigger may yet mend it, or any later statement if the key is deferred.
+        _ if matches!(action, ReferentialAction::Cascade | ReferentialAction::SetNull) => {
+            after.push_key(Some(Obligation { cause: Cause::ChildLeftBehind, ..obligation }));
+            after.charge(cx)
+        }
         _ => Err(violation::still_referenced(cx, tables, key, values)),
     }
 }
