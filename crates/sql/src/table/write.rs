@@ -9,6 +9,7 @@ use super::foreign_key::{self, Obligation};
 use super::long_key::{encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows};
 use super::target::{IndexRule, TriggerRule};
 use super::{AfterQueue, Layout, Target, violation};
+use crate::catalog::{Catalog, ForeignKey};
 use crate::exec::{Author, Run, eval};
 use crate::expr::identical;
 use crate::{EngineResult, routine};
@@ -195,7 +196,7 @@ impl Target {
             run.cx.txn.put(tree, &writing.key, &writing.value).await.sql()?;
         }
         run.note_own_writes(first);
-        if self.has_dependents() {
+        if self.has_dependents() || run.cx.catalog.is_changed() {
             Box::pin(self.propagate(run, writing, Some(old), Some(new), &[])).await?;
         }
         Ok(())
@@ -228,7 +229,7 @@ impl Target {
         let first = run.cx.txn.next_stamp();
         run.cx.txn.delete(self.layout.tree, &writing.key).await.sql()?;
         run.note_own_writes(first);
-        if self.has_dependents() {
+        if self.has_dependents() || run.cx.catalog.is_changed() {
             Box::pin(self.propagate(run, writing, Some(old), None, &[])).await?;
         }
         Ok(true)
@@ -308,7 +309,8 @@ impl Target {
         };
         let mut keys = after.len();
         if let Some(old) = old {
-            for key in self.children.iter().filter(|key| changed(&key.parent_columns)) {
+            let keys = self.children.iter().chain(self.children_added(&run.cx.catalog));
+            for key in keys.filter(|key| changed(&key.parent_columns)) {
                 after.push_key(Obligation::to_children(key, old, new));
             }
         }
@@ -323,6 +325,17 @@ impl Target {
             }
         }
         after.charge(run.cx)
+    }
+
+    /// Keys to this table that it was not compiled with, as when a trigger or a function of the
+    /// running statement has added one. Other transactions are kept from that by the table's lock.
+    fn children_added<'c>(&self, catalog: &'c Catalog) -> Vec<&'c ForeignKey> {
+        if !catalog.is_changed() {
+            return Vec::new();
+        }
+        let mut keys = catalog.references_to(self.relation.oid);
+        keys.retain(|key| self.children.iter().all(|known| known.oid != key.oid));
+        keys
     }
 
     async fn applies(
