@@ -362,6 +362,7 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         cx.require_idle(&table, "TRUNCATE")?;
     }
     fire_truncate_triggers(cx, &tables, true).await?;
+    refuse_new_children(cx, &tables)?;
     for &oid in &tables {
         rewrite::empty(cx, oid).await?;
         if statement.restart_seqs {
@@ -373,6 +374,19 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         }
     }
     fire_truncate_triggers(cx, &tables, false).await
+}
+
+/// A `BEFORE TRUNCATE` trigger may have added a foreign key, whose rows would lose their parents.
+fn refuse_new_children(cx: &Context, tables: &[Oid]) -> Result<()> {
+    let mut keys = tables.iter().flat_map(|&oid| cx.catalog.references_to(oid));
+    if let Some(key) = keys.find(|key| !tables.contains(&key.child)) {
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "cannot truncate a table referenced in foreign key \"{}\", which a trigger has just added",
+            key.name
+        );
+    }
+    Ok(())
 }
 
 async fn fire_truncate_triggers(cx: &mut Context, tables: &[Oid], before: bool) -> Result<()> {
