@@ -101,6 +101,10 @@ async fn the_unnamed_portal_reads_as_of_its_bind_too() {
     other.query(add).await;
     assert_eq!(raw.exchange(&[run(), sync()]).await, "(12), SELECT 1, ready T");
 
+    raw.exchange(&[read(), message(b'Q', b"\0")]).await;
+    other.query(add).await;
+    assert_eq!(raw.exchange(&[run(), sync()]).await, "(13), SELECT 1, ready T");
+
     // One that is never run does not keep later statements from its table.
     assert_eq!(raw.exchange(&[read(), sync()]).await, "2, ready T");
     assert_eq!(raw.query("TRUNCATE t").await, "TRUNCATE TABLE, ready T");

@@ -68,6 +68,10 @@ impl Session {
         let statements = parse(&text)?;
         let count = statements.len();
         if count == 0 {
+            // Unlike any other query string, this leaves the unnamed portal in place.
+            if self.block == Block::Open {
+                self.start_unnamed_portal().await?;
+            }
             out.complete(&Tag::Empty);
             return self.sync().await;
         } else if count != occurrences.len() {
