@@ -7,7 +7,7 @@
 A cast that changes no value leaves no node in the expression, only another type, and the comparison of expressions ignores that type.
 
 ## Fix
-Keys of different types are different keys. An expression stands for the key of its own type if there is one, and otherwise for any that is written alike.
+Keys of different types are different keys. An expression stands for the key of its own type if there is one, and otherwise for any that is written alike. W460 has since replaced this rule.
 
 ## Cost
 None.

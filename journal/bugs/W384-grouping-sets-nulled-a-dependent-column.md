@@ -7,10 +7,10 @@ With `id` as the primary key, `SELECT n FROM t GROUP BY id, ROLLUP (n::bigint)` 
 As in W376, such a cast leaves only its type behind. An expression stood for a key of another type whenever there was none of its own.
 
 ## Fix
-A plain column that depends on a grouped primary key does not stand for a key of another type that some set lacks.
+A plain column that depends on a grouped primary key does not stand for a key of another type that some set lacks. W460 has since replaced this rule.
 
 ## Cost
 None.
 
 ## Test
-The last two queries of the second part of `crates/server/tests/scripts/two_types.sql`, whose answers were recorded from PostgreSQL.
+The queries with `GROUP BY id, ROLLUP` in the second part of `crates/server/tests/scripts/two_types.sql`, whose answers were recorded from PostgreSQL.

@@ -15,6 +15,12 @@ SELECT s::text, upper(s), n::bigint, GROUPING(s, n) FROM t GROUP BY ROLLUP (s, n
 SELECT n::bigint, n FROM t GROUP BY n, n::bigint ORDER BY 1;
 SELECT n, n + 1::bigint, n::bigint FROM t GROUP BY id, ROLLUP (n::bigint) ORDER BY 1, 3;
 SELECT s, upper(s), n::bigint FROM t GROUP BY id, ROLLUP (s::text, n) ORDER BY 1, 2, 3;
+SELECT n::smallint, n::smallint::bigint FROM t GROUP BY ROLLUP (n::smallint, n::smallint::int) ORDER BY 1, 2;
+SELECT n + 1, id FROM t GROUP BY GROUPING SETS ((n + 1)::bigint, (n, id)) ORDER BY 1, 2;
+SELECT s, (SELECT s::text), CASE s WHEN 'x' THEN 1 END FROM t GROUP BY GROUPING SETS (s, s::text) ORDER BY 1, 2;
+SELECT id, (SELECT id), GROUPING(id::bigint) FROM t GROUP BY id, ROLLUP (id::bigint) ORDER BY 1, 3;
+SELECT s, s::varchar FROM t GROUP BY GROUPING SETS (s, s::varchar) ORDER BY 1, 2;
+SELECT upper(s), string_agg(DISTINCT s, ',' ORDER BY s) FROM t GROUP BY ROLLUP (s::text) ORDER BY 1;
 -- No condition keeps a row from being cancelled by one that is equal and is written otherwise.
 CREATE TABLE booked (amount numeric, term interval);
 CREATE TABLE settled (amount numeric, term interval);

@@ -10,6 +10,7 @@ use ledgerline_value::{
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FuncCall, Node};
 
+use super::coerce::{require_known_fields, uncast};
 use super::operator::applied;
 use super::scope::field_of;
 use super::{Binder, Place, each, malformed, strings};
@@ -318,7 +319,7 @@ impl Binder<'_> {
             }
             Callee::Builtin(function) => {
                 if COMPARING_FUNCTIONS.contains(&name) {
-                    super::coerce::require_known_fields(&chosen.args)?;
+                    require_known_fields(&chosen.args)?;
                 }
                 applied(function, args, row_type(&function.columns, chosen.returns))
             }
@@ -481,7 +482,8 @@ impl Binder<'_> {
         for key in each!(call.agg_order, SortBy) {
             let value = self.operand(&key.node)?;
             let value = self.comparable(value, "ordering")?;
-            if call.agg_distinct && !inputs[..arguments].contains(&value) {
+            let is_value = |input| uncast(input) == uncast(&value);
+            if call.agg_distinct && !inputs[..arguments].iter().any(is_value) {
                 bail!(
                     INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"

@@ -27,6 +27,14 @@ pub(super) fn require_known_fields<'t>(types: impl IntoIterator<Item = &'t Type>
     Ok(())
 }
 
+/// The operand of any casts that change no value.
+pub(super) fn uncast(mut expr: &Expr) -> &Expr {
+    while matches!(&expr.kind, Kind::Cast(cast) if cast.is_identity()) {
+        expr = &expr.args[0];
+    }
+    expr
+}
+
 impl Binder<'_> {
     /// `None` if there is no such cast. Literals and parameters of unknown type take the type.
     pub fn try_coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
@@ -97,10 +105,21 @@ impl Binder<'_> {
             }
             // These read their own type when they are evaluated.
             Kind::Fit { .. } | Kind::Array | Kind::Cast(_) => {}
-            _ if cast.is_identity() && !self.keeps_casts => return Ok(Some(retyped(expr))),
+            _ if cast.is_identity() && !self.keeps_cast_of(&expr) => {
+                return Ok(Some(retyped(expr)));
+            }
             _ => {}
         }
         Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)))
+    }
+
+    /// Whether a cast that changes no value still gets a node, by which it differs from its operand.
+    pub(super) fn keeps_cast_of(&self, expr: &Expr) -> bool {
+        let is_of_sets = || {
+            let owner = expr.columns().iter().map(|id| self.level_of(id)).max();
+            owner.is_some_and(|level| self.levels[level].keeps_casts)
+        };
+        self.keeps_casts || self.levels.iter().any(|level| level.keeps_casts) && is_of_sets()
     }
 
     /// The same for a place with a modifier, which it applies. That also says how a literal is read

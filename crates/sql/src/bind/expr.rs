@@ -1,7 +1,7 @@
 //! Binding scalar expressions.
 
 use ledgerline_value::{
-    Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
+    Cast, Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -36,6 +36,10 @@ pub(super) fn sharing(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> R
     if value.args.is_empty() && !value.waits && !value.is_volatile() {
         return body(value);
     }
+    as_operand(value, body)
+}
+
+fn as_operand(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
     let body = body(value.with_kind(Kind::Operand, Vec::new()))?;
     let (ty, typmod) = (body.ty.clone(), body.typmod);
     Ok(Expr::new(Kind::Let, vec![value, body], ty).with_typmod(typmod))
@@ -224,6 +228,14 @@ impl Binder<'_> {
             bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
         };
         if typmod < 0 && !matches!(converted.kind, Kind::Fit { .. }) {
+            // Losing its modifier makes another grouping key too.
+            if converted.typmod >= 0
+                && !self.keeps_casts
+                && self.keeps_cast_of(&converted)
+                && let Some(cast) = Cast::find(&ty, &ty, Coercion::Explicit)
+            {
+                converted = Expr::new(Kind::Cast(cast), vec![converted], ty);
+            }
             converted.typmod = typmod;
         }
         Ok(Binder::fit(converted, typmod, true))
@@ -245,7 +257,10 @@ impl Binder<'_> {
         let subject = self.expr(subject)?;
         let subject = self.settle(subject)?;
         refuse_sets("CASE", std::slice::from_ref(&subject))?;
-        sharing(subject, |subject| self.case_over(case, Some(subject)))
+        // Its comparisons cast it, and such a cast must not be taken for a grouping key.
+        let may_copy = self.keeps_casts || !self.keeps_cast_of(&subject);
+        let body = |subject| self.case_over(case, Some(subject));
+        if may_copy { sharing(subject, body) } else { as_operand(subject, body) }
     }
 
     fn case_over(&mut self, case: &CaseExpr, subject: Option<Expr>) -> Result<Expr> {

@@ -7,6 +7,7 @@ use ledgerline_value::{Result, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
+use super::coerce::uncast;
 use super::limits::check_width;
 use super::select::{Clause, Staged, Targets};
 use super::{Binder, Place, inner};
@@ -27,21 +28,16 @@ pub(super) struct Groups {
 
 /// Two outputs that are written alike are different keys if `GROUP BY` names each, so that a grouping
 /// set can have one without the other.
+#[derive(PartialEq)]
 struct Key {
     value: Expr,
     /// The output that `GROUP BY` named, or else the first that is written like the key.
     output: Option<usize>,
 }
 
-/// A cast that changes no value leaves only its type behind, yet `n` and `n::bigint` are two keys.
-fn is_same(a: &Expr, b: &Expr) -> bool {
-    a == b && a.ty == b.ty
-}
-
 /// The position of the key that an expression stands for, where it does not name an output.
 fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
-    let alike = (0..keys.len()).filter(|&at| keys[at].value == *expr);
-    alike.min_by_key(|&at| (keys[at].value.ty != expr.ty, keys[at].output))
+    (0..keys.len()).filter(|&at| keys[at].value == *expr).min_by_key(|&at| keys[at].output)
 }
 
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
@@ -146,10 +142,10 @@ impl Binder<'_> {
                     None => {}
                 }
                 let value = self.comparable(key, "equality")?;
-                let is_key = |expr: &Expr| is_same(expr, &value);
-                let output = named.or_else(|| targets.exprs.iter().position(is_key));
-                let known = keys.iter().position(|it| it.output == output && is_key(&it.value));
-                keys.extend(known.is_none().then_some(Key { value, output }));
+                let output = named.or_else(|| targets.exprs.iter().position(|it| *it == value));
+                let key = Key { value, output };
+                let known = keys.iter().position(|other| *other == key);
+                keys.extend(known.is_none().then_some(key));
                 check_width("target lists", keys.len())?;
                 Ok(vec![vec![known.unwrap_or(keys.len() - 1)]])
             }
@@ -195,7 +191,7 @@ impl Binder<'_> {
         let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
         let fixed: Vec<_> = (0..written.len())
             .filter(in_all)
-            .filter_map(|at| written[at].value.as_column())
+            .filter_map(|at| uncast(&written[at].value).as_column())
             .collect();
         for (output, expr) in exprs.iter_mut().enumerate() {
             let is_this = |key: &Key| key.output == Some(output) && key.value == *expr;
@@ -204,12 +200,7 @@ impl Binder<'_> {
                 continue;
             }
             *expr = expr.rewrite(&mut |node| {
-                // A key that is a column's cast may be null in a set that has the column itself.
-                if let Some(at) = key_like(&written, node)
-                    && (written[at].value.ty == node.ty
-                        || in_all(&at)
-                        || !self.is_dependent_column(node, &fixed))
-                {
+                if let Some(at) = key_like(&written, node) {
                     return Ok(Some(node.stored_in(keys[at])));
                 }
                 match node.kind {
@@ -219,8 +210,12 @@ impl Binder<'_> {
                         grouping_mask(node, &written, &sets, number).map(Some)
                     }
                     Kind::Column(id) if self.is_local(id) && !dependents.contains(&id) => {
-                        self.require_dependent(id, &fixed)
-                            .map_err(|error| error.at(node.location))?;
+                        if let Err(error) = self.require_dependent(id, &fixed) {
+                            // As without grouping sets, a column's cast then stands for it.
+                            let cast = written.iter().position(|key| uncast(&key.value) == node);
+                            let at = cast.ok_or_else(|| error.at(node.location))?;
+                            return Ok(Some(node.stored_in(keys[at])));
+                        }
                         dependents.push(id);
                         Ok(None)
                     }
@@ -237,13 +232,6 @@ impl Binder<'_> {
                 .collect()
         });
         Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
-    }
-
-    /// Whether it is a column, without any cast, whose table's primary key is among the keys.
-    fn is_dependent_column(&mut self, expr: &Expr, keys: &[ColId]) -> bool {
-        let Some(id) = expr.as_column() else { return false };
-        let mut columns = self.level().items.iter().flat_map(|item| &item.columns);
-        columns.any(|(_, column)| is_same(column, expr)) && self.require_dependent(id, keys).is_ok()
     }
 
     /// A column that is not a key may be read if its table's primary key is among the keys.
@@ -286,10 +274,7 @@ fn by_set(number: ColId, sets: &[Set], value: impl Fn(&Set) -> Value, ty: Type) 
 }
 
 fn grouping_mask(call: &Expr, keys: &[Key], sets: &[Set], number: Option<ColId>) -> Result<Expr> {
-    let positions = call.args.iter().map(|arg| {
-        let same = keys.iter().position(|key| is_same(&key.value, arg));
-        same.or_else(|| key_like(keys, arg))
-    });
+    let positions = call.args.iter().map(|arg| keys.iter().position(|key| key.value == *arg));
     let positions =
         positions.collect::<Option<Vec<_>>>().filter(|all| all.len() < 32).ok_or_else(|| {
             error!(

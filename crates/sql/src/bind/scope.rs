@@ -41,6 +41,8 @@ pub(super) struct Level {
     pub windows: Vec<WindowDef>,
     pub locking: Locking,
     pub place: Place,
+    /// Set for the clauses that read grouping sets, in which `n` and `n::bigint` are two keys.
+    pub keeps_casts: bool,
     /// Columns with lower ids belong to enclosing queries.
     first_id: usize,
 }
@@ -169,6 +171,7 @@ impl Binder<'_> {
             windows: Vec::new(),
             locking: Locking::default(),
             place: Place::OUTPUT,
+            keeps_casts: false,
             first_id: self.found.names.len(),
         });
         let result = self.descend(bind);

@@ -201,8 +201,12 @@ impl Binder<'_> {
         let matched = [&select.sort_clause, &select.group_clause, &select.distinct_clause];
         let place =
             Place { hoists: matched.iter().all(|clause| clause.is_empty()), ..Place::OUTPUT };
+        let has_sets = each!(select.group_clause, GroupingSet).next().is_some();
+        self.level().keeps_casts = has_sets;
         let outputs = self.outputs(place, &select.target_list)?;
+        self.level().keeps_casts = false;
         let terms = self.condition(Place::hoisting("WHERE"), select.where_clause.as_deref())?;
+        self.level().keeps_casts = has_sets;
         Ok(Query { logical: subquery::filtered(from, &terms), outputs })
     }
 
