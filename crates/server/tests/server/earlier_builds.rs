@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_engine::{Isolation, TreeId};
 use ledgerline_sql::catalog::encoding::encode;
-use ledgerline_sql::catalog::{Catalog, CatalogCache, KeySource, Object, RelationKind};
+use ledgerline_sql::catalog::{Catalog, CatalogCache, Function, KeySource, Object, RelationKind};
 
 use crate::node::Node;
 
@@ -18,6 +18,12 @@ async fn upgraded(schema: &str) -> Node {
     let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
     let mut catalog = Arc::<Catalog>::default();
     CatalogCache::default().refresh(&mut transaction, &mut catalog).await.unwrap();
+    for function in catalog.functions().filter(|it| it.body.contains(CAST)) {
+        let function = Function { body: function.body.replace(CAST, ""), ..(**function).clone() };
+        let key = function.oid.to_be_bytes();
+        let value = encode(&Object::Function(Arc::new(function)));
+        transaction.put(TreeId::CATALOG, &key, &value).await.unwrap();
+    }
     for relation in catalog.user_relations() {
         let (mut relation, mut texts) = (relation.as_ref().clone(), Vec::new());
         match &mut relation.kind {
@@ -32,7 +38,7 @@ async fn upgraded(schema: &str) -> Node {
             }
             _ => {}
         }
-        for text in texts {
+        for text in texts.into_iter().filter(|text| text.contains("NULLIF")) {
             assert!(text.contains(CAST), "{text}");
             *text = text.replace(CAST, "");
         }
@@ -71,6 +77,29 @@ async fn a_stored_nullif_of_a_date_is_still_a_timestamp() {
     ] {
         let replies = raw.query(sql).await;
         assert!(replies.contains(answer), "{sql}: {replies}");
+    }
+}
+
+#[tokio::test]
+async fn an_index_on_a_function_with_such_a_nullif_admits_no_duplicate() {
+    for body in [
+        "LANGUAGE sql AS 'SELECT (nullif(d::timestamp, at) - since)::text'",
+        "LANGUAGE plpgsql AS 'BEGIN RETURN nullif(d::timestamp, at) - since; END'",
+    ] {
+        let function = format!(
+            "FUNCTION age_of(d date, at timestamp, since date) RETURNS text IMMUTABLE {body}"
+        );
+        let insert = "INSERT INTO t VALUES ('2020-01-05', NULL, '2020-01-01')";
+        let node = upgraded(&format!(
+            "CREATE {function}; CREATE TABLE t (d date, at timestamp, since date);
+             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {insert}"
+        ))
+        .await;
+        let mut raw = node.raw().await;
+        assert_eq!(raw.query(insert).await, "ERROR 0A000, ready I", "{body}");
+        let replaced = raw.query(&format!("CREATE OR REPLACE {function}")).await;
+        assert_eq!(replaced, "CREATE FUNCTION, ready I");
+        assert_eq!(raw.query(insert).await, "ERROR 23505, ready I", "{body}");
     }
 }
 

@@ -113,21 +113,29 @@ impl Binder<'_> {
     /// of any two kinds as they are, so those are converted only for the test.
     ///
     /// Earlier builds converted the value too, and built indexes from that. So stored SQL is still read
-    /// their way, and new SQL that would mean something else by it is not stored.
+    /// their way, and new SQL that would mean something else by it is not stored. An immutable
+    /// function's quoted body may be of either age, and an index may hold its results, so that is refused.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let unless = |test, left: Expr| {
             left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
         };
         let (written, is_moment) =
             (left.ty.clone(), matches!(left.ty, Type::Date | Type::Timestamp));
-        if is_moment && self.stored_uses.is_none() {
+        let is_stored = self.stored_uses.is_some();
+        if is_moment && !is_stored && !self.variables.is_some_and(|it| it.is_immutable()) {
             return sharing(left, |left| {
                 Ok(unless(self.operator("=", vec![left.clone(), right])?, left))
             });
         }
         let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
         let (right, left) = (args.remove(1), args.remove(0));
-        if let Some(choices) = self.choices().filter(|_| is_moment && left.ty != written) {
+        let is_widened = is_moment && left.ty != written;
+        if is_widened && !is_stored {
+            let what = "a NULLIF of two kinds of date or timestamp in an immutable function";
+            let hint = "Cast the first operand to the second's type, as earlier versions did.";
+            return Err(SqlError::unsupported(what).with_hint(hint));
+        }
+        if let Some(choices) = self.choices().filter(|_| is_widened) {
             choices.meanings.push(Meaning::WidenedNullIf);
         }
         sharing(left, |left| {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use ledgerline_memory::meter::Footprint;
-use ledgerline_value::{Result, SqlError, Type, Value, bail, state};
+use ledgerline_value::{Result, SqlError, Type, Value, Volatility, bail, state};
 use pg_query::NodeEnum;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -144,6 +144,7 @@ impl Routine {
             outputs.extend((parameter.mode != ParameterMode::In && !is_sql).then_some(slot));
         }
         namespace.parameters = namespace.variables.len();
+        namespace.is_immutable = function.volatility == Volatility::Immutable;
 
         let mut result = function.result_type();
         if function.is_procedure {

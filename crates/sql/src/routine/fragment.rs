@@ -59,6 +59,7 @@ pub enum Conflict {
 pub struct Namespace {
     /// What an unquoted body named when it was created. Other bodies look names up as they run.
     pub bound_uses: Option<Vec<Oid>>,
+    pub is_immutable: bool,
     pub variables: Vec<Variable>,
     pub cursors: Vec<CursorVariable>,
     /// How many of them can be written as `$n`.
@@ -435,6 +436,10 @@ impl Variables for View<'_> {
 
     fn is_cursor(&self, slot: Slot) -> bool {
         self.names.is_cursor(slot)
+    }
+
+    fn is_immutable(&self) -> bool {
+        self.names.is_immutable
     }
 
     fn note_whole(&self, slot: usize) {

@@ -38,6 +38,10 @@ pub trait Variables: Sync {
     fn yields_to_columns(&self) -> bool {
         false
     }
+    /// Whether the function is `IMMUTABLE`, so that an index may hold its results.
+    fn is_immutable(&self) -> bool {
+        false
+    }
 }
 
 /// The binder takes `variable.field` and `variable.*` apart itself, so a record's type must be
