@@ -8,15 +8,14 @@ Every row lock gave the row's newest version. But this one does not keep writers
 PostgreSQL gives the snapshot's version unless the writer's lock conflicted with `FOR KEY SHARE`.
 
 ## Fix
-The query keeps the snapshot's version of a row that still has its primary key, and the unique values that the query reads. Once it has had to wait for
-such a lock it gives the newest versions, as before, so that it shows what the writer that it waited for has left.
+The query keeps the snapshot's version of a row unless that has had a key update since, as PostgreSQL does. [W335](W335-key-share-missed-a-writer-for-update.md)
+says how it can tell.
 
-A commit does not record which lock its writer held, so this is not PostgreSQL's rule exactly. After a writer that took `FOR UPDATE` and was not waited for,
-PostgreSQL gives the newest version, and we give the snapshot's. After a wait, it gives the snapshot's version of rows that others merely updated, and we give
-the newest. On both, a query that waits can mix older rows with newer, as `FOR SHARE` does. `docs/sql.md` lists the difference.
+A first fix went by whether the statement had waited for a lock, and gave the newest version of every row from then on. That still showed half of a transfer
+that committed during the wait. On both servers a query can mix older rows with newer if a writer took `FOR UPDATE`, as `FOR SHARE` does.
 
 ## Cost
-A statement asks twice for the first such lock that it must wait for.
+See W335.
 
 ## Test
-`key-share-shows-no-half-of-a-transfer`, in `crates/server/tests/schedules/key_changes.txt`. The schedule after it guards the case that waits.
+The schedules whose names begin with `key-share-shows-no-half-of-a-transfer`, in `crates/server/tests/schedules/key_changes.txt`.

@@ -4,6 +4,7 @@
 
 mod applier;
 mod departures;
+mod key_updates;
 mod lane;
 mod overlay;
 mod progress;
@@ -17,6 +18,7 @@ mod writer;
 mod writes;
 
 pub(crate) use departures::{Departure, Departures, Fate};
+pub(crate) use key_updates::{KeyUpdated, KeyUpdates};
 pub(crate) use overlay::{Chunk, Commit, Large, Overlay, Written};
 pub(crate) use progress::Seen;
 pub(crate) use room::Need;

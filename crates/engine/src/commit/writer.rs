@@ -49,6 +49,7 @@ pub(crate) struct Writer {
     pub progress: Progress,
     pub sequences: Sequences,
     pub departures: Box<super::Departures>,
+    pub key_updates: Box<super::KeyUpdates>,
     pub escrow: Escrow,
     /// Held by a commit of very many leaves from its last look at what it has staged until it is
     /// ordered, so that no other such commit spoils that in between.
@@ -170,6 +171,7 @@ impl Writer {
             term,
             epoch: first.epoch(),
             departures: Box::new(super::Departures::new()),
+            key_updates: Box::default(),
             escrow: Escrow::new(),
             staging_turn: Arc::default(),
             host: host.clone(),

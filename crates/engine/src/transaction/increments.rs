@@ -115,6 +115,11 @@ impl Pending {
         self.rows.iter().filter(move |row| row.tree == tree).map(|row| &row.key[..])
     }
 
+    /// Each row's tree and hash, and the stamp of its last increment.
+    pub fn last_steps(&self) -> impl Iterator<Item = (TreeId, u64, u32)> {
+        self.rows.iter().map(|row| (row.tree, row.hash, self.steps[row.last_step].stamp))
+    }
+
     /// Whether the row has an increment with this stamp or a later one.
     #[inline]
     pub fn has_since(&self, row: RowKey<'_>, stamp: u32) -> bool {
@@ -356,7 +361,7 @@ impl Transaction {
             None => Box::pin(locks.wait_for_row(owner, lock, Wait::Block)).await?,
         };
         if is_new {
-            self.row_locks.push(lock);
+            self.hold_row(lock);
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod dependence;
 mod follow;
 mod guarded;
 mod increments;
+mod key_updates;
 mod large;
 mod rows;
 mod runs;
@@ -32,7 +33,9 @@ use trees::Trees;
 use crate::commit::{Commit, Departure, Handle, Need, Seen, Writes};
 use crate::lock::{HeldRow, NAMED_LOCK_BYTES, ROW_LOCK_BYTES};
 use crate::view::{Local, State};
-use crate::{Client, Error, Foresight, LockMode, LockName, Result, Snapshot, Ticket, Wait};
+use crate::{
+    Client, Error, Foresight, LockMode, LockName, Result, RowLock, Snapshot, Ticket, Wait,
+};
 
 /// A long transaction lets other tasks run after this many rows.
 const ROWS_BETWEEN_YIELDS: u32 = 256;
@@ -84,6 +87,8 @@ pub struct Transaction {
     /// The rows that it has deleted or moved, in order, each with its write's stamp.
     departed: Vec<(u32, Departure)>,
     row_locks: SmallVec<[HeldRow; 8]>,
+    /// For each `Update` among those, in order: the row's writes from this stamp on are key updates.
+    update_stamps: SmallVec<[u32; 4]>,
     /// Empty unless it is large. These hold row locks too.
     inserts: Vec<runs::Inserts>,
     /// The hash of the last row that was locked in a run before it was read, while that is held.
@@ -120,6 +125,7 @@ impl Transaction {
             increments: Default::default(),
             departed: Vec::new(),
             row_locks: SmallVec::new(),
+            update_stamps: SmallVec::new(),
             inserts: Vec::new(),
             newest_in_run: None,
             last_read: Default::default(),
@@ -332,6 +338,9 @@ impl Transaction {
         if self.row_locks.spilled() {
             self.row_locks.shrink_to_fit();
         }
+        if self.update_stamps.spilled() {
+            self.update_stamps.shrink_to_fit();
+        }
         self.client.engine().locks.unlock_names(self.client.owner(), 0);
         if let (Some(trees), Some(writer)) = (self.trees.take(), &self.writer) {
             trees.into_suspects().for_each(|tree| writer.suspect(tree));
@@ -357,6 +366,7 @@ impl Transaction {
             self.note_end_of_work();
             Box::pin(self.yield_to_seniors()).await?;
         }
+        let key_updated = if self.update_stamps.is_empty() { None } else { self.key_updated() };
         // The locks that settling adds are not for a retry to reserve.
         let row_locks = self.row_locks.len();
         if !self.increments.is_empty() {
@@ -404,6 +414,9 @@ impl Transaction {
         self.seen.add_commit(number);
         if !departures.is_empty() {
             handle.writer.departures.note(number, departures);
+        }
+        if let Some(updated) = key_updated {
+            handle.writer.key_updates.note(number, updated);
         }
         self.end_increments(Some(number));
         self.end_standing(true);
@@ -465,12 +478,25 @@ impl Transaction {
         self.client.check_cancelled()
     }
 
+    #[inline]
+    fn hold_row(&mut self, row: HeldRow) {
+        if row.lock == RowLock::Update {
+            self.update_stamps.push(self.writes.stamp());
+        }
+        self.row_locks.push(row);
+    }
+
     /// Newest first: the row that was locked last is likely the one that others wait for.
     #[inline]
     fn unlock_rows(&mut self, keep: usize) {
         let (locks, owner) = (&self.client.engine().locks, self.client.owner());
         let keep = keep.min(self.row_locks.len());
-        self.row_locks.drain(keep..).rev().for_each(|row| locks.unlock_row(owner, row));
+        for row in self.row_locks.drain(keep..).rev() {
+            if row.lock == RowLock::Update {
+                self.update_stamps.pop();
+            }
+            locks.unlock_row(owner, row);
+        }
     }
 }
 

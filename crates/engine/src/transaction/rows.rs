@@ -437,7 +437,7 @@ impl Transaction {
         let (locks, owner) = (&self.client.engine().locks, self.client.owner());
         let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted);
         if is_kept {
-            self.row_locks.push(granted);
+            self.hold_row(granted);
         }
         is_kept
     }

@@ -2,7 +2,8 @@
 //!
 //! As in PostgreSQL's READ COMMITTED, a row that changed between the snapshot and the lock is given
 //! in its newest version, if that still satisfies the query's conditions (`plan/recheck.rs`). But
-//! `FOR KEY SHARE` keeps the snapshot's version while the row has its keys, until it has had to wait.
+//! `FOR KEY SHARE` keeps the snapshot's version unless the row has had a key update: a write under the
+//! one lock that conflicts with it, which a change of a unique value takes, and so does `FOR UPDATE`.
 
 use ledgerline_engine::{Error, Followed, Isolation, RowLock, Wait};
 use ledgerline_value::{Result, Value, bail};
@@ -44,34 +45,33 @@ impl Locker<'_> {
         let mut earlier = None;
         for target in self.targets {
             let Value::Bytea(seen) = &row[target.key] else { continue };
-            let found = match take_lock(run, target, seen, key).await {
-                Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
-                    return Ok(false);
-                }
-                Err(Error::LockNotAvailable) => bail!(
-                    LOCK_NOT_AVAILABLE,
-                    "could not obtain lock on row in relation \"{}\"",
-                    target.table
-                ),
-                other => other.sql()?,
-            };
+            let tree = target.layout.tree;
+            seen[..].clone_into(key);
+            let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
+            let snapshot = run.state.snapshot();
+            let found =
+                match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
+                    Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
+                        return Ok(false);
+                    }
+                    Err(Error::LockNotAvailable) => bail!(
+                        LOCK_NOT_AVAILABLE,
+                        "could not obtain lock on row in relation \"{}\"",
+                        target.table
+                    ),
+                    other => other.sql()?,
+                };
             let has_moved = seen[..] != key[..];
             let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
-            if !target.unique_columns.is_empty()
-                && run.cx.txn.isolation() != Isolation::ReadCommitted
-            {
-                Box::pin(confirm_same_keys(run, target, key, newest)).await?;
-            }
-            if target.mode == RowLock::KeyShare
-                && !run.state.has_waited_for_key
-                && !has_moved
-                && target.columns.iter().all(|&(column, at)| {
-                    !target.unique_columns.contains(&column) || identical(&row[at], &newest[column])
-                })
-            {
-                continue;
+            if target.mode == RowLock::KeyShare {
+                if run.cx.txn.isolation() != Isolation::ReadCommitted {
+                    Box::pin(confirm_no_key_update(run, target, key, newest)).await?;
+                }
+                if !has_moved && keeps_seen_version(run, target, key, row, newest)? {
+                    continue;
+                }
             }
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &newest[column]) {
@@ -85,27 +85,23 @@ impl Locker<'_> {
     }
 }
 
-/// Locks the row that the snapshot has at `seen`, and leaves its present key in `key`.
-async fn take_lock(
-    run: &mut Run<'_>,
+/// Whether `FOR KEY SHARE` leaves `row` as it is, for a row that is still at its `key`.
+fn keeps_seen_version(
+    run: &Run<'_>,
     target: &RowLocks,
-    seen: &[u8],
-    key: &mut Vec<u8>,
-) -> Result<Followed, Error> {
-    let may_wait = target.when_busy == WhenBusy::Wait;
-    let notes_wait = target.mode == RowLock::KeyShare
-        && run.cx.txn.isolation() == Isolation::ReadCommitted
-        && may_wait;
-    loop {
-        let tries_first = notes_wait && !run.state.has_waited_for_key;
-        let wait = if may_wait && !tries_first { Wait::Block } else { Wait::No };
-        seen.clone_into(key);
-        let (snapshot, tree) = (run.state.snapshot(), target.layout.tree);
-        match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
-            Err(Error::LockNotAvailable) if tries_first => run.state.has_waited_for_key = true,
-            found => return found,
-        }
+    key: &[u8],
+    row: &[Value],
+    newest: &[Value],
+) -> Result<bool> {
+    let mut changed =
+        target.columns.iter().filter(|&&(column, at)| !identical(&row[at], &newest[column]));
+    if changed.clone().next().is_none() {
+        return Ok(true);
+    } else if changed.any(|(column, _)| target.unique_columns.contains(column)) {
+        return Ok(false);
     }
+    let updated = run.cx.txn.has_key_update_since(run.state.snapshot(), target.layout.tree, key);
+    Ok(!updated.sql()?.ok_or(Error::ConcurrentUpdate).sql()?)
 }
 
 /// Brings the rest of the row in line with its locked rows. False if it fails a test.
@@ -138,19 +134,29 @@ async fn recheck(
     Ok(true)
 }
 
-/// Above READ COMMITTED, `FOR KEY SHARE` gives the snapshot's row, `seen`. It promises that the row's
-/// unique values are current, so it fails if one has changed since the snapshot.
-async fn confirm_same_keys(
+/// Above READ COMMITTED, `FOR KEY SHARE` gives the snapshot's row, `seen`, and so fails if that has had
+/// a key update since. Once that has been forgotten, it fails if the row has changed at all.
+async fn confirm_no_key_update(
     run: &mut Run<'_>,
     target: &RowLocks,
     key: &[u8],
     seen: &[Value],
 ) -> Result<()> {
-    let value = run.cx.txn.newest_of_locked(target.layout.tree, key).await.sql()?;
+    let tree = target.layout.tree;
+    let compared = match run.cx.txn.has_key_update_since(run.state.snapshot(), tree, key).sql()? {
+        Some(true) => return Err(Error::ConcurrentUpdate).sql(),
+        // A unique index may be newer than the write that changed its column.
+        Some(false) => target.unique_columns.clone(),
+        None => (0..target.layout.width).collect(),
+    };
+    if compared.is_empty() {
+        return Ok(());
+    }
+    let value = run.cx.txn.newest_of_locked(tree, key).await.sql()?;
     let value = value.ok_or(Error::ConcurrentUpdate).sql()?;
     let mut newest = vec![Value::Null; target.layout.width];
     target.layout.decode(key, &value, &mut newest)?;
-    if target.unique_columns.iter().all(|&column| identical(&seen[column], &newest[column])) {
+    if compared.iter().all(|&column| identical(&seen[column], &newest[column])) {
         return Ok(());
     }
     Err(Error::ConcurrentUpdate).sql()

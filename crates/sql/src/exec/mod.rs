@@ -88,8 +88,6 @@ pub struct RunState {
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
     own_stamps: authorship::OwnStamps,
-    /// `FOR KEY SHARE` has waited for a writer, and so gives what that one left from now on.
-    has_waited_for_key: bool,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
     /// For `EXPLAIN ANALYZE`, by the address of each node.

@@ -281,8 +281,7 @@ impl Target {
             // A change of a unique column conflicts with `FOR KEY SHARE`, as one of the primary key
             // does. A row that has moved is already locked so.
             if index.is_candidate_key && old.is_some() && new.is_some() && !moved {
-                let (txn, rows) = (&mut run.cx.txn, self.layout.tree);
-                txn.lock_row(rows, old_key, RowLock::Update, Wait::Block).await.sql()?;
+                run.cx.txn.upgrade_to_key_update(self.layout.tree, old_key).await.sql()?;
             }
             // The entry only points elsewhere. A child that waits for it must not find it deleted.
             if [was, is] == [Entry::Unique; 2] && old_entry == new_entry && index.complete {
