@@ -131,6 +131,64 @@ async fn a_bound_write_does_not_follow_the_search_path_to_another_table() {
 }
 
 #[tokio::test]
+async fn a_bound_statement_keeps_its_functions_and_types_or_is_refused() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query(
+        "CREATE TABLE t (n int); CREATE SCHEMA other;
+         CREATE FUNCTION fee() RETURNS int RETURN 1; CREATE FUNCTION other.fee() RETURNS int RETURN 2;
+         CREATE SEQUENCE s; CREATE SEQUENCE other.s;
+         CREATE TYPE e AS ENUM ('a'); CREATE TYPE other.e AS ENUM ('b', 'a')",
+    )
+    .await;
+    let insert = |value| (format!("INSERT INTO t VALUES ({value})"), "INSERT 0 1");
+    for (sql, tag) in [
+        insert("fee()"),
+        insert("public.fee() + other.fee() + fee()"),
+        insert("nextval('s')"),
+        insert("nextval(('{s}'::regclass[])[1])"),
+        insert("cardinality(enum_range(NULL::e))"),
+        insert("cardinality(enum_range(e('a')))"),
+        insert("(SELECT cardinality(enum_range(x)) FROM json_to_record('{}') AS r (x e))"),
+        ("DECLARE c CURSOR FOR SELECT fee()".into(), "DECLARE CURSOR"),
+        ("CREATE TABLE public.copy AS SELECT fee()".into(), "SELECT 1"),
+        ("SELECT fee() INTO public.copy".into(), "SELECT 1"),
+    ] {
+        let harmless = if tag == "SELECT 1" { "public" } else { "public, other" };
+        for (path, outcome) in
+            [(harmless, &*format!("{tag}, ready T")), ("other, public", "ERROR 0A000, ready E")]
+        {
+            raw.query("BEGIN").await;
+            let bound = raw.exchange(&[parse("", &sql), bind("p", "", &[]), sync()]).await;
+            assert_eq!(bound, "1, 2, ready T", "{sql}");
+            raw.query(&format!("SET LOCAL search_path = {path}")).await;
+            assert_eq!(raw.exchange(&[execute("p", 0), sync()]).await, outcome, "{sql}");
+            raw.query("ROLLBACK").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_bound_write_does_not_turn_to_what_its_session_has_made_since() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t (n int); CREATE FUNCTION fee() RETURNS int RETURN 1").await;
+    raw.query("CREATE SCHEMA other; SET search_path = other, public").await;
+    for (ddl, outcome) in [
+        ("CREATE TABLE other.unrelated (n int)", "INSERT 0 1, ready T"),
+        ("CREATE TABLE other.t (n int)", "ERROR 0A000, ready E"),
+        ("CREATE FUNCTION other.fee() RETURNS int RETURN 2", "ERROR 0A000, ready E"),
+    ] {
+        raw.query("BEGIN").await;
+        raw.exchange(&[parse("", "INSERT INTO t VALUES (fee())"), bind("p", "", &[]), sync()])
+            .await;
+        raw.query(ddl).await;
+        assert_eq!(raw.exchange(&[execute("p", 0), sync()]).await, outcome, "{ddl}");
+        raw.query("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
     let node = Node::writer();
     let mut raw = node.raw().await;

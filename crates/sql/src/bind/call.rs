@@ -411,6 +411,7 @@ impl Binder<'_> {
         }
         match (args.pop(), self.cx.catalog.find_type(&self.path, schema, name)?) {
             (Some(arg), Some(ty)) if args.is_empty() && !matches!(ty, Type::Composite(_)) => {
+                self.found.resolved.push(ty.oid());
                 self.try_coerce(arg, &ty, Coercion::Explicit)
             }
             _ => Ok(None),

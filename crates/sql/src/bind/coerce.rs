@@ -77,6 +77,12 @@ impl Binder<'_> {
                 self.note_literal(location, ty, &value);
                 match &value {
                     Value::Reg(oid, _) => self.note_use(*oid),
+                    Value::Array(array) => {
+                        let oid = |item: &Value| {
+                            if let Value::Reg(oid, _) = item { Some(*oid) } else { None }
+                        };
+                        self.found.resolved.extend(array.items().iter().filter_map(oid));
+                    }
                     Value::Enum(label)
                         if self.cx.exec.new_labels.contains(&(ty.oid(), label.rank.clone())) =>
                     {

@@ -342,6 +342,7 @@ impl Binder<'_> {
                 let fields = each!(definitions, ColumnDef).map(|column| {
                     let (ty, typmod) =
                         self.cx.catalog.resolve_type(&self.path, required(&column.type_name)?)?;
+                    self.found.resolved.push(ty.oid());
                     Ok(Field { name: column.colname.clone(), ty, typmod, column: None })
                 });
                 let fields: std::sync::Arc<[Field]> = fields.collect::<Result<_>>()?;

@@ -98,6 +98,8 @@ pub struct Found {
     pub tables: Vec<Arc<Table>>,
     pub locks: Vec<(Oid, LockMode)>,
     pub uses: Vec<Oid>,
+    /// What its names stand for, in order and with repeats. Built-in functions are left out.
+    pub resolved: Vec<Oid>,
     /// Only for a view's query.
     pub references: Option<Box<References>>,
     /// Only for SQL that will be stored.
@@ -225,6 +227,7 @@ impl<'a> Binder<'a> {
     }
 
     fn note_use(&mut self, oid: Oid) {
+        self.found.resolved.push(oid);
         if !self.in_stored_sql && !self.found.uses.contains(&oid) {
             self.found.uses.push(oid);
         }

@@ -8,7 +8,7 @@ use ledgerline_value::{Result, Value, bail, error};
 use rustc_hash::FxHashMap;
 
 use super::statement::Kind;
-use super::{Formats, Statement, Stream};
+use super::{Formats, Scope, Statement, Stream};
 use crate::rows::row_bytes;
 use crate::{Context, ResultColumn};
 
@@ -28,6 +28,8 @@ pub(super) struct Portal {
     pub cursor: Cursor,
     /// Whether its statement is an unnamed one that this transaction parsed.
     pub is_fresh: bool,
+    /// The scope of its Bind, if it had one.
+    pub bound_in: Option<Scope>,
     /// Orders it against savepoints.
     number: u64,
     /// Held, and its transaction has committed.
@@ -80,7 +82,7 @@ impl Portal {
 
     pub fn close(&mut self) {
         (self.statement, self.columns, self.progress) = (None, None, Progress::Ready);
-        self.is_fresh = false;
+        (self.is_fresh, self.bound_in) = (false, None);
         self.params.clear();
         self.memory = None;
         self.stream.close();

@@ -342,7 +342,7 @@ impl Session {
                 "bind message has {given} result formats but query has {wanted} columns"
             );
         }
-        portal.formats = formats;
+        (portal.formats, portal.bound_in) = (formats, Some(self.cx.scope()));
         portal.is_fresh = name.is_empty() && self.cx.session.has_fresh_unnamed;
         if !portal_name.is_empty() || row_bytes(&portal.params) > FREE_PARAMETER_BYTES {
             portal.charge(&self.cx, portal_name)?;
@@ -398,8 +398,8 @@ impl Session {
         if let Some(statement) = &portal.statement {
             self.note_intent(statement);
             self.enter(&statement.text, statement.node.as_deref())?;
-            if portal.progress == Progress::Ready {
-                statement.confirm_same_tables(&self.cx)?;
+            if let (Progress::Ready, Some(scope)) = (portal.progress, portal.bound_in) {
+                statement.confirm_same_objects(&self.cx, scope)?;
             }
         }
         let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);

@@ -212,16 +212,27 @@ impl Statement {
         Err(altered_concurrently())
     }
 
-    /// For a statement that is bound and has not started. If the search path has changed since, compiling
-    /// it again must not turn it on other tables.
+    /// For a statement that was bound in `scope` and has not started. If its session has since changed the
+    /// search path or the catalog, compiling it again must not turn it on other tables, functions or types.
     #[inline]
-    pub(super) fn confirm_same_tables(&self, cx: &Context) -> Result<()> {
-        if let Kind::Plan(plan) = &self.kind
-            && !self.scope.names_as(cx)
-            && let Kind::Plan(fresh) = &self.recompile(cx)?.kind
-            && !plan.has_tables_of(fresh)
-        {
-            bail!(FEATURE_NOT_SUPPORTED, "the search path has changed since the portal was bound");
+    pub(super) fn confirm_same_objects(&self, cx: &Context, scope: Scope) -> Result<()> {
+        let has_same_path = scope.names_as(cx);
+        if has_same_path && (!cx.catalog.is_changed() || scope == cx.scope()) {
+            return Ok(());
+        }
+        let has_same_objects = match (self.kind.plan(), self.node.as_deref()) {
+            (Some(plan), _) => {
+                self.recompile(cx)?.kind.plan().is_some_and(|it| it.has_objects_of(plan))
+            }
+            // Their queries are not compiled until they run, so there is nothing to compare.
+            (None, Some(NodeEnum::CreateTableAsStmt(_) | NodeEnum::SelectStmt(_))) => has_same_path,
+            (None, _) => true,
+        };
+        if !has_same_objects {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "names may have changed their meaning since the portal was bound"
+            );
         }
         Ok(())
     }
@@ -300,8 +311,12 @@ impl Statement {
 }
 
 impl Kind {
+    fn plan(&self) -> Option<&Plan> {
+        if let Kind::Plan(plan) | Kind::Cursor(plan) = self { Some(plan) } else { None }
+    }
+
     fn uses(&self) -> &[Oid] {
-        if let Kind::Plan(plan) | Kind::Cursor(plan) = self { &plan.uses } else { &[] }
+        self.plan().map_or(&[], |plan| &plan.uses)
     }
 
     pub(super) fn footprint(&self) -> Option<&Footprint> {

@@ -84,6 +84,8 @@ pub struct Plan {
     pub columns: Option<Vec<ResultColumn>>,
     /// The relations, functions and types that it names.
     pub uses: Vec<Oid>,
+    /// See [`Found::resolved`].
+    resolved: Vec<Oid>,
     /// Only from [`compile_view`].
     pub(crate) references: Option<Box<crate::bind::References>>,
     pub(crate) choices: Option<Box<crate::bind::Choices>>,
@@ -143,8 +145,8 @@ impl Plan {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
     }
 
-    pub(crate) fn has_tables_of(&self, other: &Plan) -> bool {
-        self.tables == other.tables
+    pub(crate) fn has_objects_of(&self, other: &Plan) -> bool {
+        self.tables == other.tables && self.resolved == other.resolved
     }
 
     pub(crate) fn hold_tables(&self, cx: &mut Context) -> InUse {
@@ -287,6 +289,7 @@ fn bind_and_plan(cx: &Context, mut binder: Binder<'_>, node: &NodeEnum) -> Resul
         param_types,
         columns,
         uses: std::mem::take(&mut found.uses),
+        resolved: std::mem::take(&mut found.resolved),
         choices: found.choices.take(),
         references: found.references.take(),
         generation: cx.catalog.plan_generation(&cx.path),
