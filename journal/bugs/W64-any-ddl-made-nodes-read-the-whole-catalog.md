@@ -11,7 +11,7 @@ The catalog's header lists the objects of the last 64 commits of DDL, up to 256 
 replaced. The list is extended under the header's lock. A node that finds its own generation there reads only those objects.
 
 ## Cost
-The header grows to a kilobyte or two. Earlier builds cannot read it, which wire version 7 already implies. A node still reads the whole
+The header grows to a kilobyte or two. Earlier builds cannot read it, so the wire version is raised to 8. A node still reads the whole
 catalog, and keeps logins waiting, when it starts or has missed more than the header lists.
 
 ## Test
