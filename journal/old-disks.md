@@ -56,11 +56,10 @@ We built *k* = 3 too, and ran the outside check on both builds with `LEDGERLINE_
 
 The last two cannot be mended under *k* = 3. Take a power cut in which one disk dies. Now take a commit that reached that disk and three others just before the cut, and put those
 three back. Recovery reads the same bytes from five disks and from the metadata in both, and no machine remembers anything. So a rule that keeps the commit in the second
-waits for ever in the first. A seal cannot help, as a power cut gives no notice. Only a write for each commit to something that can be neither put back nor lost would tell them apart. A power cut that
+waits for ever in the first. Nothing can be recorded beforehand, as a power cut gives no notice. Only a write for each commit to something that can be neither put back nor lost would tell them apart. A power cut that
 kills a disk is an ordinary fault, so *k* stays 2.
 
 ## What still stands
 - **Three old disks on rebooted machines,** as above. Four cannot be noticed by any rule, except by local marks.
 - **Two old disks, if one fits its local mark.** That takes a stay on another machine that old metadata forgets, or a virtual machine that is put back with its memory. One such
   disk is allowed for, as disks that are cleared only by their marks need four replies ([W150](bugs/W150-one-old-disk-that-fits-its-local-mark.md)).
-- **A seal in old metadata** ([V6](bugs/V6-operator-needed-after-a-restart-on-three-copies.md)), with one old disk that fits its local mark, when every other copy of the later commits is gone too.

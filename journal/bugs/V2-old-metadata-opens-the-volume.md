@@ -35,7 +35,7 @@ So no rule can refuse the one and open the other, unless it looks at what happen
 - A node that has read the store at least every ten seconds since it last heard a writer would have seen it go back.
 
 If the stored incarnation is not the present one, and the claimant has not kept such a watch, three replies of a group are not enough.
-It takes a fourth, a seal or `vouch`. An ordinary failover after the loss of a zone and a node is as before, even if etcd loses its leader
+It takes a fourth or `vouch`. An ordinary failover after the loss of a zone and a node is as before, even if etcd loses its leader
 with the zone, provided that some replica is left to watch. [W140 to W142](W140-a-deposed-writer-went-on-with-old-metadata.md) are about holders, and about having none.
 
 **Keys that are written back** leave the store running. But nothing else writes the cluster's id a second time, so the version of that key is now part of the incarnation.
@@ -82,7 +82,7 @@ The volume can still open on old metadata that no answering node contradicts, in
 
 - Three replaced nodes answer, and the restore leaves the incarnation as it was: the store's machine is put back with its memory, or [in rare cases](W241-an-etcd-snapshot-was-restored-unseen.md)
   etcd is restored from a snapshot. So does writing keys back, without the cluster's, from a copy that was made in the middle of a confirmation.
-- The copy is from before any writer had confirmed [a new or rebuilt store](W247-old-metadata-without-its-confirmation.md), or was made under a seal or [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
+- The copy is from before any writer had confirmed [a new or rebuilt store](W247-old-metadata-without-its-confirmation.md), or was made [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
   `old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word` shows the last, and is expected to fail.
 - The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
 - Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.

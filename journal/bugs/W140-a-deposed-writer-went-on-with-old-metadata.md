@@ -15,7 +15,7 @@ one took any store that named it for current, and even confirmed it. A claimant,
 One rule now holds for every holder (`volume/src/recorder.rs`). It confirms the store while its watch is unbroken, whether it has opened or not.
 The watch lapses after ten seconds with neither a lease nor a look at the store. The holder then writes nothing, until storage gives it a lease or the store
 proves not to have restarted. If the store has, and no lease comes within some three seconds, it leaves the epoch. The next claim is made in doubt,
-and needs a fourth reply, a seal or `vouch`.
+and needs a fourth reply or `vouch`.
 
 ## Cost
 A writer that has only three copies, and cannot reach the store for ten seconds in which that restarts or holds an election, no longer repairs by

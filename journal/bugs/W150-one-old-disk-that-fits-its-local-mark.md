@@ -10,7 +10,7 @@ A disk that fitted its local mark counted as one that a writer had checked. But 
 
 ## Fix
 Such a disk is now `Trust::Restarted`. A group with any of them needs four replies, as it did before local marks, so one of them may be old. They still do not add up to a fifth, which is what local
-marks are for. A seal or `vouch` clears them.
+marks are for. `vouch` clears them.
 
 Two old disks, of which one or both fit their marks, can still lose a commit, as any two could before. Every machine that answers, and the metadata, then holds just what it would if all processes
 had been killed while a zone was away. The machine that the disk stayed on cannot tell the first one, whose process is not running. To wait in the one case is to need an operator in the other.
@@ -24,7 +24,7 @@ there. Asking for a fifth reply whenever the store has restarted unseen would st
 is put back with its memory, and etcd keeps none.
 
 ## Cost
-If a group has only three copies, the writer is lost, and one of the three processes restarts before a stall has been sealed, recovery waits for a fourth copy or for `vouch`. That gives back a part
+If a group has only three copies, the writer is lost, and one of the three processes restarts, recovery waits for a fourth copy or for `vouch`. That gives back a part
 of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).
 
 ## Test

@@ -13,7 +13,7 @@ After an unseen restart of the store, recovery wants a fourth reply, since that 
 W231 came with the fix of [W211](W211-three-intact-disks-waited-for-a-fourth.md), which was undone.
 
 While the layout is in doubt, a disk that is known to be old does not count among the four replies, and one doubtful disk is discounted too
-(`unconfirmed` in `crates/protocol/src/recovery.rs`). A seal stands in for the fourth only if every disk without a vote is known to be gone, and an old one that answers is not.
+(`unconfirmed` in `crates/protocol/src/recovery.rs`).
 
 ## Cost
 After an unseen restart of the store, recovery waits for another node or for `vouch` in two more cases: three sound disks and any number of old
@@ -21,7 +21,7 @@ ones answer; or just four answer, and the machine of one has rebooted. If two ha
 
 ## Test
 `disks_that_are_known_to_be_old_do_not_confirm_old_metadata`, `an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata`,
-`three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata` and `a_seal_in_old_metadata_does_not_make_up_for_three_old_disks`, in `crates/sim/tests/scenarios/rollback.rs`.
+`three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata` and `metadata_copied_during_a_stall_does_not_make_up_for_three_old_disks`, in `crates/sim/tests/scenarios/rollback.rs`.
 
 ## What remains
 Three replaced nodes and two old disks on rebooted machines still confirm old metadata. If the three have rebooted too, those are the very

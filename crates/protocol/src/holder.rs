@@ -4,7 +4,6 @@
 //! nodes, and `upkeep` what goes to the metadata store.
 
 mod ferry;
-mod seal;
 mod sending;
 mod status;
 mod upkeep;
@@ -84,8 +83,6 @@ pub struct Holder {
     /// That of the layout which the claim found. No earlier epoch can have assigned a later one.
     claimed_layout_version: u64,
     registrations: BTreeMap<String, Registration>,
-    /// When the metadata store last listed them.
-    store_heard: Option<Instant>,
     phase: Phase,
     roster: Roster,
     quorum: Quorum,
@@ -152,7 +149,6 @@ impl Holder {
             state,
             proposed: None,
             registrations,
-            store_heard: None,
             quorum: Quorum::default(),
             rounds: Rounds::default(),
             read_round: Default::default(),
@@ -170,7 +166,6 @@ impl Holder {
             due: Due { last_tick: now, ..Due::default() },
             actions: VecDeque::new(),
         };
-        holder.roster.set_sealed(holder.state.sealed);
         holder.adopt_layout();
         if !holder.state.history.cuts().is_empty() {
             holder.roster.start_looking();
@@ -251,7 +246,7 @@ impl Holder {
 
     pub fn handle_registrations(&mut self, registrations: BTreeMap<String, Registration>) {
         self.roster.handle_registrations(&self.state.layout, &registrations);
-        (self.registrations, self.store_heard) = (registrations, Some(self.due.last_tick));
+        self.registrations = registrations;
     }
 
     /// Takes a reply. [`Self::flush`] draws the consequences. Returns an error for each reply
@@ -384,9 +379,7 @@ impl Holder {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
-        if !self.is_sealed()
-            && let Phase::Open(shipping) = &mut self.phase
-        {
+        if let Phase::Open(shipping) = &mut self.phase {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }

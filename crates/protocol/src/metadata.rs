@@ -52,7 +52,7 @@ pub struct VolumeState {
     /// Set by a rebuild, and cleared with the first cut after it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub rebuilt_from: Option<Evidence>,
-    /// No batch after `durable` has been acknowledged, and none will be until this is cleared (R9).
+    /// Earlier builds set this while commits were stalled. It is ignored, as it may be from an old copy.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub sealed: bool,
 }

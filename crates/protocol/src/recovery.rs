@@ -450,15 +450,7 @@ fn repliers<'a>(
     roster: &'a Roster,
 ) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
     let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
-    let voters = seats.iter().map(|seat| seat.voter.node);
-    let is_settled = roster.is_settled_by_seal(voters.filter(|node| !reports.contains_key(node)));
-    replies.map(move |(&node, report)| {
-        match roster.trust(node, report.boot.number, report.continuity) {
-            // The seal may be from an old copy of the metadata, so the machine must speak for the disk too.
-            Trust::Restarted if is_settled => (node, Trust::Whole),
-            trust => (node, trust),
-        }
-    })
+    replies.map(|(&node, report)| (node, roster.trust(node, report.boot.number, report.continuity)))
 }
 
 fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {
@@ -474,8 +466,8 @@ fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roste
     evidence.awaited(|node| reports.contains_key(&node), doubtful.count())
 }
 
-/// The groups with too few replies to include one from a node that would know of a replacement, unless a
-/// seal or an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
+/// The groups with too few replies to include one from a node that would know of a replacement, unless
+/// an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
 fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
     let is_unconfirmed = |seats: &Seats| {
         let is_half_heard = |node| {
@@ -487,13 +479,8 @@ fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
         let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
         let vouched = repliers(seats, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
-        let has_vote = |node| {
-            repliers(seats, reports, facts.roster).any(|it| it.0 == node && it.1 != Trust::Old)
-        };
-        let unheard = seats.iter().map(|it| it.voter.node).filter(|&node| !has_vote(node));
         Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
             && witnesses.votes() - witnesses.doubtful.min(1) <= COPIES - READ_QUORUM
-            && !facts.roster.is_settled_by_seal(unheard)
             && vouched.count() < READ_QUORUM
     };
     facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()

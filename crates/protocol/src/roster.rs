@@ -77,8 +77,6 @@ pub struct Roster {
     /// Set once the cut is recorded. All that matters of earlier epochs is then on four copies,
     /// and we remember the rest, so a boot that passes our check has lost nothing.
     vouching: bool,
-    /// The marks that the claim read cover every commit.
-    sealed: bool,
     /// Recovery has found no cut yet, so the disks that answer may still be exchanged for newer copies.
     is_looking: bool,
 }
@@ -100,7 +98,6 @@ impl Roster {
             contacts: contacts.collect(),
             attentive_since: now,
             vouching: false,
-            sealed: false,
             is_looking: false,
         }
     }
@@ -227,17 +224,6 @@ impl Roster {
     /// Whether we have listened for long enough that a node's silence means something.
     pub fn has_listened(&self, now: Instant) -> bool {
         now.since(self.attentive_since) >= UP_WITHIN
-    }
-
-    pub fn set_sealed(&mut self, sealed: bool) {
-        self.sealed = sealed;
-    }
-
-    /// Whether a seal clears the doubt of a group in which these voters have not replied. It may be from
-    /// an old copy of the metadata, so it is relied on only when there is no other disk to wait for.
-    pub fn is_settled_by_seal(&self, mut silent: impl Iterator<Item = NodeId>) -> bool {
-        let is_gone = |node| self.get(node).is_some_and(|it| it.condemned || it.superseded);
-        self.sealed && silent.all(is_gone)
     }
 
     pub fn start_vouching(&mut self) {

@@ -180,7 +180,6 @@ pub enum Reason {
     AppliedCommitsMissing,
     WitnessesMissing,
     OldDisks,
-    SealNotLifted,
     /// No disk is left that could have the missing slices of this durable point (R17).
     Torn(Tear),
 }
@@ -258,9 +257,6 @@ impl fmt::Display for Blockage {
                  another copy"
             }
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
-            Reason::SealNotLifted => {
-                "commits wait for the metadata store to record the end of a stall on three copies"
-            }
             Reason::GrowthNotRecorded => {
                 "the volume is full, and commits wait for the metadata store to record its growth"
             }

@@ -267,9 +267,7 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
     if let Some(blockage) = findings.blockage {
         let remedy = match blockage.reason {
-            Reason::GrowthNotRecorded | Reason::SealNotLifted => {
-                "It resumes by itself once the store answers."
-            }
+            Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
             Reason::AppliedCommitsMissing => {
                 "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."
             }

@@ -166,15 +166,6 @@ impl Holder {
             Phase::Open(_) => {
                 let (lsn, groups) = self.quorum.blockers()?;
                 let groups: Vec<_> = groups.collect();
-                if groups.is_empty() && self.is_sealed() {
-                    let groups = self.state.layout.iter().map(|(group, _)| group).collect();
-                    return Blockage::new(
-                        Reason::SealNotLifted,
-                        &self.state.layout,
-                        groups,
-                        |_, _| false,
-                    );
-                }
                 let is_recorded = |group: &GroupId| group.index() < self.state.layout.groups.len();
                 let reason = match groups.iter().any(is_recorded) {
                     true => Reason::CommitShortOfCopies,

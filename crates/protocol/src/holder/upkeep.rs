@@ -92,8 +92,7 @@ impl Holder {
         }
         if self.proposed.is_none() {
             let layout = self.next_layout(now);
-            let is_seal_due = self.wants_seal(now, &layout) != self.state.sealed;
-            if layout != self.state.layout || is_seal_due || now >= self.due.marks {
+            if layout != self.state.layout || now >= self.due.marks {
                 self.propose(now, self.state.history.clone(), layout);
             }
         }
@@ -206,7 +205,6 @@ impl Holder {
             Phase::Open(shipping) => shipping.durable_point(),
             Phase::Recovering(_) => self.state.durable,
         };
-        let sealed = history == self.state.history && self.wants_seal(now, &layout);
         let next = VolumeState {
             epoch: self.state.epoch,
             holder: self.state.holder.clone(),
@@ -217,7 +215,7 @@ impl Holder {
             cluster: self.state.cluster,
             inherited_layout,
             rebuilt_from,
-            sealed,
+            sealed: false,
         };
         if next != self.state {
             self.actions.push_back(Action::Record(Box::new(next.clone())));

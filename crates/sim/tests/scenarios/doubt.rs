@@ -216,7 +216,7 @@ fn a_replica_that_reaches_a_fifth_copy_takes_over_from_a_claimant_that_does_not(
     });
 }
 
-/// Stops commits for long enough that the writer seals its marks.
+/// Stops commits for long enough that the recorded marks cover them all.
 async fn stall(stage: &Stage) -> Vec<Node> {
     let lost = stage.nodes("b1 c1 c2");
     stage.power_off(&lost);
@@ -225,7 +225,7 @@ async fn stall(stage: &Stage) -> Vec<Node> {
 }
 
 /// Three disks are lost, which stops commits. Some seconds later everything else stops too.
-fn stop_during_a_sealed_stall(stop: Stop, is_vouched_for: bool) {
+fn stop_during_a_stall(stop: Stop, is_vouched_for: bool) {
     for is_idle in [true, false] {
         play(six_nodes, async |stage| {
             let acknowledged = stage.commit().await;
@@ -235,7 +235,6 @@ fn stop_during_a_sealed_stall(stop: Stop, is_vouched_for: bool) {
             }
             let lost = stall(stage).await;
             stage.wipe(&lost);
-            // The seal outlasts a recovery that does not end.
             stage.all().iter().for_each(stop);
             stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|it| !lost.contains(it))));
             stage.always("there is no writer", 8 * SECOND, || stage.writer().is_none()).await;
@@ -245,30 +244,38 @@ fn stop_during_a_sealed_stall(stop: Stop, is_vouched_for: bool) {
                 stage.vouch(&stage.nodes("a1 a2 b2")).await;
             }
             stage.heal_and_audit().await;
-            assert!(stage.last_cut() >= acknowledged && !stage.recorded().unwrap().sealed);
+            assert!(stage.last_cut() >= acknowledged);
         });
     }
 }
 
+/// A known limit: recovery hears just what it would if a clone had stood in for one disk, and the
+/// metadata had been put back.
 #[test]
+#[should_panic(expected = "never happened: every node serves")]
 fn a_restart_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
-    stop_during_a_sealed_stall(KILL, false);
+    stop_during_a_stall(KILL, false);
 }
 
 #[test]
-fn a_power_cut_during_a_sealed_stall_loses_nothing_on_an_operators_word() {
-    stop_during_a_sealed_stall(POWER_CUT, true);
+fn a_restart_during_a_stall_loses_nothing_on_an_operators_word() {
+    stop_during_a_stall(KILL, true);
 }
 
-/// A known limit: recovery hears just what it would if the seal and one disk were old copies.
+#[test]
+fn a_power_cut_during_a_stall_loses_nothing_on_an_operators_word() {
+    stop_during_a_stall(POWER_CUT, true);
+}
+
+/// A known limit: recovery hears just what it would if the metadata and one disk were old copies.
 #[test]
 #[should_panic(expected = "never happened: every node serves")]
 fn a_power_cut_needs_no_operator_when_three_lost_disks_had_stopped_commits_before_it() {
-    stop_during_a_sealed_stall(POWER_CUT, false);
+    stop_during_a_stall(POWER_CUT, false);
 }
 
 #[test]
-fn nothing_is_acknowledged_while_the_store_holds_a_seal() {
+fn a_long_stall_ends_without_the_store_when_the_nodes_return() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let (lost, meta) = (stall(stage).await, stage.nodes("meta"));
@@ -277,11 +284,7 @@ fn nothing_is_acknowledged_while_the_store_holds_a_seal() {
         stage.sim.net().cut(writer.id(), meta[0].id());
         stage.restart(&lost);
         let lsn = stage.append(0..3);
-        stage.always("the commit waits", 10 * SECOND, || !stage.is_kept(lsn)).await;
-        assert_eq!(stage.blockage().unwrap().reason, Reason::SealNotLifted);
-        stage.sim.net().mend(writer.id(), meta[0].id());
         stage.until("the commit is durable", || stage.is_kept(lsn)).await;
-        assert!(!stage.recorded().unwrap().sealed);
     });
 }
 
@@ -300,7 +303,7 @@ fn a_stall_that_begins_while_the_store_is_down_ends_without_it() {
 }
 
 #[test]
-fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_old_disks() {
+fn metadata_copied_during_a_stall_does_not_clear_old_disks() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         stall(stage).await;
@@ -319,7 +322,7 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_old_disks() {
 }
 
 #[test]
-fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_rest_are_lost() {
+fn metadata_copied_during_a_stall_does_not_clear_an_old_disk_when_the_rest_are_lost() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let lost = stall(stage).await;
@@ -345,10 +348,9 @@ fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_an_old_disk_when_the_res
     });
 }
 
-/// A known limit: recovery hears just what it would if every process had been killed during the stall.
+/// Recovery hears just what it would if every process had been killed during the stall.
 #[test]
-#[should_panic(expected = "the volume opens without an acknowledged commit")]
-fn a_seal_in_an_old_copy_of_the_metadata_does_not_clear_a_disk_that_a_clone_has_stood_in_for() {
+fn metadata_copied_during_a_stall_does_not_clear_a_disk_that_a_clone_has_stood_in_for() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let lost = stall(stage).await;

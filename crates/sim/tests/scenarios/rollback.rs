@@ -1037,15 +1037,14 @@ fn a_writer_with_two_copies_replaces_the_rest_once_one_of_them_is_known_to_be_lo
     });
 }
 
-/// All six answer, so the seal leaves no silent disk to wait for.
+/// All six answer, so there is no silent disk to wait for.
 #[test]
-fn a_seal_in_old_metadata_does_not_make_up_for_three_old_disks() {
+fn metadata_copied_during_a_stall_does_not_make_up_for_three_old_disks() {
     play(six_nodes, async |stage| {
         let (kept, replaced) = (stage.commit().await, stage.nodes(REPLACED));
         stage.wait(2 * SECOND).await;
         replaced.iter().for_each(|node| node.kill());
-        stage.until("the stall is sealed", || stage.recorded().unwrap().sealed).await;
-        stage.wait(SECOND).await;
+        stage.wait(5 * SECOND).await;
         let (old, old_history) = (stage.nodes("meta a1 a2 b2"), stored_volume(stage).await.history);
         let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
         let databases = replace_three_nodes_and_commit(stage).await;
@@ -1056,7 +1055,9 @@ fn a_seal_in_old_metadata_does_not_make_up_for_three_old_disks() {
         stage.restart(&[&old[..], &replaced, &databases[..1]].concat());
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without acknowledged commits");
-        assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        let blockage = stage.blockage().unwrap();
+        assert_eq!(blockage.reason, Reason::DoubtfulDisks);
+        assert!(blockage.doubt.unwrap().store_restarted);
     });
 }
 
