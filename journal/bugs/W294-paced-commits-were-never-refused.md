@@ -13,7 +13,7 @@ The wait for a place ends after a minute with `53000`, and counts in `engine_ref
 The limit is longer than the bound's because so few commits go at once that a queue, or a pause for a restart, is no sign of overload.
 
 ## Cost
-A commit that would have gone through after an outage of over a minute must be sent again. That includes a `DROP` that waits behind others.
+A commit that would have gone through after an outage of over a minute must be sent again. A `DROP` is exempt ([W430](W430-a-drop-was-refused-behind-a-crowd.md)).
 
 ## Test
 `a_commit_that_waits_for_a_crowd_is_refused_in_the_end_if_storage_stays_away`, in `crates/engine/tests/engine/room.rs`.

@@ -129,8 +129,13 @@ impl Writer {
     }
 
     /// The crowd keeps the log in flight below its bound, so this has to refuse in the bound's stead (R3).
-    pub async fn place_for(&self, writes: &Writes) -> Result<Place> {
-        self.refuse_after(MAX_PLACE_WAIT, self.wait_for_place(writes)).await
+    /// It never refuses a drop, which is how a queue for lack of room is ended.
+    pub async fn place_for(&self, commit: &Commit, need: Need) -> Result<Place> {
+        let wait = self.wait_for_place(&commit.writes);
+        match need.unless_dropping(commit) {
+            Need::Nothing => wait.await,
+            _ => self.refuse_after(MAX_PLACE_WAIT, wait).await,
+        }
     }
 
     /// Waits until the writes fit the reserve beside the crowd, or would be alone, or are sure to be refused.

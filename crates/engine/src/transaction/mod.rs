@@ -390,7 +390,7 @@ impl Transaction {
         }
         let mut place = None;
         if handle.needs_place(need) {
-            place = Some(Box::pin(self.unless_cancelled(handle.place_for(&commit.writes))).await??);
+            place = Some(Box::pin(self.unless_cancelled(handle.place_for(&commit, need))).await??);
         }
         if commit.large.is_some() || !handle.has_room_for(need) {
             need = need.unless_dropping(&commit);

@@ -236,6 +236,41 @@ fn a_commit_that_waits_for_a_crowd_is_refused_in_the_end_if_storage_stays_away()
 }
 
 #[test]
+fn a_drop_is_not_refused_however_long_the_crowd_before_it() {
+    large::simulate(async |sim, volume| {
+        let writer = volume.writer();
+        let (tree, doomed) = (tree_with(&writer, &[]).await, tree_with(&writer, &[]).await);
+        // These go one at a time.
+        volume.set_room(Room { for_growth: 0, for_upkeep: 16 << 10 });
+        volume.set_stalled(true);
+        let mut crowd = Vec::new();
+        for row in 0..100u8 {
+            let mut transaction = begin(&writer);
+            transaction.put(tree, &[row], b"").await.unwrap();
+            crowd.push(transaction.commit());
+        }
+        let mut dropper = begin(&writer);
+        dropper.drop_tree(doomed).await.unwrap();
+        crowd.push(dropper.commit());
+
+        let slow_disks = async {
+            loop {
+                sim.sleep(Duration::from_secs(2)).await;
+                volume.set_stalled(false);
+                volume.set_stalled(true);
+            }
+        };
+        let outcomes = tokio::select! {
+            biased;
+            outcomes = futures::future::join_all(crowd) => outcomes,
+            () = slow_disks => unreachable!(),
+        };
+        let errors: Vec<_> = outcomes.into_iter().map(Result::err).collect();
+        assert_eq!(errors[99..], [Some(Error::Overloaded), None]);
+    });
+}
+
+#[test]
 fn a_commit_that_waits_for_a_crowd_fails_with_its_term() {
     large::simulate(async |sim, volume| {
         let writer = volume.writer();
