@@ -30,9 +30,9 @@ known-bugs: ## The scripts of the known issues, which are expected to fail
 
 check-promises: build ## Some 35 minutes of faults under load, judged from outside. Needs root
 	@scripts/setup.sh test
-	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,restart-all \
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
+	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 
 fuzz: ## Ten minutes of bad bytes at every door
 	@scripts/setup.sh test
