@@ -12,8 +12,8 @@ A write starts at its Execute, and a statement that is out of date by then is co
 A plan lists what each of its names stood for, in order. If the session has changed its path or the catalog since the Bind, and compiling the statement
 again gives another list, the Execute fails with `0A000`. A `CALL` runs what was bound, and so needs no check.
 
-The query of `CREATE TABLE AS` and its kin is compiled only when it runs, so those are refused after any change of the path. They still see their own
-session's DDL since the Bind, as all DDL does. `docs/sql.md` says so.
+The query of `CREATE TABLE AS` and its kin is compiled only when it runs, so those are refused after any change of the path. Since
+[W410](W410-bound-create-table-as-saw-later-ddl.md) they are refused after their session's DDL too.
 
 ## Cost
 Such a statement is refused, where PostgreSQL runs it. A plan keeps four bytes more for each name.

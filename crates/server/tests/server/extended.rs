@@ -189,6 +189,25 @@ async fn a_bound_write_does_not_turn_to_what_its_session_has_made_since() {
 }
 
 #[tokio::test]
+async fn a_bound_create_table_as_does_not_turn_to_what_its_session_has_made_since() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t AS SELECT 1; CREATE SCHEMA other; SET search_path = other, public")
+        .await;
+    for sql in ["CREATE TABLE copy AS TABLE t", "SELECT * INTO copy FROM t"] {
+        let (bound, hide) = ([parse("", sql), bind("p", "", &[])].concat(), "CREATE TABLE t ()");
+        raw.query("BEGIN").await;
+        let replies = raw.exchange(&[bound.clone(), run(hide), execute("p", 0), sync()]).await;
+        assert_eq!(replies, "1, 2, 1, 2, CREATE TABLE, ERROR 0A000, ready E", "{sql}");
+
+        raw.query("ROLLBACK; BEGIN").await;
+        let replies = raw.exchange(&[run(hide), bound, execute("p", 0), sync()]).await;
+        assert_eq!(replies, "1, 2, CREATE TABLE, 1, 2, SELECT 0, ready T", "{sql}");
+        raw.query("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_portal_calls_functions_only_for_the_rows_that_it_gives() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -216,8 +216,7 @@ impl Statement {
     /// search path or the catalog, compiling it again must not turn it on other tables, functions or types.
     #[inline]
     pub(super) fn confirm_same_objects(&self, cx: &Context, scope: Scope) -> Result<()> {
-        let has_same_path = scope.names_as(cx);
-        if has_same_path && (!cx.catalog.is_changed() || scope == cx.scope()) {
+        if scope.names_as(cx) && (!cx.catalog.is_changed() || scope == cx.scope()) {
             return Ok(());
         }
         let has_same_objects = match (self.kind.plan(), self.node.as_deref()) {
@@ -225,7 +224,7 @@ impl Statement {
                 self.recompile(cx)?.kind.plan().is_some_and(|it| it.has_objects_of(plan))
             }
             // Their queries are not compiled until they run, so there is nothing to compare.
-            (None, Some(NodeEnum::CreateTableAsStmt(_) | NodeEnum::SelectStmt(_))) => has_same_path,
+            (None, Some(NodeEnum::CreateTableAsStmt(_) | NodeEnum::SelectStmt(_))) => false,
             (None, _) => true,
         };
         if !has_same_objects {
