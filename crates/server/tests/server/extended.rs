@@ -362,3 +362,26 @@ async fn each_call_in_a_pipeline_may_commit() {
     let replies = raw.exchange(&[suspended, run("CALL p(3)"), sync()]).await;
     assert_eq!(replies, "1, 2, (1), s, 1, 2, ERROR 2D000, ready I");
 }
+
+/// The replies to a pipeline in which `other` runs while `bound` is in the portal `p`.
+async fn run_past_a_portal(bound: &str, other: &str, last: Vec<u8>) -> String {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t (id int); CREATE TABLE u (id int)").await;
+    raw.exchange(&[parse("", bound), bind("p", "", &[]), run(other), last, sync()]).await
+}
+
+#[tokio::test]
+async fn a_bound_write_ends_with_its_transaction() {
+    for (other, tag) in [
+        ("DO 'BEGIN COMMIT; END'", "DO"),
+        ("DO 'BEGIN ROLLBACK; END'", "DO"),
+        ("CREATE INDEX CONCURRENTLY ON u (id)", "CREATE INDEX"),
+    ] {
+        let replies = run_past_a_portal("INSERT INTO t VALUES (1)", other, execute("p", 0)).await;
+        assert_eq!(replies, format!("1, 2, 1, 2, {tag}, ERROR 34000, ready I"), "{other}");
+    }
+    let replies =
+        run_past_a_portal("INSERT INTO t VALUES (1)", "DO 'BEGIN END'", execute("p", 0)).await;
+    assert_eq!(replies, "1, 2, 1, 2, DO, INSERT 0 1, ready I");
+}

@@ -135,6 +135,7 @@ async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
 async fn next_transaction(cx: &mut Context) -> Result<()> {
     cx.forbid_repeating();
+    cx.close_unstarted_portals();
     cx.commit().await?;
     cx.begin();
     cx.txn.set_isolation(Isolation::ReadCommitted);

@@ -601,6 +601,7 @@ impl<'a> Frame<'a> {
         }
         self.detach_loops(cx).await?;
         cx.close_adopted_cursors(0);
+        cx.close_unstarted_portals();
         if commit {
             cx.commit().await?;
         } else {

@@ -179,6 +179,11 @@ impl Context {
     pub(crate) fn close_adopted_cursors(&mut self, mark: u64) {
         self.session.portals.close_adopted_since(mark);
     }
+
+    /// For a statement that ends the transaction while it runs.
+    pub(crate) fn close_unstarted_portals(&mut self) {
+        self.session.portals.close_unstarted();
+    }
 }
 
 fn plan_walk(portal: &Portal, fetch: &FetchStmt) -> Result<Walk> {

@@ -183,6 +183,15 @@ impl Portals {
         self.named.retain(|_, portal| !portal.cursor.adopted || portal.number < number);
     }
 
+    /// Closes those that are bound and have not started. It counts no closing either.
+    pub fn close_unstarted(&mut self) {
+        let is_unstarted = |it: &Portal| it.bound_in.is_some() && it.progress == Progress::Ready;
+        if let Some(portal) = self.unnamed.as_mut().filter(|portal| is_unstarted(portal)) {
+            portal.close();
+        }
+        self.named.retain(|_, portal| !is_unstarted(portal));
+    }
+
     pub fn close_unheld(&mut self) {
         self.close_if(|portal| !portal.cursor.hold);
     }
