@@ -385,3 +385,34 @@ async fn a_bound_write_ends_with_its_transaction() {
         run_past_a_portal("INSERT INTO t VALUES (1)", "DO 'BEGIN END'", execute("p", 0)).await;
     assert_eq!(replies, "1, 2, 1, 2, DO, INSERT 0 1, ready I");
 }
+
+/// Known bug W413, like the next three.
+#[tokio::test]
+#[should_panic(expected = "ERROR 25001")]
+async fn a_query_that_is_only_bound_does_not_keep_a_vacuum_out() {
+    assert_eq!(
+        run_past_a_portal("TABLE t", "VACUUM u", vec![]).await,
+        "1, 2, 1, 2, VACUUM, ready I"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "ERROR 2D000")]
+async fn a_query_that_is_only_bound_does_not_keep_a_routine_from_committing() {
+    let replies = run_past_a_portal("TABLE t", "DO 'BEGIN COMMIT; END'", vec![]).await;
+    assert_eq!(replies, "1, 2, 1, 2, DO, ready I");
+}
+
+#[tokio::test]
+#[should_panic(expected = "LOCK TABLE")]
+async fn a_pipeline_is_no_block_for_a_lock() {
+    let replies = run_past_a_portal("TABLE t", "LOCK u", vec![]).await;
+    assert_eq!(replies, "1, 2, 1, 2, ERROR 25P01, ready I");
+}
+
+#[tokio::test]
+#[should_panic(expected = "INSERT 0 1")]
+async fn a_bound_write_ends_at_a_vacuum() {
+    let replies = run_past_a_portal("INSERT INTO t VALUES (1)", "VACUUM u", execute("p", 0)).await;
+    assert_eq!(replies, "1, 2, 1, 2, VACUUM, ERROR 34000, ready I");
+}
