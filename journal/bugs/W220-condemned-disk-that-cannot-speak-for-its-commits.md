@@ -17,8 +17,11 @@ apart from the rest (`storage/src/holdings.rs`). A damaged disk thus waits for t
 of each of its groups has the last of them. Otherwise they are set aside, with the disk's identity, and `status` says so in the node's line. So
 they are if the disk's own history cannot be read, as an epoch's number may have been used twice, or if neither manifest nor journal can.
 
-That raises no alarm, and the node starts afresh as before. A power cut that damages a disk often leaves it with a batch that nobody was told of, and
+That raises no alarm of lost commits, and the node starts afresh as before. A power cut that damages a disk often leaves it with a batch that nobody was told of, and
 the bytes are the same as if somebody had been. So repair must not wait, and the cluster counts as healthy.
+
+**The doubt is reported.** A note in one node's line was easy to miss, and a large fleet's `status` has no such lines. So `status` now lists files that are set aside among its problems,
+without counting them against health, and the alert `DiskSetAside` fires on `ledgerline_storage_set_aside_disks`. Both say that the files may hold commits, and not that any were lost.
 
 **Repair gets its room.** Layers hold only what the disk knew to be durable. So they are removed once the new disk has less room to spare
 than they take, if the other copies have that much. The journal, which has everything later, stays.
@@ -26,13 +29,14 @@ If no manifest says how far they go, they still make way while the disk's histor
 The writer that made them durable has then seated the successor, and only a later claim could go on without them.
 
 ## What remains
-- A disk that cannot show how far its layers go, or whose epochs they are of, raises no alarm if they have the last copy of a commit.
+- A disk that cannot show how far its layers go, or whose epochs they are of, raises only `DiskSetAside`, and not `CommitsLost`, if they have the last copy of a commit.
+  With no loss its readable bytes can be the same, so the stronger alarm would be false at times.
 - [Such layers stay](W365-last-copy-erased-for-room.md). On a disk that was over half full repair then waits until someone moves or deletes them.
   Only the manifest says where in a file a layer's directory is, and the blocks' checksums need that, so the layers cannot be asked how far they go.
 - A disk that passes its check is not condemned, and drops a batch that a cut annuls, as after any failover. If it was never told that the batch was durable, that is V9's silent case.
 
 ## Cost
-A condemned disk's whole journal file is read twice, and not only the part in use. A disk that is set aside takes `journal_mb` at least until an operator deletes it.
+A condemned disk's whole journal file is read twice, and not only the part in use. A disk that is set aside takes `journal_mb` at least until an operator deletes it, and its alert lasts as long.
 A damaged disk now also waits until one of the three other copies has what it knew to be durable.
 
 ## Test
@@ -42,4 +46,4 @@ In `crates/sim/tests/scenarios/disks.rs`: `a_damaged_disk_is_kept_while_no_other
 `a_disk_without_its_manifest_and_journal_makes_room_for_repair` and `a_disk_without_its_manifest_and_journal_keeps_the_last_copy_of_a_commit` are beside them.
 Three there are expected to fail: `a_disk_without_its_manifest_makes_room_after_a_failover`, `a_disk_without_its_manifest_and_journal_makes_room_after_a_failover` and
 `a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy`.
-`status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`.
+`status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`, and the alert's test is in `deploy/tests/alerts.yml`.

@@ -98,7 +98,7 @@ pub(super) fn status(
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
     status.problems.extend(diagnose::damaged_layers(reports.clone()));
-    status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
+    status.problems.extend(diagnose::crowded_disks(reports.clone(), &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
@@ -110,6 +110,7 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
+    status.problems.extend(diagnose::set_aside_disks(reports));
     status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
         false => headline(&status),
@@ -425,7 +426,7 @@ mod tests {
     }
 
     #[test]
-    fn files_that_are_set_aside_are_a_problem_only_on_a_node_that_needs_room() {
+    fn files_that_are_set_aside_are_said_to_take_room_only_on_a_node_that_needs_room() {
         let is_told = |state, set_aside_disks| {
             let (report, view) = describe(StorageStatus { state, ..disk() }, 1, 1);
             let report = Report { set_aside_disks, ..report };

@@ -97,6 +97,8 @@ async fn status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy() {
     until("it says so", async || cluster.run("status").await.find("1 former disk set aside")).await;
     cluster.until_healthy().await;
     assert!(unreadable.iter().all(|file| file.exists()));
+    let warning = format!("may hold commits that the volume lacks: {VICTIM}");
+    until("it warns", async || cluster.status().await.complaints().find(&warning)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
