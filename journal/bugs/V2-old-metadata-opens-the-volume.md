@@ -82,8 +82,18 @@ The volume can still open on old metadata that no answering node contradicts, in
 
 - Three replaced nodes answer, and the restore leaves the incarnation as it was: the store's machine is put back with its memory, or [in rare cases](W241-an-etcd-snapshot-was-restored-unseen.md)
   etcd is restored from a snapshot. So does writing keys back, without the cluster's, from a copy that was made in the middle of a confirmation.
-- The copy is from before any writer had confirmed [a new or rebuilt store](W247-old-metadata-without-its-confirmation.md), or was made [just after a `vouch`](W242-an-old-vouch-confirmed-old-metadata.md) for the same three nodes.
-  `old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word` shows the last, and is expected to fail.
+- The copy is from before any writer had confirmed [a new or rebuilt store](W247-old-metadata-without-its-confirmation.md).
 - The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
 - Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.
-- The copy is from during the repair, and four seats' nodes are all cut off in the moment between the record of the new seats and the message that tells them of it.
+
+A copy from [just after a `vouch`](W480-a-vouch-came-back-with-a-copy.md) or from [during the repair](W481-a-commit-that-only-newcomers-could-show.md) is no longer a case of its own.
+`old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was` shows the first case above, and `old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds`
+the ten seconds. Both are expected to fail.
+
+### A wait for the ten seconds: built, and undone
+The replica in that test sees what it would if the store had been away for a few seconds while the writer, a zone and a node were lost. That must need no operator, so only the writer can help, by waiting.
+We built the rule that no newcomer is seated until its voter has been silent for ten seconds, or is known to be gone. The test's volume then waited, as it should. But commits stopped for ten seconds after
+every loss of a zone and a node, where they had stopped for two, and `after_a_zone_and_a_node_commits_resume_and_replicas_never_stop` failed its limit of nine.
+
+Nor is that rule whole. A replica that is cut off just before the seating keeps its watch for ten seconds more, and has seen nothing against a copy from during the wait.
+To close that, nothing may rest on the new seats alone until ten seconds after they are recorded. That stalls commits for at least as long, so it was not built.

@@ -23,3 +23,8 @@ Reading the incarnation takes a second call to etcd. In an etcd that was once re
 ## What remains
 A restore still goes unseen if it comes to the same id and term, and either etcd does not let this client ask for its status, or the snapshot is from within
 4,096 revisions of an earlier restore. A new `--initial-cluster-token` for each restore rules out both.
+`old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was`, in `crates/sim/tests/scenarios/rollback.rs`, shows what follows from any unseen restore, and is expected to fail.
+
+Without the status, such an etcd gives the same id, term, revisions and values as one that has run on. So the only cure is to doubt it always. Then a new process could never open the volume
+on three copies, though nothing was put back and etcd has not so much as held an election; `three_copies_suffice_for_a_new_process_if_a_writer_has_seen_the_store_restart` demands that it can.
+Refusing to use such an etcd at all would shut out every user that may not ask for the status. Neither was built.

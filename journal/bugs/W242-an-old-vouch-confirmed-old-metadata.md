@@ -18,5 +18,4 @@ One write to the store for each node that was vouched for. A `vouch` that is giv
 ## Test
 `an_operators_word_for_an_earlier_recovery_does_not_confirm_old_metadata`, in `crates/sim/tests/scenarios/rollback.rs`.
 
-## What remains
-A copy that is made between the `vouch` and the first seconds of the next writer still has the word.
+A copy that is made between the `vouch` and the first seconds of the next writer still has the word. [W480](W480-a-vouch-came-back-with-a-copy.md) is about that.

@@ -67,6 +67,7 @@ impl Writer {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            vouched_store: None,
             lost_commits: None,
             old_metadata: None,
             accepted_tear: None,

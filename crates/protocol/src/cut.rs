@@ -32,18 +32,27 @@ pub struct Finding {
     pub torn_at: Option<Lsn>,
 }
 
+/// Whose slices a cut is made of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sources {
+    Voters,
+    /// The layout may be an old copy, whose newcomers have since been seated and counted on (R13).
+    VotersAndNewcomers,
+}
+
 /// Starts from the highest durable point, which is `recorded` at least.
 pub fn find_cut(
     layout: &Layout,
     history: &History,
     recorded: DurablePoint,
     reports: &Reports,
+    sources: Sources,
 ) -> Finding {
     let last_cut = history.durable_point();
     let highest = reports.values().map(Report::durable_point).fold(recorded, Ord::max);
     // A cut that an operator has accepted as torn has a smaller digest than the nodes were told.
     let start = if highest.lsn > last_cut.lsn { highest } else { last_cut };
-    let found = Found::gather(layout, history, reports);
+    let found = Found::gather(layout, history, reports, sources);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
     let torn_at = start.contradicts(&tails).then_some(start.lsn);
     Finding { cut: found.walk(tails), torn_at }
@@ -51,10 +60,10 @@ pub fn find_cut(
 
 /// Takes `cut` on over the whole batches that `reports` have after it.
 pub fn extend_cut(layout: &Layout, history: &History, cut: &Tails, reports: &Reports) -> Tails {
-    Found::gather(layout, history, reports).walk(cut.clone())
+    Found::gather(layout, history, reports, Sources::Voters).walk(cut.clone())
 }
 
-/// What the reports of the voters hold between them.
+/// What the reports hold between them.
 struct Found {
     /// By group, the last slice that some replier has and knows to be durable.
     settled: Vec<Lsn>,
@@ -64,13 +73,15 @@ struct Found {
 }
 
 impl Found {
-    fn gather(layout: &Layout, history: &History, reports: &Reports) -> Self {
-        let voters: BTreeMap<(NodeId, SegmentId), GroupId> = layout
-            .iter()
-            .flat_map(|(group, seats)| {
-                seats.iter().map(move |seat| ((seat.voter.node, seat.voter.id), group))
-            })
-            .collect();
+    fn gather(layout: &Layout, history: &History, reports: &Reports, sources: Sources) -> Self {
+        let mut counted: BTreeMap<(NodeId, SegmentId), GroupId> = BTreeMap::new();
+        for (group, seats) in layout.iter() {
+            for seat in seats {
+                let newcomer = seat.newcomer.filter(|_| sources == Sources::VotersAndNewcomers);
+                let segments = std::iter::once(seat.voter).chain(newcomer);
+                counted.extend(segments.map(|it| ((it.node, it.id), group)));
+            }
+        }
 
         let mut settled = vec![Lsn::ZERO; layout.groups.len()];
         let mut slices: BTreeMap<Lsn, Vec<GroupId>> = BTreeMap::new();
@@ -82,7 +93,7 @@ impl Found {
             successors
                 .extend(report.batches.iter().filter(live).map(|batch| (batch.previous, *batch)));
             for segment in &report.segments {
-                let Some(&group) = voters.get(&(node, segment.segment)) else { continue };
+                let Some(&group) = counted.get(&(node, segment.segment)) else { continue };
                 settled[group.index()] = settled[group.index()].max(segment.settled);
                 for &lsn in segment.above.iter().filter(|&&lsn| !history.is_annulled(lsn)) {
                     slices.entry(lsn).or_default().push(group);

@@ -137,6 +137,10 @@ pub struct Registration {
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
     pub vouched_boot: Option<u64>,
+    /// The store as it was when that word was given. The word shows that the store is no old copy only
+    /// while it is still the same, so whoever reads this for a holder clears it otherwise (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub vouched_store: Option<u64>,
     /// Kept across starts, whatever the disk, until it is acknowledged (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub lost_commits: Option<LostCommits>,

@@ -346,6 +346,7 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         condemned: Vec::new(),
         draining: false,
         vouched_boot: None,
+        vouched_store: None,
         lost_commits: None,
         old_metadata: None,
         accepted_tear: None,

@@ -10,7 +10,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::cut::{Finding, Reports, Tear, extend_cut, find_cut};
+use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
 use crate::doubt::{Trust, replies_needed};
 use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
@@ -228,8 +228,13 @@ impl Recovery {
                 if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
+                let sources = if self.is_layout_in_doubt {
+                    Sources::VotersAndNewcomers
+                } else {
+                    Sources::Voters
+                };
                 let Finding { cut, torn_at } =
-                    find_cut(facts.layout, facts.history, self.recorded, reports);
+                    find_cut(facts.layout, facts.history, self.recorded, reports, sources);
                 // A disk that came back with the missing slices would disagree with its group for good.
                 let is_final = torn_at.is_some() && has_heard_every_disk(now, reports, facts);
                 let found = torn_at.map(|at| Tear { at, digest: DurablePoint::of(&cut).digest });
@@ -476,7 +481,8 @@ fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
         };
         let heard = repliers(seats, reports, facts.roster).filter(|it| !is_half_heard(it.0));
         let witnesses = Tally::from_iter(heard.map(|(_, trust)| trust));
-        let vouched_boot = |node| facts.roster.get(node).and_then(|it| it.vouched_boot);
+        let vouched_boot =
+            |node| facts.roster.get(node).filter(|it| it.is_store_vouched)?.vouched_boot;
         let vouched = repliers(seats, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
         Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM

@@ -371,6 +371,7 @@ impl Process {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            vouched_store: None,
             lost_commits: None,
             old_metadata: None,
             accepted_tear: None,

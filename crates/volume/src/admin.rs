@@ -41,9 +41,14 @@ pub async fn undrain(store: &dyn Store, name: &str) -> Result<(), Error> {
 }
 
 /// States that the node's disk lost nothing before its latest start, so that recovery may rely on
-/// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost.
+/// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost. It also states
+/// that the store, as it now is, is no old copy (R13).
 pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
-    amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
+    let stamp = crate::provenance::stamp(store).await?;
+    amend(store, name, |entry| {
+        (entry.vouched_boot, entry.vouched_store) = (Some(entry.boot), Some(stamp))
+    })
+    .await
 }
 
 /// Lets recovery go on from a torn durable point, without the slices that no disk has (R17). Every

@@ -95,7 +95,7 @@ pub async fn claim(
     // A new cluster has its id before any registration. A store that is being put back gets it last.
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
     let is_new = suspected.is_none() && cluster.is_some();
-    let registrations = read_registrations(store).await?;
+    let registrations = provenance::judged_registrations(store).await?;
     let is_unconfirmed = match provenance::judge(node).await? {
         Standing::Current => false,
         Standing::InDoubt => true,

@@ -20,7 +20,7 @@ use ledgerline_protocol::metadata::{
     VolumeState,
 };
 
-use crate::claim::{ClaimId, Registrations};
+use crate::claim::{ClaimId, Registrations, read_registrations};
 use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
@@ -259,6 +259,26 @@ async fn set_as_holder(
     }
 }
 
+/// What an operator's word is tied to. It changes with the incarnation, and with each layout that a
+/// writer confirms, so keys that are written back from before a replacement do not bring it back.
+pub async fn stamp(store: &dyn Store) -> Result<u64, meta::Error> {
+    let layout = store.get(CONFIRMED_LAYOUT_KEY).await?;
+    Ok(tie(incarnation(store).await?, layout.map_or(Version(0), |it| it.version)))
+}
+
+/// The registrations for a holder. A word that may have come with a copy no longer speaks for the store.
+pub async fn judged_registrations(store: &dyn Store) -> Result<Registrations, meta::Error> {
+    let mut registrations = read_registrations(store).await?;
+    if registrations.values().any(|entry| entry.vouched_store.is_some()) {
+        // Read last, so that a restore between the two reads shows.
+        let present = stamp(store).await?;
+        for entry in registrations.values_mut() {
+            entry.vouched_store.take_if(|given| *given != present);
+        }
+    }
+    Ok(registrations)
+}
+
 /// Takes back an operator's word for each boot that `state` records as checked, which has no more need of
 /// it. A later copy of the store would otherwise carry that word to a recovery that it was not given for.
 pub async fn retire_vouches(
@@ -271,7 +291,7 @@ pub async fn retire_vouches(
         mark.is_some_and(|mark| mark.checked && entry.vouched_boot == Some(mark.boot))
     };
     let retire = |entry: Option<Registration>| {
-        Some(Registration { vouched_boot: None, ..entry.filter(is_spent)? })
+        Some(Registration { vouched_boot: None, vouched_store: None, ..entry.filter(is_spent)? })
     };
     for (name, _) in registrations.iter().filter(|(_, entry)| is_spent(entry)) {
         meta::update(store, &format!("{STORAGE_PREFIX}{name}"), retire).await?;

@@ -8,7 +8,7 @@ use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
-use crate::claim::{ClaimId, read_registrations};
+use crate::claim::ClaimId;
 use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
@@ -106,7 +106,10 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
         let began = host.now();
         if began >= next_list {
             // An empty list means that the store was emptied between the two reads.
-            let listed = read_registrations(&*node.meta).await.ok().filter(|it| !it.is_empty());
+            let listed = provenance::judged_registrations(&*node.meta)
+                .await
+                .ok()
+                .filter(|it| !it.is_empty());
             let pause = pacing::list_pause(stored.layout.nodes.len());
             next_list = host.now() + pause.max(pacing::rest_after(host.now().since(began)));
             if let Some(registrations) = listed {

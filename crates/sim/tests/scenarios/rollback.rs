@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::join;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
-use ledgerline_protocol::message::Answer;
+use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
     VolumeState,
@@ -1079,34 +1079,172 @@ fn an_operators_word_for_an_earlier_recovery_does_not_confirm_old_metadata() {
     });
 }
 
-/// A known limit: the copy has the word, and nothing that came of it.
+/// The copy has the word, and nothing that came of it. A word that is given afresh still counts.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
-    play(six_nodes, async |stage| {
-        let (meta, kept) = (stage.named("meta"), stage.commit().await);
-        let (replaced, databases) = (stage.nodes(REPLACED), stage.of_kind(Kind::Database));
-        stage.wait(2 * SECOND).await;
-        stage.power_off(&stage.all());
-        stage.restart(&[&stage.nodes("meta")[..], &replaced, &databases].concat());
-        stage.vouch(&replaced).await;
-        let (old_image, old_history) = (meta.drive().image(), stored_volume(stage).await.history);
-        stage.power_off(&databases);
-        stage.set_partition(&replaced, true);
-        let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
-        stage.lose(move |sent| inside.contains(&sent.to));
-        stage.restart(&[stage.nodes(STAYED), databases.clone()].concat());
-        stage.vouch(&stage.nodes(STAYED)).await;
-        replace_three_nodes_and_commit(stage).await;
+    for is_written_back in [false, true] {
+        play(six_nodes, async |stage| {
+            let (meta, kept) = (stage.named("meta"), stage.commit().await);
+            let (replaced, databases) = (stage.nodes(REPLACED), stage.of_kind(Kind::Database));
+            stage.wait(2 * SECOND).await;
+            stage.power_off(&stage.all());
+            stage.restart(&[&stage.nodes("meta")[..], &replaced, &databases].concat());
+            stage.vouch(&replaced).await;
+            let (old_image, old_history) =
+                (meta.drive().image(), stored_volume(stage).await.history);
+            stage.power_off(&databases);
+            let (store, old_keys) = (&*stage.bystander, stage.bystander.list("").await.unwrap());
+            stage.set_partition(&replaced, true);
+            let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
+            stage.lose(move |sent| inside.contains(&sent.to));
+            stage.restart(&[stage.nodes(STAYED), databases.clone()].concat());
+            stage.vouch(&stage.nodes(STAYED)).await;
+            let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+            let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
+            stage.until("they are replaced", is_repaired).await;
+            stage.commit_many(3).await;
+            stage.wait(SECOND).await;
 
-        stage.power_off(&stage.nodes(STAYED));
+            stage.power_off(&[&databases[..], &added, &stage.nodes(STAYED)].concat());
+            stage.wait(SECOND).await;
+            stage.stop_steering();
+            stage.set_partition(&replaced, false);
+            stage.referee().lose_commits_after(kept);
+            stage.referee().log.forget_cuts_after(&old_history);
+            if is_written_back {
+                for (key, old) in old_keys.into_iter().filter(|(key, _)| key != CLUSTER_KEY) {
+                    let current = store.get(&key).await.unwrap().map(|it| it.version);
+                    let _ = store.put_if(&key, current, old.value).await.unwrap();
+                }
+            } else {
+                meta.power_off();
+                meta.drive().restore(&old_image);
+                stage.boot(&meta);
+            }
+            stage.boot(&databases[0]);
+            stage.add(Kind::Storage, 0);
+            let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+            assert!(!opens, "the volume opens without acknowledged commits");
+            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+
+            for node in &replaced {
+                admin::vouch(store, node.name()).await.unwrap();
+            }
+            stage.await_writer().await;
+        });
+    }
+}
+
+/// The copy names the newcomers. They are seated, and take a commit that no old voter among those
+/// that later answer has. But they hear neither of their seats, nor that the commit is durable.
+#[test]
+fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_show() {
+    play(six_nodes, async |stage| {
+        let earlier = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let (meta, replaced, behind) =
+            (stage.named("meta"), stage.nodes(REPLACED), stage.named("a1"));
+        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        stage.set_partition(&replaced, true);
+        let away = Vec::from_iter(replaced.iter().map(|node| node.id()));
+        let (unreached, behind) = (away.clone(), behind.id());
+        // Without a third witness none is seated, so all three become ready and are seated together.
+        stage.lose(move |sent| {
+            unreached.contains(&sent.to)
+                || sent.to == behind && matches!(sent.ask(), Some(Ask::Assign(_)))
+        });
+        let seats = || stage.recorded().unwrap().layout.groups.concat();
+        let newcomers = || seats().iter().filter(|seat| seat.newcomer.is_some()).count();
+        stage.until("half of the seats have newcomers", || 2 * newcomers() == seats().len()).await;
+        stage.wait(3 * SECOND).await;
+        let (old_image, copied) = (meta.drive().image(), stage.recorded().unwrap().layout.version);
+
+        stage.stop_steering();
+        let unaware = Vec::from_iter(added.iter().map(|node| node.id()).chain([behind]));
+        stage.lose(move |sent| {
+            let is_news = match sent.ask() {
+                Some(Ask::Assign(assign)) => assign.id.layout_version > copied,
+                Some(Ask::Append(append)) => {
+                    append.durable > earlier || sent.to == behind && !append.batches.is_empty()
+                }
+                Some(Ask::CatchUp(_) | Ask::Deliver { .. }) => true,
+                _ => false,
+            };
+            away.contains(&sent.to) || unaware.contains(&sent.to) && is_news
+        });
+        stage.until("they are seated", || newcomers() == 0).await;
+        let acknowledged = stage.commit().await;
+
+        let databases = stage.of_kind(Kind::Database);
+        stage.power_off(&[&databases[..], &stage.nodes("meta a2 b2")].concat());
+        stage.wait(SECOND).await;
         stage.stop_steering();
         stage.set_partition(&replaced, false);
-        stage.referee().lose_commits_after(kept);
-        stage.referee().log.forget_cuts_after(&old_history);
+        stage.referee().forget_metadata();
         meta.drive().restore(&old_image);
-        replaced.iter().for_each(|node| node.resume());
         stage.restart(&[meta, databases[0].clone()]);
+        stage.commit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
+}
+
+/// A known limit: the replica sees just what it does when the store restarts as three nodes and the
+/// writer are lost.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+        stage.wait(2 * SECOND).await;
+        let old_image = meta.drive().image();
+        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        let side = [&replaced[..], std::slice::from_ref(&replica)].concat();
+        stage.set_partition(&side, true);
+        let inside = Vec::from_iter(side.iter().map(|node| node.id()));
+        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+        // A cut link would deliver the writer's feed once it is mended.
+        let writer = stage.writer().unwrap().id();
+        let _deaf = (stage.sim.net())
+            .tamper(replica.id(), move |it| (it.from != writer).then(|| it.message.clone()));
+        stage.commit().await;
+
+        let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
+        others.retain(|node| *node != replica);
+        stage.power_off(&[&others[..], &added, &stage.nodes("meta")].concat());
+        stage.referee().lose_commits_after(kept);
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        stage.set_partition(&side, false);
+        stage.stop_steering();
+        stage.add(Kind::Storage, 0);
+        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without acknowledged commits");
+    });
+}
+
+/// A known limit: the store's machine is put back with its memory, or etcd comes to the same id and term
+/// and refuses its status (W241). Here the confirmation is made to fit the new incarnation instead.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was() {
+    play(six_nodes, async |stage| {
+        let (store, kept) = (&*stage.bystander, stage.commit().await);
+        stage.wait(2 * SECOND).await;
+        let (meta, deposed) = (stage.named("meta"), stage.writer().unwrap());
+        let incarnation = async || {
+            let written = store.get(CLUSTER_KEY).await.unwrap().unwrap().version;
+            store.incarnation().await.unwrap().wrapping_add(written.0.rotate_left(32))
+        };
+        let before = incarnation().await;
+        let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
+        deposed.power_off();
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        while store.incarnation().await.is_err() {}
+        let change = before ^ incarnation().await;
+        meta::update(store, CONFIRMED_KEY, |it: Option<u64>| Some(it? ^ change)).await.unwrap();
+        stage.boot(&deposed);
         stage.add(Kind::Storage, 0);
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without acknowledged commits");
