@@ -30,7 +30,7 @@ known-bugs: ## The scripts of the known issues, which are expected to fail
 
 check-promises: build ## Some 35 minutes of faults under load, judged from outside. Needs root
 	@scripts/setup.sh test
-	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,restart-all \
+	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,old-metadata-three,restart-all \
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
 

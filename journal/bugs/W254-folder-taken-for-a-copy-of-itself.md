@@ -12,7 +12,7 @@ container, and not on the folder. Some file systems also number their inodes ane
 The type of the file system alone chooses: the inode's number on NFS, and the time of birth elsewhere. If that is not shown there is no fingerprint. NFS itself was not tried.
 
 ## Cost
-On any other file system that shows no time of birth, a copy of the files is taken for a move, as a clone of the device is.
+On any other file system that shows no time of birth, a copy of the files is taken for a move, as a clone of the device is. [W471](W471-two-copies-passed-for-moves.md) has since narrowed that.
 
 ## Test
 `a_folder_has_no_other_fingerprint_where_its_time_of_birth_is_not_shown` in `crates/host/src/real/disk.rs`.

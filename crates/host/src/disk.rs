@@ -31,6 +31,9 @@ pub trait Disk: Send + Sync {
     /// Tells this folder from a copy of its files. It outlasts a rename, a reboot and a mount on another
     /// machine, but a clone of the whole device has it too. `None` if the file system cannot say.
     fn fingerprint(&self) -> Option<u64>;
+    /// A number that a copy of this file is unlikely to have. It is a poor stand-in for a fingerprint,
+    /// as some file systems number their files anew at each mount.
+    fn serial(&self, name: &str) -> Option<u64>;
     /// This folder's memo of that name. An error says why the machine cannot keep one.
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
 }

@@ -11,7 +11,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
-use crate::doubt::{Trust, replies_needed};
+use crate::doubt::{Trust, replies_needed_with_copies};
 use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
@@ -90,7 +90,7 @@ pub struct Recovery {
 pub enum Shortfall {
     /// Fewer than three of its voters have reported.
     Unreachable,
-    /// Three have, but some of those restarted unseen, so a fourth or a fifth is needed.
+    /// Three have, but some of those restarted unseen, so more are needed.
     Doubtful,
     /// Too few have, once those are left out that are known to be old.
     Old,
@@ -361,7 +361,7 @@ impl Recovery {
                 match trust {
                     Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
                     Trust::Whole | Trust::Restarted => {}
-                    Trust::Doubtful => _ = doubtful.insert(name()),
+                    Trust::Doubtful | Trust::Copied => _ = doubtful.insert(name()),
                     Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
                     // A word for the doubtful ones is enough, and may be true.
                     Trust::Old => {}
@@ -397,6 +397,8 @@ struct Tally {
     whole: usize,
     restarted: usize,
     doubtful: usize,
+    /// These are among the doubtful.
+    copied: usize,
     old: usize,
 }
 
@@ -408,6 +410,10 @@ impl FromIterator<Trust> for Tally {
                 Trust::Whole => tally.whole += 1,
                 Trust::Restarted => tally.restarted += 1,
                 Trust::Doubtful => tally.doubtful += 1,
+                Trust::Copied => {
+                    tally.doubtful += 1;
+                    tally.copied += 1;
+                }
                 Trust::Old => tally.old += 1,
             }
         }
@@ -425,7 +431,7 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
-        replies_needed(self.doubtful.max(self.restarted.min(1)))
+        replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied)
     }
 
     fn shortfall(&self) -> Option<Shortfall> {
@@ -455,7 +461,13 @@ fn repliers<'a>(
     roster: &'a Roster,
 ) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
     let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
-    replies.map(|(&node, report)| (node, roster.trust(node, report.boot.number, report.continuity)))
+    replies.map(|(&node, report)| {
+        let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
+        match roster.trust(node, report.boot.number, report.continuity) {
+            Trust::Doubtful if is_copied => (node, Trust::Copied),
+            trust => (node, trust),
+        }
+    })
 }
 
 fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {

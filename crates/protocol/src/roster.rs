@@ -266,6 +266,11 @@ impl Roster {
         }
     }
 
+    /// Whether a writer has checked some boot of the node that is later than `boot`.
+    pub fn is_checked_after(&self, node: NodeId, boot: u64) -> bool {
+        self.get(node).and_then(|contact| contact.mark.latest_checked()) > Some(boot)
+    }
+
     /// Whether this is the latest boot that we know, of a disk that is not condemned.
     pub fn is_current(&self, node: NodeId, boot: u64) -> bool {
         self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)

@@ -239,6 +239,10 @@ impl fmt::Display for Blockage {
                 Some((4, 5)) => {
                     "recovery waits for a fifth copy, as several of the four restarted unseen,"
                 }
+                Some((_, 6)) => {
+                    "recovery waits for all six copies, as several data folders were put back from \
+                     copies,"
+                }
                 _ => "recovery waits for a fourth copy, as one of the three restarted unseen,",
             },
             Reason::OldDisks => {

@@ -331,7 +331,7 @@ impl World {
             listen: node.address(),
             advertise: node.address(),
             http_address: None,
-            is_store_copied_along: false,
+            own_store: None,
             limits,
         };
         let (host, disk) = (process.host(), process.disk());

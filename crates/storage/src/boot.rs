@@ -153,9 +153,7 @@ impl Process {
         known.refuse_namesake(host, cluster, identity.is_none()).await?;
         let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
         if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
-            if !config.is_store_copied_along {
-                known.refuse_copy(&**disk, id).await?;
-            }
+            known.refuse_copy(&**disk, config, id).await?;
             self.moved.get_or_init(|| id);
         }
 
@@ -233,10 +231,12 @@ impl Process {
             // What an error leaves is set aside.
             files::remove_all(host, &**disk, former).await.ok();
         }
-        namesake::note_origin(host, &**disk).await;
         let found = loaded.orders.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
         let last_admitted = loaded.orders.admitted.number;
+        let marked = volume.as_ref().and_then(|it| it.marks.get(&identity.id)).map(|it| it.boot);
+        let last_boot = registered.map(|it| it.boot).max(marked).unwrap_or(0).max(last_admitted);
+        let copied_after = namesake::note_folder(host, &**disk, config, last_boot).await?;
         // A number tells the disk's frames and marks from those of its other boots (R9).
         let number = |highest: u64| {
             beginning.lock().number(highest, |last_here| match is_new {
@@ -249,6 +249,7 @@ impl Process {
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
+        node.copied_after = copied_after;
         node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
         if let Some((Identity { id, .. }, reason)) = condemned {
             tracing::warn!(

@@ -15,9 +15,9 @@ pub struct Config {
     pub advertise: String,
     /// Only recorded in the registration.
     pub http_address: Option<String>,
-    /// A copy of the cluster has a copy of the metadata store too, and so cannot take the original's
-    /// place (R16).
-    pub is_store_copied_along: bool,
+    /// The address of the metadata store, if that is one of the cluster's own nodes. A copy of the
+    /// cluster has a copy of it at another address, and so cannot take the original's place (R16).
+    pub own_store: Option<String>,
     pub limits: Limits,
 }
 

@@ -6,19 +6,25 @@
 //! the folder that they were last used in, the original may still exist, so an operator must decide.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
 use ledgerline_host::{Disk, Host};
 use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::{NodeId, codec};
+use serde::de::DeserializeOwned;
 
-use crate::files::{LoadError, ORIGIN, read_small, replace_small};
+use crate::files::{
+    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, Surroundings, read_small, replace_small,
+};
 use crate::{Config, StartError};
 
 /// A node that has not heard the writer for this long is cut off, and may be replaced.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 const INQUIRE_EVERY: Duration = Duration::from_millis(200);
+/// What [`ORIGIN`] holds if the folder has shown none, so that an operator still has a file to remove.
+const NO_FINGERPRINT: u64 = 0;
 
 /// Where else the metadata store places this node's name.
 pub struct Whereabouts {
@@ -45,19 +51,28 @@ impl Whereabouts {
         self.elsewhere.iter().any(|(id, _)| *id == disk)
     }
 
-    pub async fn refuse_copy(&self, folder: &dyn Disk, disk: NodeId) -> Result<(), StartError> {
+    pub async fn refuse_copy(
+        &self,
+        folder: &dyn Disk,
+        config: &Config,
+        disk: NodeId,
+    ) -> Result<(), StartError> {
         // A rebuild leaves a node without an address if its configuration has none.
         let last = self.elsewhere.iter().find(|(id, address)| *id == disk && !address.is_empty());
-        let (Some((_, address)), Some(fingerprint)) = (last, folder.fingerprint()) else {
+        let (Some((_, address)), Some(now)) = (last, surroundings(folder, config)) else {
             return Ok(());
         };
-        match read_small::<u64>(folder, ORIGIN).await {
-            Ok(origin) if origin != fingerprint => {
-                Err(StartError::Copied { name: self.name.clone(), address: address.clone() })
-            }
-            Ok(_) | Err(LoadError::Damaged(_)) => Ok(()),
-            Err(error) => Err(error.into()),
+        let Some(origin) = read_if_whole::<u64>(folder, ORIGIN).await? else { return Ok(()) };
+        let before: Surroundings = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
+        let is_copy = match now.fingerprint {
+            Some(fingerprint) if origin != NO_FINGERPRINT => fingerprint != origin,
+            _ => before.serial.zip(now.serial).is_some_and(|(before, now)| before != now),
+        };
+        let has_copied_store = now.own_store.is_some() && now.own_store != before.own_store;
+        if is_copy && !has_copied_store {
+            return Err(StartError::Copied { name: self.name.clone(), address: address.clone() });
         }
+        Ok(())
     }
 
     /// An empty disk may replace a node that runs on, but is cut off from the writer.
@@ -83,13 +98,61 @@ impl Whereabouts {
     }
 }
 
-/// Makes this folder the original. A full disk is no reason not to start, and the next start tries again.
-pub async fn note_origin(host: &Host, folder: &dyn Disk) {
-    if let Some(fingerprint) = folder.fingerprint()
-        && read_small::<u64>(folder, ORIGIN).await.ok() != Some(fingerprint)
-        && let Err(error) = replace_small(host, folder, ORIGIN, &fingerprint).await
-    {
-        tracing::warn!("a copy of the data folder may be taken for a move: {error}");
+/// Makes this folder the original. If it is a copy, or has ever been found to be, gives the last boot
+/// before that: it may be an old one until a writer has checked a later boot (R9).
+pub async fn note_folder(
+    host: &Host,
+    folder: &dyn Disk,
+    config: &Config,
+    last_boot: u64,
+) -> Result<Option<u64>, LoadError> {
+    let Some(mut now) = surroundings(folder, config) else { return Ok(None) };
+    let origin = read_small::<u64>(folder, ORIGIN).await.ok();
+    let fingerprint = now.fingerprint.or(origin).unwrap_or(NO_FINGERPRINT);
+    if origin != Some(fingerprint) {
+        replace_small(host, folder, ORIGIN, &fingerprint).await.inspect_err(warn).ok();
+    }
+
+    let before: Surroundings = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
+    now.fingerprint = now.fingerprint.or(before.fingerprint);
+    // Under old metadata the boots' numbers may have gone back.
+    now.copied_after = before.copied_after.map(|boot| boot.min(last_boot));
+    if before.fingerprint.is_some() && before.fingerprint != now.fingerprint {
+        tracing::warn!(
+            "the data folder is a copy; recovery allows for its being old until a writer has checked it"
+        );
+        now.copied_after = Some(last_boot);
+    }
+    if now != before {
+        replace_small(host, folder, SURROUNDINGS, &now).await.inspect_err(warn).ok();
+    }
+    Ok(now.copied_after)
+}
+
+/// A full disk is no reason not to start, and the next start tries again.
+fn warn(error: &io::Error) {
+    tracing::warn!("a copy of the data folder may be taken for the original: {error}");
+}
+
+/// `None` if the file system can tell nothing.
+fn surroundings(folder: &dyn Disk, config: &Config) -> Option<Surroundings> {
+    let (fingerprint, serial) = (folder.fingerprint(), folder.serial(IDENTITY));
+    let own_store = config.own_store.clone();
+    fingerprint.or(serial).map(|_| Surroundings {
+        fingerprint,
+        serial,
+        own_store,
+        copied_after: None,
+    })
+}
+
+async fn read_if_whole<T: DeserializeOwned>(
+    folder: &dyn Disk,
+    name: &str,
+) -> Result<Option<T>, LoadError> {
+    match read_small(folder, name).await {
+        Err(LoadError::Damaged(_)) => Ok(None),
+        read => read.map(Some),
     }
 }
 

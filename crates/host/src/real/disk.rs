@@ -192,6 +192,10 @@ impl Disk for Folder {
         fingerprint(is_nfs, folder.created().ok(), folder.ino())
     }
 
+    fn serial(&self, name: &str) -> Option<u64> {
+        self.open_file(name, OFlags::RDONLY).ok()?.inode()
+    }
+
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         self.for_change()?;
         Ok(Box::new(memo::open(&self.path, name)?))

@@ -194,7 +194,7 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
         listen: node.listen.to_string(),
         advertise: node.advertised().to_string(),
         http_address: Some(url),
-        is_store_copied_along: cluster.with_role(Role::Meta).next().is_some(),
+        own_store: cluster.with_role(Role::Meta).next().map(|it| it.advertised().to_string()),
         limits,
     }
 }

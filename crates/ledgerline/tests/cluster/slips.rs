@@ -187,7 +187,15 @@ async fn up_makes_new_keys_but_no_new_password_for_a_volume_that_exists() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copied_data_folder_starts_at_a_new_address_only_on_an_operators_word() {
-    let cluster = Cluster::up_on(Store::Etcd, SMALL).await;
+    start_a_copy_at_a_new_address(Cluster::up_on(Store::Etcd, SMALL).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copied_data_folder_needs_that_word_with_the_originals_embedded_store_too() {
+    start_a_copy_at_a_new_address(Cluster::up_on(Store::Embedded, SMALL).await).await;
+}
+
+async fn start_a_copy_at_a_new_address(cluster: Cluster) {
     let (status, [copied, moved]) = (cluster.until_healthy().await, ["store-a1", "store-a2"]);
     cluster.kill(&[copied, moved]).await;
     cluster.back_up(copied).await;

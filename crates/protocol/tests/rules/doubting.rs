@@ -26,6 +26,11 @@ enum Fate {
     RebootedAndPutBack,
     /// Its local mark is as old as the copy: the machine was put back too, or the disk ran elsewhere.
     KilledAndPutBackToItsMark,
+    /// The copy is in a new folder.
+    RebootedInAnOldCopy,
+    RebootedInAFreshCopy,
+    /// A writer had checked the copy before the commit.
+    RebootedInACheckedCopy,
 }
 
 use Fate::*;
@@ -44,18 +49,28 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
             Killed | KilledAndPutBackToItsMark => (2, 1, false),
             KilledAndPutBack => (2, 0, true),
             Rebooted | RebootedAndPutBack => (2, 0, false),
+            RebootedInAnOldCopy | RebootedInAFreshCopy | RebootedInACheckedCopy => (2, 0, false),
+        };
+        let copied_after = match fate {
+            RebootedInAnOldCopy | RebootedInAFreshCopy => Some(1),
+            RebootedInACheckedCopy => Some(0),
+            _ => None,
         };
         let boot = Boot { number, ..Boot::default() };
         roster.check(at(0), seat.voter.node, boot, 0);
         let continuity = Continuity { boots, began_old };
-        let has_it = index < 4 && matches!(fate, Running | Killed | Rebooted);
+        let has_it = index < 4
+            && matches!(
+                fate,
+                Running | Killed | Rebooted | RebootedInAFreshCopy | RebootedInACheckedCopy
+            );
         let header = BatchHeader { lsn: commit, previous: Lsn::ZERO, groups: 1 };
         let (above, batches) = (has_it.then_some(commit), Vec::from_iter(has_it.then_some(header)));
         let (segment, above) = (seat.voter.id, Vec::from_iter(above));
         let segments = vec![SegmentReport { segment, settled: Lsn::ZERO, above }];
         recovery.handle_report(
             seat.voter.node,
-            Report { boot, batches, segments, continuity, ..Report::default() },
+            Report { boot, batches, segments, continuity, copied_after, ..Report::default() },
         );
     }
     let quorum = Quorum::default();
@@ -91,6 +106,34 @@ fn two_old_disks_lose_no_commit() {
 #[should_panic(expected = "the commit is lost")]
 fn three_old_disks_lose_no_commit() {
     no_cut_loses_the_commit(3);
+}
+
+#[test]
+fn three_old_disks_lose_no_commit_if_two_are_in_copied_folders() {
+    const FATES: [Fate; 6] =
+        [Silent, Running, Killed, Rebooted, RebootedAndPutBack, RebootedInAnOldCopy];
+    for number in 0..6_usize.pow(6) {
+        let fates = std::array::from_fn(|node| FATES[number / 6_usize.pow(node as u32) % 6]);
+        let count = |fate| fates.iter().filter(|&&it| it == fate).count();
+        let (noticed, unnoticed) = (count(RebootedInAnOldCopy), count(RebootedAndPutBack));
+        if noticed + unnoticed == 3 && noticed >= 2 {
+            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
+        }
+    }
+}
+
+#[test]
+fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
+    let five = |fate| [Silent, fate, fate, fate, fate, fate];
+    assert_eq!(recover([RebootedInAFreshCopy; 6], 0), Ok(true));
+    assert_eq!(recover(five(RebootedInACheckedCopy), 3000), Ok(true));
+    let one = [Silent, RebootedInAFreshCopy, Rebooted, Rebooted, Rebooted, Rebooted];
+    assert_eq!(recover(one, 3000), Ok(true));
+
+    let doubt = recover(five(RebootedInAFreshCopy), 60_000).unwrap_err();
+    let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
+    let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
+    assert!(said.starts_with("recovery waits for all six copies"), "{said}");
 }
 
 #[test]

@@ -116,6 +116,58 @@ fn three_old_disks_lose_no_commit_after_a_power_cut() {
     play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, POWER_CUT).await);
 }
 
+/// Has the nodes' files be in folders with this fingerprint from their next start.
+fn set_folders(nodes: &[Node], fingerprint: u64) {
+    for node in nodes {
+        node.drive().change_conditions(|disk| disk.fingerprint = Some(fingerprint));
+    }
+}
+
+/// Cuts the power of all that run, and starts all but `away` with the storage nodes in these folders.
+async fn start_in_folders(stage: &Stage, fingerprint: u64, away: &str) {
+    stage.power_off(&stage.all());
+    set_folders(&stage.of_kind(Kind::Storage), fingerprint);
+    let away = if away.is_empty() { Vec::new() } else { stage.nodes(away) };
+    stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|node| !away.contains(node))));
+    stage.await_writer().await;
+}
+
+#[test]
+fn three_old_disks_in_copied_folders_lose_no_commit_through_further_restarts() {
+    for (old, copied) in
+        [("a1 a2 b1", "a1 a2 b1"), ("meta a1 a2 b1", "a1 a2 b1"), ("a1 a2 b1", "a1 b1")]
+    {
+        play(six_nodes, async |stage| {
+            start_in_folders(stage, 1, "").await;
+            set_folders(&stage.nodes(copied), 2);
+            let acknowledged = put_back(stage, POWER_CUT, old, "b2").await;
+            for again in [KILL, POWER_CUT, KILL] {
+                stage.always("there is no writer", 15 * SECOND, || stage.writer().is_none()).await;
+                let said = stage.blockage().unwrap().to_string();
+                assert!(said.contains("all six copies") && said.contains("help: b2;"), "{said}");
+                let running = Vec::from_iter(stage.all().into_iter().filter(|it| it.is_running()));
+                running.iter().for_each(again);
+                stage.restart(&running);
+            }
+            stage.heal_and_audit().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead_disk() {
+    play(six_nodes, async |stage| {
+        start_in_folders(stage, 1, "").await;
+        for away in ["", "b1"] {
+            let acknowledged = stage.commit().await;
+            stage.wait(2 * SECOND).await;
+            start_in_folders(stage, 2, away).await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        }
+    });
+}
+
 #[test]
 fn a_sixth_copy_that_is_two_seconds_late_is_heard() {
     play(six_nodes, async |stage| {

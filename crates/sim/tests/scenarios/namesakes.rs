@@ -286,6 +286,32 @@ fn a_new_address_alone_or_a_new_folder_alone_needs_no_operator() {
     });
 }
 
+#[test]
+fn without_a_time_of_birth_a_copy_is_told_by_the_numbers_of_its_files() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let start = async |serial, is_elsewhere| {
+            node.power_off();
+            if is_elsewhere {
+                node.change_address();
+            }
+            node.drive().change_conditions(|disk| disk.serial = Some(serial));
+            stage.boot(&node);
+            stage.longest_commit(5 * SECOND).await;
+            node.is_running() && is_seated(stage, &node)
+        };
+        for (serial, is_elsewhere) in [(1, false), (1, true), (2, false), (2, true)] {
+            assert!(start(serial, is_elsewhere).await);
+        }
+        assert!(!start(3, true).await, "a copy has taken the original's place");
+        assert!(node.halted().unwrap().contains("remove the file `origin`"));
+        let folder = node.start().disk();
+        folder.remove("origin").await.unwrap();
+        folder.sync_names().await.unwrap();
+        assert!(start(3, false).await);
+    });
+}
+
 /// A known limit: a clone of the whole device is just what a device is that has been plugged into
 /// another machine, and after that the cluster must go on.
 #[test]

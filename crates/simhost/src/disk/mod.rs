@@ -30,6 +30,8 @@ pub struct DiskConditions {
     pub failed_sync: Option<FailedSync>,
     /// The folder's. Two drives with the same one are clones of one device.
     pub fingerprint: Option<u64>,
+    /// That of every file.
+    pub serial: Option<u64>,
 }
 
 /// What reads see after a failed sync. Either way only part of the writes reached the disk, and a
@@ -52,6 +54,7 @@ impl Default for DiskConditions {
             copy_on_write: false,
             failed_sync: None,
             fingerprint: None,
+            serial: None,
         }
     }
 }

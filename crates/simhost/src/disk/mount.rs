@@ -131,6 +131,10 @@ impl Disk for Mount {
         self.drive.state.lock().conditions.fingerprint
     }
 
+    fn serial(&self, _name: &str) -> Option<u64> {
+        self.drive.state.lock().conditions.serial
+    }
+
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         Ok(Box::new(NamedMemo { mount: self.clone(), name: name.to_owned() }))
     }

@@ -113,7 +113,7 @@ async fn main() {
         listen: address.clone(),
         advertise: address,
         http_address: None,
-        is_store_copied_along: false,
+        own_store: None,
         limits: options.limits(),
     };
     let (disk, began) = (folder("node"), Instant::now());

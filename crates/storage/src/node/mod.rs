@@ -76,6 +76,8 @@ pub struct Node {
     store: Arc<Store>,
     boot: Boot,
     local_mark: local_mark::Keeper,
+    /// If the folder is a copy, the last boot before that was found (R9).
+    pub copied_after: Option<u64>,
     orders: Orders,
     orders_files: OrdersFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
@@ -130,6 +132,7 @@ impl Node {
         Self {
             boot: Boot { number: boot, position, author: orders.admitted.author_at(position) },
             local_mark,
+            copied_after: None,
             orders,
             orders_files,
             admitted: false,
@@ -271,6 +274,7 @@ impl Node {
                 batches,
                 segments,
                 continuity,
+                copied_after: self.copied_after,
             };
             store.reply(&link, Answer::Report(report));
         }

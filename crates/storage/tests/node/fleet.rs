@@ -40,7 +40,7 @@ pub fn config(name: &str, address: &str) -> Config {
         listen: address.into(),
         advertise: address.into(),
         http_address: None,
-        is_store_copied_along: false,
+        own_store: None,
         limits: usual_limits(),
     }
 }

@@ -82,6 +82,7 @@ fn every_small_file_of_a_storage_node_is_pinned() {
     let mut format = Format::open("disk.txt", "DISK_VERSION", storage::DISK_VERSION);
     pin::<storage::Identity>(&mut format, "Identity");
     pin::<storage::Manifest>(&mut format, "Manifest");
+    pin::<storage::Surroundings>(&mut format, "Surroundings");
     pin::<storage::ScrubPlace>(&mut format, "ScrubPlace");
     pin::<storage::CopyPlan>(&mut format, "CopyPlan");
     pin::<storage::Orders>(&mut format, "Orders");
