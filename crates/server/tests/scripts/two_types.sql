@@ -21,6 +21,15 @@ SELECT s, (SELECT s::text), CASE s WHEN 'x' THEN 1 END FROM t GROUP BY GROUPING 
 SELECT id, (SELECT id), GROUPING(id::bigint) FROM t GROUP BY id, ROLLUP (id::bigint) ORDER BY 1, 3;
 SELECT s, s::varchar FROM t GROUP BY GROUPING SETS (s, s::varchar) ORDER BY 1, 2;
 SELECT upper(s), string_agg(DISTINCT s, ',' ORDER BY s) FROM t GROUP BY ROLLUP (s::text) ORDER BY 1;
+-- A USING column is the cast of one side, and an outer query's column has casts too.
+CREATE TABLE wide (n bigint, s varchar(9));
+INSERT INTO wide VALUES (1, 'ab'), (9, 'y');
+SELECT n, t.n, GROUPING(n) FROM t LEFT JOIN wide USING (n) GROUP BY CUBE (t.n, n) ORDER BY 1, 2, 3;
+SELECT n + 1 FROM t LEFT JOIN wide USING (n) GROUP BY ROLLUP (t.n::bigint + 1) ORDER BY 1;
+SELECT GROUPING(t.n::bigint), n FROM t LEFT JOIN wide USING (n) GROUP BY ROLLUP (n) ORDER BY 2;
+SELECT n, t.n, wide.n FROM t JOIN wide USING (n) GROUP BY CUBE (t.n, wide.n) ORDER BY GROUPING(t.n, wide.n);
+SELECT s, GROUPING(s) FROM t LEFT JOIN wide USING (s) GROUP BY ROLLUP (t.s::varchar) ORDER BY 1;
+SELECT l.* FROM t, LATERAL (SELECT t.n::bigint, t.n FROM wide GROUP BY ROLLUP (t.n::bigint)) l ORDER BY 2, 1;
 -- No condition keeps a row from being cancelled by one that is equal and is written otherwise.
 CREATE TABLE booked (amount numeric, term interval);
 CREATE TABLE settled (amount numeric, term interval);

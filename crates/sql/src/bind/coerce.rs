@@ -119,15 +119,6 @@ impl Binder<'_> {
         Ok(Some(Expr::new(Kind::Cast(cast), vec![expr], ty.clone()).at(location)))
     }
 
-    /// Whether a cast that changes no value still gets a node, by which it differs from its operand.
-    pub(super) fn keeps_cast_of(&self, expr: &Expr) -> bool {
-        let is_of_sets = || {
-            let owner = expr.columns().iter().map(|id| self.level_of(id)).max();
-            owner.is_some_and(|level| self.levels[level].keeps_casts)
-        };
-        self.keeps_casts || self.levels.iter().any(|level| level.keeps_casts) && is_of_sets()
-    }
-
     /// The same for a place with a modifier, which it applies. That also says how a literal is read
     /// as an interval: `'30'` is 30 days in an `interval day`.
     pub fn try_coerce_to_fit(
@@ -243,6 +234,28 @@ impl Binder<'_> {
         let shared = |typmod: &i32| exprs.iter().all(|expr| expr.typmod == *typmod);
         let typmod = exprs.first().map(|first| first.typmod).filter(shared).unwrap_or(NO_TYPMOD);
         Ok((exprs, ty, typmod))
+    }
+
+    /// Whether a cast that changes no value still gets a node, by which it differs from its operand.
+    pub(super) fn keeps_cast_of(&self, expr: &Expr) -> bool {
+        let is_of_sets = || {
+            let owner = expr.columns().iter().map(|id| self.level_of(id)).max();
+            owner.is_some_and(|level| self.levels[level..].iter().any(|it| it.keeps_casts))
+        };
+        self.keeps_casts || self.levels.iter().any(|level| level.keeps_casts) && is_of_sets()
+    }
+
+    /// Losing its modifier makes another grouping key too.
+    pub(super) fn without_modifier(&self, mut expr: Expr) -> Expr {
+        if expr.typmod >= 0
+            && !self.keeps_casts
+            && self.keeps_cast_of(&expr)
+            && let Some(cast) = Cast::find(&expr.ty, &expr.ty, Coercion::Explicit)
+        {
+            let ty = expr.ty.clone();
+            expr = Expr::new(Kind::Cast(cast), vec![expr], ty);
+        }
+        expr.with_typmod(NO_TYPMOD)
     }
 
     /// For what is sorted (`ordering`) or grouped (`equality`) by.

@@ -1,7 +1,7 @@
 //! Binding scalar expressions.
 
 use ledgerline_value::{
-    Cast, Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
+    Category, Coercion, Field, Result, SqlError, Type, Value, bail, error, wire,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -228,15 +228,7 @@ impl Binder<'_> {
             bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
         };
         if typmod < 0 && !matches!(converted.kind, Kind::Fit { .. }) {
-            // Losing its modifier makes another grouping key too.
-            if converted.typmod >= 0
-                && !self.keeps_casts
-                && self.keeps_cast_of(&converted)
-                && let Some(cast) = Cast::find(&ty, &ty, Coercion::Explicit)
-            {
-                converted = Expr::new(Kind::Cast(cast), vec![converted], ty);
-            }
-            converted.typmod = typmod;
+            converted = self.without_modifier(converted);
         }
         Ok(Binder::fit(converted, typmod, true))
     }

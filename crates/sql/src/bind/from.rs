@@ -8,6 +8,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
 
 use super::choices::Meaning;
+use super::coerce::uncast;
 use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, Item, Place, Query, each, inner, malformed, naming, required, strings};
@@ -402,16 +403,29 @@ impl Binder<'_> {
             self.note_joined(&pair);
             on.push(self.operator("=", pair.clone())?);
             let written = [&pair[0], &pair[1]].map(|side| (side.ty.clone(), side.typmod));
+            // Grouping sets take the merged column for the cast of one side, and not for that side.
+            let has_sets = self.level().has_grouping_sets;
+            self.level().keeps_casts = has_sets;
             let (mut pair, ty, typmod) = self.unify("JOIN/USING", pair)?;
+            if has_sets && typmod < 0 {
+                pair = pair.into_iter().map(|side| self.without_modifier(side)).collect();
+            }
+            self.level().keeps_casts = false;
             let is_converted = written.map(|side| side != (ty.clone(), typmod));
             let value = match [left_nullable, right_nullable] {
                 // The sides may be `1` and `1.00`. PostgreSQL shows the one that needs no conversion.
-                [false, false] if is_converted == [true, false] && !key::is_exact(&ty) => {
+                [false, false]
+                    if is_converted == [true, false] && (has_sets || !key::is_exact(&ty)) =>
+                {
                     pair.swap_remove(1)
                 }
                 [true, true] => Expr::new(Kind::Coalesce, pair, ty).with_typmod(typmod),
                 _ => pair.swap_remove(usize::from(left_nullable)),
             };
+            if has_sets && uncast(&value).as_column().is_some() {
+                merged.push((name, value.with_typmod(typmod)));
+                continue;
+            }
             let id = value.as_column().unwrap_or_else(|| self.intern(&mut computed, &value));
             merged.push((name, value.stored_in(id).with_typmod(typmod)));
         }

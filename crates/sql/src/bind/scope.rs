@@ -41,6 +41,7 @@ pub(super) struct Level {
     pub windows: Vec<WindowDef>,
     pub locking: Locking,
     pub place: Place,
+    pub has_grouping_sets: bool,
     /// Set for the clauses that read grouping sets, in which `n` and `n::bigint` are two keys.
     pub keeps_casts: bool,
     /// Columns with lower ids belong to enclosing queries.
@@ -171,6 +172,7 @@ impl Binder<'_> {
             windows: Vec::new(),
             locking: Locking::default(),
             place: Place::OUTPUT,
+            has_grouping_sets: false,
             keeps_casts: false,
             first_id: self.found.names.len(),
         });

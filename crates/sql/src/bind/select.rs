@@ -190,6 +190,8 @@ impl Binder<'_> {
     }
 
     fn filtered_outputs(&mut self, select: &SelectStmt) -> Result<Query> {
+        let has_sets = each!(select.group_clause, GroupingSet).next().is_some();
+        self.level().has_grouping_sets = has_sets;
         let from = self.from(Logical::unit(), &select.from_clause)?;
         for window in each!(select.window_clause, WindowDef) {
             if self.level().windows.iter().any(|other| other.name == window.name) {
@@ -201,7 +203,6 @@ impl Binder<'_> {
         let matched = [&select.sort_clause, &select.group_clause, &select.distinct_clause];
         let place =
             Place { hoists: matched.iter().all(|clause| clause.is_empty()), ..Place::OUTPUT };
-        let has_sets = each!(select.group_clause, GroupingSet).next().is_some();
         self.level().keeps_casts = has_sets;
         let outputs = self.outputs(place, &select.target_list)?;
         self.level().keeps_casts = false;
