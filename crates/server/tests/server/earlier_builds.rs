@@ -11,6 +11,8 @@ use crate::node::Node;
 /// Earlier builds implied this cast in `nullif(d, at)`.
 const CAST: &str = "::timestamp";
 
+const INSERT: &str = "INSERT INTO t VALUES ('2020-01-05', NULL, '2020-01-01')";
+
 /// A server on `schema` as an earlier build would have stored it without its casts.
 async fn upgraded(schema: &str) -> Node {
     let node = Node::writer();
@@ -38,7 +40,8 @@ async fn upgraded(schema: &str) -> Node {
             }
             _ => {}
         }
-        for text in texts.into_iter().filter(|text| text.contains("NULLIF")) {
+        // A call of `age_of` has its cast in the function's body.
+        for text in texts.into_iter().filter(|text| !text.contains("age_of(")) {
             assert!(text.contains(CAST), "{text}");
             *text = text.replace(CAST, "");
         }
@@ -89,17 +92,64 @@ async fn an_index_on_a_function_with_such_a_nullif_admits_no_duplicate() {
         let function = format!(
             "FUNCTION age_of(d date, at timestamp, since date) RETURNS text IMMUTABLE {body}"
         );
-        let insert = "INSERT INTO t VALUES ('2020-01-05', NULL, '2020-01-01')";
         let node = upgraded(&format!(
             "CREATE {function}; CREATE TABLE t (d date, at timestamp, since date);
-             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {insert}"
+             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
         ))
         .await;
         let mut raw = node.raw().await;
-        assert_eq!(raw.query(insert).await, "ERROR 0A000, ready I", "{body}");
+        assert_eq!(raw.query(INSERT).await, "ERROR 0A000, ready I", "{body}");
         let replaced = raw.query(&format!("CREATE OR REPLACE {function}")).await;
         assert_eq!(replaced, "CREATE FUNCTION, ready I");
-        assert_eq!(raw.query(insert).await, "ERROR 23505, ready I", "{body}");
+        assert_eq!(raw.query(INSERT).await, "ERROR 23505, ready I", "{body}");
+    }
+}
+
+/// Servers whose unique index reaches the `NULLIF` by `EXECUTE`, and by a function that is not immutable.
+async fn upgraded_with_hidden_nullifs() -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for body in [
+        "EXECUTE 'SELECT nullif($1::timestamp, $2) - $3' INTO age USING d, at, since",
+        "age := since_then(d, at, since)",
+    ] {
+        let schema = format!(
+            "CREATE FUNCTION since_then(d date, at timestamp, since date) RETURNS text
+                 LANGUAGE plpgsql AS 'BEGIN RETURN nullif(d::timestamp, at) - since; END';
+             CREATE FUNCTION age_of(d date, at timestamp, since date) RETURNS text IMMUTABLE
+                 LANGUAGE plpgsql AS $$ DECLARE age text; BEGIN {body}; RETURN age; END $$;
+             CREATE TABLE t (d date, at timestamp, since date);
+             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
+        );
+        nodes.push(upgraded(&schema).await);
+    }
+    nodes
+}
+
+/// Known bug W462: nothing tells such a `NULLIF` from one that no index has seen.
+#[tokio::test]
+#[should_panic(expected = "2 indexes admitted a duplicate")]
+async fn an_index_that_reaches_such_a_nullif_indirectly_admits_no_duplicate() {
+    let mut admitted = 0;
+    for node in upgraded_with_hidden_nullifs().await {
+        admitted += usize::from(node.raw().await.query(INSERT).await.starts_with("INSERT"));
+    }
+    assert!(admitted == 0, "{admitted} indexes admitted a duplicate");
+}
+
+#[tokio::test]
+async fn verify_finds_such_an_index_and_reindex_mends_it() {
+    for node in upgraded_with_hidden_nullifs().await {
+        let mut raw = node.raw().await;
+        let is_sound = "SELECT count(*) = 0 FROM ledgerline_verify('t')";
+        for (sql, answer) in [
+            (is_sound, "T, (f), SELECT 1"),
+            ("REINDEX TABLE t", "REINDEX"),
+            (is_sound, "T, (t), SELECT 1"),
+            (INSERT, "ERROR 23505"),
+        ] {
+            let replies = raw.query(sql).await;
+            assert!(replies.contains(answer), "{sql}: {replies}");
+        }
     }
 }
 
