@@ -609,6 +609,25 @@ fn old_metadata_is_refused_though_the_store_was_marked_as_new_for_another_value(
     }
 }
 
+/// The writer puts the store back, and dies, in the middle of a restore of old keys (W490).
+#[test]
+fn old_metadata_is_refused_though_the_store_was_marked_as_new_while_it_was_written() {
+    play(six_nodes, async |stage| {
+        stage.wait(2 * SECOND).await;
+        let store = &*stage.bystander;
+        let old = store.get(CONFIRMED_LAYOUT_KEY).await.unwrap().unwrap().value;
+        let restore_begins = async {
+            while store.put_if(CONFIRMED_LAYOUT_KEY, None, old.clone()).await.is_err() {}
+            assert_eq!(store.get(CONFIRMED_LAYOUT_KEY).await.unwrap().unwrap().value, old);
+        };
+        let interrupted = async {
+            futures::join!(put_the_store_back_as_far_as(stage, VOLUME_KEY), restore_begins);
+            stage.referee().forget_metadata();
+        };
+        put_keys_back_after(stage, |key| !key.starts_with(CONFIRMED_KEY), interrupted).await;
+    });
+}
+
 /// No writer has confirmed the store yet, so only its mark speaks for it.
 #[test]
 fn three_copies_suffice_for_a_new_process_if_the_writer_has_just_put_the_store_back() {
