@@ -283,6 +283,10 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             Reason::AppliedCommitsMissing => {
                 "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."
             }
+            Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted => {
+                "It resumes if enough of them return with their disks, not on empty folders. \
+                 Otherwise it needs an operator: see RecoveryWaiting in the runbook."
+            }
             Reason::Torn(tear) => &mend_tear(tear.at, records.and_then(|it| it.volume.as_ref())),
             _ => "It resumes by itself once they have enough copies.",
         };

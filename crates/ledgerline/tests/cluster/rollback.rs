@@ -38,7 +38,8 @@ async fn commits_lost_to_a_restore_are_kept_and_reported_by_the_zone_that_return
         status.complaints().contains("ledgerline vouch")
             && answering.iter().all(|it| status.node(it).up)
     });
-    assert!(!asked.await.writable);
+    let asked = asked.await;
+    assert!(!asked.writable && asked.complaints().contains("Otherwise it needs an operator"));
     cluster.run(&format!("vouch {}", answering.join(" "))).await;
     let rows = async || query(&cluster.writer().await, "SELECT count(*) FROM t").await.unwrap();
     assert_eq!(rows().await, "1");
