@@ -22,5 +22,12 @@ segment that it votes with. The writer already does that safely, by moving the s
 node discard acknowledged commits on its own judgment, in order to end a state in which commits go on. A file kept as ballast was considered and not built:
 whatever filled the disk would take its room as soon as it was released.
 
+The volume can bring this about by itself. The writer keeps room on four copies of each group, so the log goes on to a disk that is smaller or fuller than those until a flush
+no longer fits. That leaves it less than one flush free. If the `DROP` leaves more than that of a segment, no copy fits. If it leaves less, a few copies fit but give nothing back,
+as the layers that they replace share their files with other segments, and moving those out needs room too. In the simulator, a disk of 32 MB among disks of 48 MB stayed full in 12 runs of 12
+when 8 MB were kept. In smaller cases, growing the disk by up to 1 MB ended it. A cure would have such a node stop taking log while it still has room, and so stop commits that need its vote; that was not built.
+Where a merge took the last room, and not the log, the cause was another, and is mended: [W431](W431-a-merge-took-the-last-room.md).
+
 ## Test
-`a_disk_that_has_no_room_to_flush_is_emptied_by_a_drop`, in `crates/sim/tests/scenarios/room.rs`, leaves 16 kB free. The test after it leaves none, and is expected to fail.
+`a_disk_that_has_no_room_to_flush_is_emptied_by_a_drop`, in `crates/sim/tests/scenarios/room.rs`, leaves 16 kB free. `a_disk_that_is_quite_full_is_emptied_by_a_drop` leaves none, and is expected to fail. So is
+`a_disk_that_the_volume_has_outgrown_is_emptied_by_a_drop`, in which only the volume fills the disk.

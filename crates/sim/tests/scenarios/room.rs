@@ -198,6 +198,30 @@ fn a_disk_that_has_no_room_to_flush_is_emptied_by_a_drop() {
     });
 }
 
+/// Fills the volume while one disk is smaller than the others, and drops all but the first `kept_rows`.
+/// Returns whether that disk then gives its room back.
+async fn is_smaller_disk_emptied(stage: &Stage, smaller_by: u64, kept_rows: u32) -> bool {
+    let tree = tree_on_small_disks(stage).await;
+    let drive = stage.of_kind(Kind::Storage)[0].drive().clone();
+    drive.change_conditions(|disk| disk.capacity = Some(DISK_BYTES - smaller_by));
+    insert(stage, new_tree(stage).await, 0..kept_rows, 1000).await.unwrap();
+    fill(stage, tree, 500, 1000).await;
+    stage.wait(10 * SECOND).await;
+    drop_tree(stage, tree).await;
+    stage.restart(&[stage.writer().unwrap()]);
+    let used = || drive.files().iter().map(|(_, size)| size).sum::<u64>();
+    stage.within(120 * SECOND, || used() < DISK_BYTES / 2).await
+}
+
+/// The smaller disk has just room to rewrite one segment, whose layers all share their files.
+#[test]
+fn a_merge_leaves_room_to_give_back_what_it_has_replaced() {
+    play_times(2, small_journals, async |stage| {
+        assert!(is_smaller_disk_emptied(stage, 4 << 20, 4_000).await, "the disk stays full");
+        stage.demand_six_copies().await;
+    });
+}
+
 /// A known limit (W133): a node has to write a little in order to drop anything, and the writer keeps room
 /// for that only on four copies.
 #[test]
@@ -212,6 +236,16 @@ fn a_disk_that_is_quite_full_is_emptied_by_a_drop() {
         drop_tree(stage, tree).await;
         let used = || drive.files().iter().map(|(_, size)| size).sum::<u64>();
         let is_emptied = stage.within(60 * SECOND, || used() < DISK_BYTES / 8).await;
+        assert!(is_emptied, "the full disk keeps what was dropped");
+    });
+}
+
+/// The same limit (W133), where the volume's own log fills a disk that is much smaller than the others.
+#[test]
+#[should_panic(expected = "the full disk keeps what was dropped")]
+fn a_disk_that_the_volume_has_outgrown_is_emptied_by_a_drop() {
+    play_times(4, small_journals, async |stage| {
+        let is_emptied = is_smaller_disk_emptied(stage, 16 << 20, 8_000).await;
         assert!(is_emptied, "the full disk keeps what was dropped");
     });
 }

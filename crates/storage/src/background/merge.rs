@@ -214,10 +214,21 @@ async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Resul
     if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
 }
 
+/// What a merge may take of the free room. Inputs that share their files stay on the disk until the
+/// other layers have been moved out, so it must leave room for that, or nothing would be given back.
+fn left_for(store: &Store, merge: &Merge, free_bytes: u64) -> u64 {
+    let others = merge.inputs().iter().map(|it| it.file.bytes.saturating_sub(it.info.bytes));
+    let to_move = store.identity.stripe.with_parity(others.max().unwrap_or(0));
+    let given_back = merge.input_bytes() - merge.lingering_bytes();
+    // At most half, so that the small merges which follow a drop fit a disk that is fuller than this.
+    let for_repack = to_move.saturating_sub(given_back).min(free_bytes / 2);
+    free_bytes.saturating_sub(store.owed_to_journal() + for_repack)
+}
+
 /// Room for a merge, beside that of other merges, of copies and of the journal.
 async fn claim_room(store: &Store, merge: &Merge) -> io::Result<Option<Claim>> {
     let free_bytes = store.disk.free_bytes().await?;
-    let left = free_bytes.saturating_sub(store.claims.bytes() + store.owed_to_journal());
+    let left = left_for(store, merge, free_bytes).saturating_sub(store.claims.bytes());
     Ok(store.merge_claims.claim(store.identity.stripe.with_parity(merge.input_bytes()), left))
 }
 
@@ -233,7 +244,7 @@ async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<(Claim, u64)>
         if store.claims.leave_room_for(merge.input_bytes(), free_bytes)
             && let Some(claim) = store.merge_claims.claim(u64::MAX, u64::MAX)
         {
-            let left = free_bytes.saturating_sub(store.owed_to_journal());
+            let left = left_for(store, merge, free_bytes);
             let share = free_bytes / USABLE_SHARE_FOR_MERGES;
             // Its parity is on top of the bound.
             let parity = store.identity.stripe.with_parity(left) - left;
