@@ -13,6 +13,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::{Seat, Segment};
 use crate::message::Report;
 use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
@@ -38,6 +39,13 @@ pub enum Sources {
     Voters,
     /// The layout may be an old copy, whose newcomers have since been seated and counted on (R13).
     VotersAndNewcomers,
+}
+
+impl Sources {
+    pub fn of(self, seat: &Seat) -> impl Iterator<Item = Segment> + use<> {
+        let newcomer = seat.newcomer.filter(|_| self == Self::VotersAndNewcomers);
+        std::iter::once(seat.voter).chain(newcomer)
+    }
 }
 
 /// Starts from the highest durable point, which is `recorded` at least.
@@ -77,9 +85,7 @@ impl Found {
         let mut counted: BTreeMap<(NodeId, SegmentId), GroupId> = BTreeMap::new();
         for (group, seats) in layout.iter() {
             for seat in seats {
-                let newcomer = seat.newcomer.filter(|_| sources == Sources::VotersAndNewcomers);
-                let segments = std::iter::once(seat.voter).chain(newcomer);
-                counted.extend(segments.map(|it| ((it.node, it.id), group)));
+                counted.extend(sources.of(seat).map(|it| ((it.node, it.id), group)));
             }
         }
 

@@ -208,6 +208,8 @@ impl Recovery {
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
+        let sources =
+            if self.is_layout_in_doubt { Sources::VotersAndNewcomers } else { Sources::Voters };
         match &mut self.step {
             Step::Fencing { reports, enough_since, lacking, tear } => {
                 *tear = None;
@@ -228,11 +230,6 @@ impl Recovery {
                 if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
-                let sources = if self.is_layout_in_doubt {
-                    Sources::VotersAndNewcomers
-                } else {
-                    Sources::Voters
-                };
                 let Finding { cut, torn_at } =
                     find_cut(facts.layout, facts.history, self.recorded, reports, sources);
                 // A disk that came back with the missing slices would disagree with its group for good.
@@ -271,7 +268,7 @@ impl Recovery {
                     tracing::info!(cut = %cut.lsn, "the last copy of a kept batch is gone; fencing afresh");
                     self.attempt += 1;
                     self.step = Step::fencing();
-                } else if self.stall.gives_up(now, cut, self.told_durable, facts) {
+                } else if self.stall.gives_up(now, cut, sources, self.told_durable, facts) {
                     tracing::warn!(cut = %cut.lsn, "a kept batch does not get copied; fencing afresh");
                     self.attempt += 1;
                     self.step = Step::fencing();
