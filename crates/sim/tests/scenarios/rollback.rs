@@ -1118,6 +1118,7 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
             stage.lose(move |sent| inside.contains(&sent.to));
             stage.restart(&[stage.nodes(STAYED), databases.clone()].concat());
             stage.vouch(&stage.nodes(STAYED)).await;
+            replaced.iter().for_each(|node| node.pause());
             let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
             let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
             stage.until("they are replaced", is_repaired).await;
@@ -1130,6 +1131,7 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
             stage.set_partition(&replaced, false);
             stage.referee().lose_commits_after(kept);
             stage.referee().log.forget_cuts_after(&old_history);
+            replaced.iter().for_each(|node| node.resume());
             if is_written_back {
                 for (key, old) in old_keys.into_iter().filter(|(key, _)| key != CLUSTER_KEY) {
                     let current = store.get(&key).await.unwrap().map(|it| it.version);
