@@ -218,7 +218,7 @@ impl Transaction {
     }
 
     #[cold]
-    fn lose_row(&mut self, row: RowKey<'_>, mode: RowLock) -> Error {
+    pub(super) fn lose_row(&mut self, row: RowKey<'_>, mode: RowLock) -> Error {
         self.earn_seniority(vec![Claim::row(row.hash, mode)], self.row_locks.len());
         Error::ConcurrentUpdate
     }

@@ -5,10 +5,11 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use crate::commit::{Fate, KeyUpdated, RowKey};
-use crate::{Result, RowLock, Snapshot, TreeId, Wait};
+use crate::{Error, Followed, Result, RowLock, Snapshot, TreeId, Wait};
 
 impl Transaction {
-    /// For a row of `snapshot` that is locked, and at the same key. `None` if that has been forgotten.
+    /// For the row that `snapshot` has at `key`. `None` if that has been forgotten. Until the row is
+    /// locked, one that is committing may be missed.
     pub fn has_key_update_since(
         &self,
         snapshot: &Snapshot,
@@ -24,6 +25,54 @@ impl Transaction {
         } else {
             writer.key_updates.has_any_after(since, row)
         })
+    }
+
+    /// Locks a row for `FOR KEY SHARE` at READ COMMITTED. After a key update the newest version counts,
+    /// so this first waits for whoever may be writing a newer one. It holds no lock on the row
+    /// meanwhile, since that writer may go on to delete it.
+    pub async fn follow_and_share_key(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &mut Vec<u8>,
+        wait: Wait,
+    ) -> Result<Followed> {
+        let mut may_be_written = false;
+        if self.has_key_update_since(snapshot, tree, key)? == Some(true) {
+            let (held, mut key) = (self.row_locks.len(), key.clone());
+            match self.follow_and_lock(snapshot, tree, &mut key, RowLock::Share, wait).await {
+                Err(Error::LockNotAvailable) if wait == Wait::No => may_be_written = true,
+                waited => _ = waited?,
+            }
+            self.unlock_rows(held);
+        }
+        match self.follow_and_lock(snapshot, tree, key, RowLock::KeyShare, wait).await? {
+            // The row is busy if that lock's holder has written it, and free if not. Nothing here tells which.
+            Followed::Locked(_) if may_be_written => Err(Error::ConcurrentUpdate),
+            found => Ok(found),
+        }
+    }
+
+    /// For a parent that a foreign key has locked above READ COMMITTED. Fails if it has had a key update
+    /// since `snapshot` or, once that has been forgotten, if it has changed at all.
+    pub async fn confirm_parent(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<()> {
+        let (row, updated) =
+            (RowKey::new(tree, key), self.has_key_update_since(snapshot, tree, key)?);
+        if updated == Some(false) || self.owns(tree) || self.writes.find(row, u32::MAX).is_some() {
+            return Ok(());
+        }
+        if updated.is_none() {
+            let newest = self.newest_of_locked(tree, key).await?;
+            if self.read_committed(snapshot, row).await?.as_deref() == newest.as_deref() {
+                return Ok(());
+            }
+        }
+        Err(self.lose_row(row, RowLock::KeyShare))
     }
 
     /// Takes `Update` on a row that has just been written, and makes a key update of that write.

@@ -48,19 +48,25 @@ impl Locker<'_> {
             let tree = target.layout.tree;
             seen[..].clone_into(key);
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
-            let snapshot = run.state.snapshot();
-            let found =
-                match run.cx.txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await {
-                    Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
-                        return Ok(false);
-                    }
-                    Err(Error::LockNotAvailable) => bail!(
-                        LOCK_NOT_AVAILABLE,
-                        "could not obtain lock on row in relation \"{}\"",
-                        target.table
-                    ),
-                    other => other.sql()?,
-                };
+            let (snapshot, txn) = (run.state.snapshot(), &mut run.cx.txn);
+            let found = if target.mode == RowLock::KeyShare
+                && txn.isolation() == Isolation::ReadCommitted
+            {
+                Box::pin(txn.follow_and_share_key(snapshot, tree, key, wait)).await
+            } else {
+                txn.follow_and_lock(snapshot, tree, key, target.mode, wait).await
+            };
+            let found = match found {
+                Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
+                    return Ok(false);
+                }
+                Err(Error::LockNotAvailable) => bail!(
+                    LOCK_NOT_AVAILABLE,
+                    "could not obtain lock on row in relation \"{}\"",
+                    target.table
+                ),
+                other => other.sql()?,
+            };
             let has_moved = seen[..] != key[..];
             let Followed::Locked(value) = found else { return Ok(false) };
             newest.resize(target.layout.width, Value::Null);

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{
-    Error, Followed, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId, Wait,
+    Error, Followed, Isolation, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId, Wait,
 };
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
@@ -168,6 +168,10 @@ async fn lock_parent(
     {
         Ok(None) if txn.may_have_moved_rows(&snapshot, tree) => {
             Box::pin(lock_returned_parent(txn, &snapshot, [rows, tree], &bytes, wait)).await
+        }
+        Ok(Some(entry)) if txn.isolation() != Isolation::ReadCommitted => {
+            let row_key = if tree == rows { &bytes[..] } else { &entry[..] };
+            Box::pin(txn.confirm_parent(&snapshot, rows, row_key)).await.map(|()| true)
         }
         locked => locked.map(|value| value.is_some()),
     };
