@@ -3,7 +3,8 @@
 ## How it showed
 Without `BEGIN`, a client bound a query, did not execute it, and sent another statement before the Sync. `VACUUM` and `CREATE INDEX CONCURRENTLY` failed with `25001`,
 and a routine's `COMMIT` with `2D000`, where PostgreSQL runs them. `LOCK` was accepted, where PostgreSQL fails with `25P01`. A write that was bound
-before a `VACUUM` could still be executed, where PostgreSQL fails with `34000`.
+before a `VACUUM` could still be executed, where PostgreSQL fails with `34000`. The same holds for `DROP INDEX CONCURRENTLY`, which is one transaction here.
+A `WITH HOLD` cursor that the pipeline has declared causes the `2D000` too.
 
 ## Cause
 A bound query takes its snapshot and its locks at once, and so counts as a statement of the transaction. One flag, that the statement is alone in its
