@@ -142,22 +142,6 @@ fn allowance(
     let rebuilds_failed_index = retypes(&["k", "u", "id", "ref"])
         && build_unfinished
         && they_complain_of("could not create unique index");
-    // PostgreSQL refuses to lock a parent whose other unique key has changed since the snapshot, or
-    // whose key an upsert has assigned.
-    let has_other_key =
-        has_run(|it| it.sql.ends_with(" p_u on p (u)") || it.sql.contains("p_unique unique"));
-    let writes_child = |it: &Action| matches!(it.effect, Effect::Writes(Table::Child, _));
-    let checks_reference = actions.iter().copied().any(writes_child)
-        || (sql == "commit" || sql.contains("set constraints "))
-            && history.operations.iter().any(|it| it.transaction == own && writes_child(it.action));
-    let parent_changed = they_say("40001")
-        && level != Level::ReadCommitted
-        && checks_reference
-        && has_run(|it| it.sql.contains("references p"))
-        && (has_other_key && meanwhile(|it| it.sql.contains("update p set u ="))
-            || meanwhile(|it| {
-                it.sql.starts_with("insert into p") && it.sql.contains("do update set id =")
-            }));
 
     // Having waited for one row, PostgreSQL tests the next one's check on the version in its snapshot.
     let checked_old_balance = they_say("23514")
@@ -181,7 +165,6 @@ fn allowance(
         ("our serialization failure", we_say("40001") && may_not_serialize(requests, history, at)),
         ("PostgreSQL's serialization failure", they_say("40001") && level == Level::Serializable),
         ("increments that commute", they_say("40001") && increments),
-        ("a parent that is still in place", parent_changed),
         ("a deferred key that is retyped", retypes_deferred_key),
         ("PostgreSQL's check of an old balance", checked_old_balance),
         ("PostgreSQL's snapshot before a wait", snapshot_before_wait),
