@@ -84,11 +84,14 @@ async fn a_rebuild_waits_for_a_metadata_store_that_is_slow_to_answer() {
 async fn the_load_generator_leaves_a_replica_that_falls_silent() {
     let cluster = Cluster::up("--storage-nodes 6 --replicas 2 --groups 8").await;
     let silent = cluster.until_healthy().await.with_role("replica")[0].name.clone();
-    let load = cluster.pay("--riders 1000 --rate 50 --lookup-rate 100 --lookup-clients 2").await;
+    // Pipelined, or look-ups that a slow machine had no time to send would count as unanswered.
+    let lookups = "--lookup-rate 100 --lookup-clients 2 --lookup-pipeline 1024";
+    let load = cluster.pay(&format!("--riders 1000 --rate 50 {lookups}")).await;
     cluster.signal(&silent, Signal::STOP);
     load.until_more(100).await;
     let lookups = load.finish().await.overall.lookups.unwrap();
     assert_eq!(lookups.unanswered, 0);
+    assert_ne!(lookups.reconnects, 0);
 }
 
 /// A command that is killed between starting a node and recording it leaves the same state.
