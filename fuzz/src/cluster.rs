@@ -80,7 +80,7 @@ impl Cluster {
                 listen,
                 advertise,
                 http_address: None,
-                is_store_copied_along: false,
+                own_store: None,
                 limits,
             };
             return host.clone().spawn(async move {

@@ -75,6 +75,7 @@ impl Writer {
             condemned: Vec::new(),
             draining: false,
             vouched_boot: None,
+            vouched_store: None,
             lost_commits: Default::default(),
             old_metadata: Default::default(),
             accepted_tear: None,
