@@ -8,7 +8,7 @@ use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::cut::Tear;
-use crate::layout::Segment;
+use crate::layout::{COPIES, Segment};
 use crate::message::Health;
 use crate::rollback::OldMetadata;
 use crate::{Layout, NodeId};
@@ -270,13 +270,17 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if let Some(Doubt { doubtful, old, store_restarted, .. }) = &self.doubt {
+        if let Some(Doubt { doubtful, old, store_restarted, needed, .. }) = &self.doubt {
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
+                // These are known to be copies, so what matters is their age.
+                let age =
+                    if *needed == COPIES { " from before the cluster last stopped" } else { "" };
                 write!(
                     f,
-                    "; if too few can return, and none of the following disks was put back to a copy, "
+                    "; if too few can return, and none of the following disks was put back to a \
+                     copy{age}, "
                 )?;
                 if *store_restarted {
                     write!(f, "nor the metadata store to one from before they were replaced, ")?;

@@ -134,6 +134,7 @@ fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
     let (reason, nodes) = (Reason::DoubtfulDisks, Vec::new());
     let said = Blockage { reason, groups: Vec::new(), nodes, doubt }.to_string();
     assert!(said.starts_with("recovery waits for all six copies"), "{said}");
+    assert!(said.contains("to a copy from before the cluster last stopped, `ledgerline"), "{said}");
 }
 
 #[test]
