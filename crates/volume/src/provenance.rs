@@ -209,12 +209,13 @@ pub async fn mark_as_new(store: &dyn Store, state: &VolumeState) -> Result<(), U
         return Ok(());
     }
     let _: Put = meta::write_if(store, CONFIRMED_LAYOUT_KEY, None, &state.settled_layout()).await?;
-    // An earlier attempt or a rival may have written it, but so may a restore of old keys.
+    // An earlier attempt or a rival may have written it, but so may a restore of old keys. Their
+    // layout is a later one if we have taken the half-filled store for that of a new cluster.
     let stored = match meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await {
         Err(meta::Error::Unavailable(cause)) => return Err(cause),
         stored => stored.ok().flatten(),
     };
-    if let Some(layout) = stored.filter(|it| it.value >= state.settled_layout()) {
+    if let Some(layout) = stored.filter(|it| it.value == state.settled_layout()) {
         let mark = tie(NEWLY_WRITTEN, layout.version);
         let _: Put = meta::write_if(store, CONFIRMED_KEY, None, &mark).await?;
     }

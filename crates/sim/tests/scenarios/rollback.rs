@@ -628,6 +628,48 @@ fn old_metadata_is_refused_though_the_store_was_marked_as_new_while_it_was_writt
     });
 }
 
+/// A database node starts when a restore has written the `chosen` keys but not yet the volume. It takes
+/// the cluster for a new one, marks the store so, and dies.
+async fn begin_a_volume_during_a_restore(stage: &Stage, chosen: fn(&str) -> bool) {
+    stage.wait(2 * SECOND).await;
+    let (store, databases) = (&*stage.bystander, stage.of_kind(Kind::Database));
+    let old_keys = store.list("").await.unwrap();
+    let restore_begins = async {
+        for (key, old) in old_keys.iter().filter(|(key, _)| chosen(key) && *key != VOLUME_KEY) {
+            while store.put_if(key, None, old.value.clone()).await.is_err() {}
+        }
+        stage.boot(&databases[0]);
+    };
+    let interrupted = async {
+        stage.power_off(&databases);
+        join(put_the_store_back_as_far_as(stage, VOLUME_KEY), restore_begins).await;
+        stage.referee().forget_metadata();
+    };
+    put_keys_back_after(stage, |key| key == VOLUME_KEY, interrupted).await;
+}
+
+#[test]
+fn old_metadata_of_a_later_layout_is_refused_though_a_new_volume_was_begun_meanwhile() {
+    play(six_nodes, async |stage| {
+        let moved = stage.named("a1");
+        stage.commit().await;
+        moved.power_off();
+        moved.change_address();
+        stage.boot(&moved);
+        stage.wait(5 * SECOND).await;
+        begin_a_volume_during_a_restore(stage, |key| key != CONFIRMED_KEY).await;
+    });
+}
+
+/// A known limit: the store then holds just what it does when a new cluster's first node has died (W473).
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_without_its_layout_is_refused_though_a_new_volume_was_begun_meanwhile() {
+    play(six_nodes, async |stage| {
+        begin_a_volume_during_a_restore(stage, |key| !key.starts_with(CONFIRMED_KEY)).await;
+    });
+}
+
 /// No writer has confirmed the store yet, so only its mark speaks for it.
 #[test]
 fn three_copies_suffice_for_a_new_process_if_the_writer_has_just_put_the_store_back() {
