@@ -249,3 +249,31 @@ fn a_disk_that_the_volume_has_outgrown_is_emptied_by_a_drop() {
         assert!(is_emptied, "the full disk keeps what was dropped");
     });
 }
+
+/// The same limit (W133) on equal disks: every segment keeps some rows, and all of them share their files.
+#[test]
+#[should_panic(expected = "inserts stay refused after the drop")]
+fn equal_disks_with_many_segments_take_inserts_again_after_a_drop() {
+    let many_groups = |plan: &mut Plan| {
+        small_journals(plan);
+        plan.groups = 32;
+    };
+    play_times(4, many_groups, async |stage| {
+        let (dropped, kept) = (tree_on_small_disks(stage).await, new_tree(stage).await);
+        let (mut batches, mut refusals) = (0, 0);
+        while refusals < 4 {
+            let tree = [dropped, kept, dropped, kept, dropped][batches as usize % 5];
+            if insert(stage, tree, batches * 250..(batches + 1) * 250, 1000).await.is_ok() {
+                (batches, refusals) = (batches + 1, 0);
+            } else {
+                refusals += 1;
+                stage.wait(SECOND).await;
+            }
+        }
+        stage.wait(10 * SECOND).await;
+        drop_tree(stage, dropped).await;
+        stage.wait(300 * SECOND).await;
+        let outcome = insert(stage, kept, 1_000_000..1_000_500, 1000).await;
+        assert!(outcome != Err(Error::DiskFull), "inserts stay refused after the drop");
+    });
+}
