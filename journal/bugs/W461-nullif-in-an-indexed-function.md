@@ -13,7 +13,7 @@ The old meaning could not simply be kept, since it would be a wrong answer for a
 
 ## Cost
 An earlier build's immutable function of that form fails, and so do writes to a table with an index on it, until `CREATE OR REPLACE FUNCTION` adds the cast.
-A function that is falsely called immutable, because it leaves the `NULLIF` to `EXECUTE` or to one that is not, needs `REINDEX` (W462).
+A function that is falsely called immutable, because it leaves the `NULLIF` to `EXECUTE` or to one that is not, was left to W462.
 
 ## Test
 `an_index_on_a_function_with_such_a_nullif_admits_no_duplicate` in `crates/server/tests/server/earlier_builds.rs`.

@@ -31,6 +31,8 @@ pub struct ExecState {
     /// Set by the executor while it calls a stable or immutable function, whose statements read
     /// with their caller's snapshot and may not write.
     pub pinned: Option<Snapshot>,
+    /// Set while an immutable function runs, and all that it calls, since an index may hold the result.
+    pub(crate) in_immutable: bool,
     /// The table of the last `COPY`, until a stable function reads it.
     pub(crate) unread_load: Option<Oid>,
     pub(crate) deferred: Deferred,
@@ -53,7 +55,7 @@ pub struct ExecState {
 impl ExecState {
     /// Forgets the transaction that has ended.
     pub fn reset(&mut self) {
-        self.pinned = None;
+        (self.pinned, self.in_immutable) = (None, false);
         self.work = 0;
         (self.trigger_depth, self.transaction_id) = (0, None);
         self.new_labels.clear();

@@ -105,50 +105,39 @@ async fn an_index_on_a_function_with_such_a_nullif_admits_no_duplicate() {
     }
 }
 
-/// Servers whose unique index reaches the `NULLIF` by `EXECUTE`, and by a function that is not immutable.
-async fn upgraded_with_hidden_nullifs() -> Vec<Node> {
-    let mut nodes = Vec::new();
+#[tokio::test]
+async fn an_index_that_reaches_such_a_nullif_indirectly_admits_no_duplicate() {
     for body in [
         "EXECUTE 'SELECT nullif($1::timestamp, $2) - $3' INTO age USING d, at, since",
         "age := since_then(d, at, since)",
+        "BEGIN age := nullif(d::timestamp, at) - since; EXCEPTION WHEN OTHERS THEN END",
+        "BEGIN age := since_then(d, at, since); EXCEPTION WHEN feature_not_supported THEN END",
     ] {
-        let schema = format!(
-            "CREATE FUNCTION since_then(d date, at timestamp, since date) RETURNS text
+        let functions = format!(
+            "CREATE OR REPLACE FUNCTION since_then(d date, at timestamp, since date) RETURNS text
                  LANGUAGE plpgsql AS 'BEGIN RETURN nullif(d::timestamp, at) - since; END';
-             CREATE FUNCTION age_of(d date, at timestamp, since date) RETURNS text IMMUTABLE
-                 LANGUAGE plpgsql AS $$ DECLARE age text; BEGIN {body}; RETURN age; END $$;
-             CREATE TABLE t (d date, at timestamp, since date);
-             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
+             CREATE OR REPLACE FUNCTION age_of(d date, at timestamp, since date) RETURNS text
+                 IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE age text; BEGIN {body}; RETURN age; END $$"
         );
-        nodes.push(upgraded(&schema).await);
-    }
-    nodes
-}
-
-/// Known bug W462: nothing tells such a `NULLIF` from one that no index has seen.
-#[tokio::test]
-#[should_panic(expected = "2 indexes admitted a duplicate")]
-async fn an_index_that_reaches_such_a_nullif_indirectly_admits_no_duplicate() {
-    let mut admitted = 0;
-    for node in upgraded_with_hidden_nullifs().await {
-        admitted += usize::from(node.raw().await.query(INSERT).await.starts_with("INSERT"));
-    }
-    assert!(admitted == 0, "{admitted} indexes admitted a duplicate");
-}
-
-#[tokio::test]
-async fn verify_finds_such_an_index_and_reindex_mends_it() {
-    for node in upgraded_with_hidden_nullifs().await {
+        let node = upgraded(&format!(
+            "{functions}; CREATE TABLE t (d date, at timestamp, since date);
+             CREATE UNIQUE INDEX ON t (age_of(d, at, since)); {INSERT}"
+        ))
+        .await;
         let mut raw = node.raw().await;
-        let is_sound = "SELECT count(*) = 0 FROM ledgerline_verify('t')";
+        // By itself it has PostgreSQL's answer, and what is compiled for that does not serve the index.
+        let alone = "SELECT since_then(d, at, since) FROM t";
+        let caught = format!("DO $$ BEGIN {INSERT}; EXCEPTION WHEN OTHERS THEN END $$");
         for (sql, answer) in [
-            (is_sound, "T, (f), SELECT 1"),
-            ("REINDEX TABLE t", "REINDEX"),
-            (is_sound, "T, (t), SELECT 1"),
+            (alone, "T, (4), SELECT 1"),
+            (INSERT, "ERROR 0A000"),
+            (&caught, "DO"),
+            (alone, "T, (4), SELECT 1"),
+            (&functions, "CREATE FUNCTION, CREATE FUNCTION"),
             (INSERT, "ERROR 23505"),
+            ("SELECT count(*) FROM ledgerline_verify('t')", "T, (0), SELECT 1"),
         ] {
-            let replies = raw.query(sql).await;
-            assert!(replies.contains(answer), "{sql}: {replies}");
+            assert_eq!(raw.query(sql).await, format!("{answer}, ready I"), "{body}: {sql}");
         }
     }
 }

@@ -32,6 +32,7 @@ pub use hoist::{Candidate, Hoisting};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, Type, error};
 pub use naming::output_name;
+pub use operator::MIXED_NULL_IF;
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
 pub use scope::Place;

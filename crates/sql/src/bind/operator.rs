@@ -12,6 +12,10 @@ use super::expr::sharing;
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 
+/// How the refusal of a `NULLIF` whose meaning has changed begins.
+pub const MIXED_NULL_IF: &str =
+    "a NULLIF of two kinds of date or timestamp in an immutable function";
+
 fn items(node: &Option<Box<Node>>) -> Result<&[Node]> {
     match inner(required(node)?)? {
         NodeEnum::List(list) => Ok(&list.items),
@@ -114,7 +118,8 @@ impl Binder<'_> {
     ///
     /// Earlier builds converted the value too, and built indexes from that. So stored SQL is still read
     /// their way, and new SQL that would mean something else by it is not stored. An immutable
-    /// function's quoted body may be of either age, and an index may hold its results, so that is refused.
+    /// function's quoted body may be of either age, and an index may hold its results, so that is refused,
+    /// and so is whatever such a function calls or executes.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let unless = |test, left: Expr| {
             left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
@@ -122,7 +127,9 @@ impl Binder<'_> {
         let (written, is_moment) =
             (left.ty.clone(), matches!(left.ty, Type::Date | Type::Timestamp));
         let is_stored = self.stored_uses.is_some();
-        if is_moment && !is_stored && !self.variables.is_some_and(|it| it.is_immutable()) {
+        let may_be_indexed =
+            self.cx.exec.in_immutable || self.variables.is_some_and(|it| it.is_immutable());
+        if is_moment && !is_stored && !may_be_indexed {
             return sharing(left, |left| {
                 Ok(unless(self.operator("=", vec![left.clone(), right])?, left))
             });
@@ -131,9 +138,8 @@ impl Binder<'_> {
         let (right, left) = (args.remove(1), args.remove(0));
         let is_widened = is_moment && left.ty != written;
         if is_widened && !is_stored {
-            let what = "a NULLIF of two kinds of date or timestamp in an immutable function";
             let hint = "Cast the first operand to the second's type, as earlier versions did.";
-            return Err(SqlError::unsupported(what).with_hint(hint));
+            return Err(SqlError::unsupported(MIXED_NULL_IF).with_hint(hint));
         }
         if let Some(choices) = self.choices().filter(|_| is_widened) {
             choices.meanings.push(Meaning::WidenedNullIf);

@@ -14,6 +14,7 @@ use super::program::{Handler, Iteration, Op, Source, StepIndex, Target};
 use super::row_types::conform;
 use super::sets::ReturnedSet;
 use crate::Context;
+use crate::bind::MIXED_NULL_IF;
 use crate::catalog::{Catalog, Language, altered_concurrently};
 use crate::session::{Savepoint, Stream};
 
@@ -545,6 +546,10 @@ impl<'a> Frame<'a> {
     /// Finds the handler for an error, and undoes the work of its block.
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
+        // The handler's result would be another key than an earlier build put in an index.
+        if cx.exec.in_immutable && error.message.starts_with(MIXED_NULL_IF) {
+            self.protected.clear();
+        }
         let by_others =
             error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
         let matches = |handler: &&Handler| {

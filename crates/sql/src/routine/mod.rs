@@ -21,7 +21,7 @@ use std::pin::pin;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ledgerline_engine::Snapshot;
-use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, bail, error};
+use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
 
@@ -183,6 +183,8 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
         let plain = !function.security_definer && function.settings.is_empty();
         let settings = (!plain).then(|| cx.session.settings.mark());
         let outer = function.security_definer.then(|| cx.set_definer(Some(function.owner)));
+        let was_in_immutable = cx.exec.in_immutable;
+        cx.exec.in_immutable |= function.volatility == Volatility::Immutable;
         let result = async {
             for (name, value) in &function.settings {
                 Box::pin(cx.set_setting(name, Some(value), true)).await?;
@@ -198,6 +200,7 @@ fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, 
             result
         };
         let result = result.await;
+        cx.exec.in_immutable = was_in_immutable;
         // The role goes back first, so that no failure below can leave the caller with the owner's.
         if let Some(outer) = outer {
             cx.set_definer(outer);

@@ -81,6 +81,7 @@ pub struct State {
 pub struct Scope {
     catalog: u64,
     naming: u64,
+    in_immutable: bool,
 }
 
 impl Scope {
@@ -93,7 +94,8 @@ impl Scope {
 impl Context {
     #[inline]
     pub(crate) fn scope(&self) -> Scope {
-        Scope { catalog: self.catalog.plan_generation(&self.path), naming: self.session.naming }
+        let catalog = self.catalog.plan_generation(&self.path);
+        Scope { catalog, naming: self.session.naming, in_immutable: self.exec.in_immutable }
     }
 
     /// Call before doing what may store a value in the session, or use one that a write left outside
