@@ -12,7 +12,7 @@ W460 kept a cast as a node only in the clauses that read the sets, and only of t
 In a query with grouping sets, the merged column is the cast of the side that PostgreSQL takes, and casts of outer columns are kept too.
 Queries without grouping sets are bound as before.
 
-Some 30,000 generated queries were compared with PostgreSQL 15. The answers that still differ are of the three kinds that `docs/sql.md` lists under grouping sets.
+Some 30,000 generated queries were compared with PostgreSQL 15. The answers that still differ were of three kinds (W464, W465).
 In two of them PostgreSQL contradicts itself. It gives a value from the last row in a grand total, as for `s::text::varchar` with `ROLLUP (s::text)`. And it ranks
 two nulls apart with `ROLLUP (s::text, s)`, but gives Ledgerline's ranks once the groups are in a materialized `WITH` query.
 

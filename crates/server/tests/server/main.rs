@@ -6,6 +6,7 @@ mod commutative;
 mod concurrent_ddl;
 mod earlier_builds;
 mod extended;
+mod grouping_keys;
 mod handshakes;
 mod held_replies;
 mod interrupts;

@@ -406,6 +406,8 @@ impl Binder<'_> {
             // Grouping sets take the merged column for the cast of one side, and not for that side.
             let has_sets = self.level().has_grouping_sets;
             self.level().keeps_casts = has_sets;
+            // By this `reads_merged_cast` tells that cast from one that is spelled out.
+            let pair = pair.into_iter().map(|it| if has_sets { it.at(-1) } else { it }).collect();
             let (mut pair, ty, typmod) = self.unify("JOIN/USING", pair)?;
             if has_sets && typmod < 0 {
                 pair = pair.into_iter().map(|side| self.without_modifier(side)).collect();

@@ -3,7 +3,7 @@
 //! Grouping sets need no operator of their own. Each input row is paired with the number of each
 //! set, the keys that are not in that set are made null, and the number is one more key.
 
-use ledgerline_value::{Result, Type, Value, bail, error};
+use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
@@ -38,6 +38,12 @@ struct Key {
 /// The position of the key that an expression stands for, where it does not name an output.
 fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
     (0..keys.len()).filter(|&at| keys[at].value == *expr).min_by_key(|&at| keys[at].output)
+}
+
+/// Whether it reads a `USING` column that is the cast of a side, which the statement does not name there.
+fn reads_merged_cast(expr: &Expr) -> bool {
+    let is_unnamed = |arg: &Expr| arg.as_column().is_some() && arg.location < 0;
+    expr.find(&|it| matches!(it.kind, Kind::Cast(_)) && is_unnamed(&it.args[0])).is_some()
 }
 
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
@@ -142,6 +148,15 @@ impl Binder<'_> {
                     None => {}
                 }
                 let value = self.comparable(key, "equality")?;
+                // PostgreSQL has two keys there, and nothing here could tell them apart.
+                let is_twin = |key: &Key| {
+                    key.value == value && reads_merged_cast(&key.value) != reads_merged_cast(&value)
+                };
+                if self.level().has_grouping_sets && keys.iter().any(is_twin) {
+                    let what =
+                        "a USING column and the cast that it stands for as two grouping keys";
+                    return Err(SqlError::unsupported(what));
+                }
                 let output = named.or_else(|| targets.exprs.iter().position(|it| *it == value));
                 let key = Key { value, output };
                 let known = keys.iter().position(|other| *other == key);
