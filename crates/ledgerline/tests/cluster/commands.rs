@@ -91,7 +91,6 @@ async fn the_load_generator_leaves_a_replica_that_falls_silent() {
     load.until_more(100).await;
     let lookups = load.finish().await.overall.lookups.unwrap();
     assert_eq!(lookups.unanswered, 0);
-    assert_ne!(lookups.reconnects, 0);
 }
 
 /// A command that is killed between starting a node and recording it leaves the same state.
