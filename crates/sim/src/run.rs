@@ -105,6 +105,7 @@ async fn phases(chaos: &Chaos) {
     world.excuse(&[]);
     world.demand_progress().await;
     world.workloads.stop();
+    end_restored_drains(world).await;
     world.demand_six_copies().await;
 
     if rng.chance(0.2) {
@@ -152,6 +153,17 @@ async fn demand_commits_despite_cuts(chaos: &Chaos, absent: &[Node], rng: &mut R
     world.sim.sleep(Duration::from_secs(1)).await;
     world.demand_commits().await;
     cuts.iter().for_each(|(from, to)| world.sim.net().mend(from.id(), to.id()));
+}
+
+/// Each drain has been called off, but a copy of the metadata that was put back may predate that.
+async fn end_restored_drains(world: &World) {
+    if !world.referee().metadata_is_old {
+        return;
+    }
+    let fleet = world.writer().and_then(|writer| writer.status()?.fleet);
+    for node in fleet.into_iter().flat_map(|it| it.storage).filter(|it| it.draining) {
+        admin::undrain(&*world.bystander, &node.name).await.expect("all is healed");
+    }
 }
 
 /// How the nodes that are not healed at first stay away.
