@@ -12,7 +12,7 @@ The check asked only whether the parent still had the key. PostgreSQL's check is
 ## Fix
 Above `READ COMMITTED` the check consults the notes of [W335](W335-key-share-missed-a-writer-for-update.md) (`confirm_parent` in the engine's
 `transaction/key_updates.rs`). If those are forgotten, it fails only if the parent has changed. A failure earns seniority, like other lost rows.
-If the child refers to another key than the primary one, a writer that is still open is missed: see [W417](W417-child-of-a-unique-key-passes-for-update.md).
+If the child refers to another key than the primary one, a writer that was still open was missed: see [W417](W417-child-of-a-unique-key-passes-for-update.md).
 
 ## Cost
 Such inserts now need PostgreSQL's retries. In a short trial four clients updated ten parents, two of them under `FOR UPDATE`, and four inserted children at

@@ -10,7 +10,8 @@
 use std::sync::Arc;
 
 use ledgerline_engine::{
-    Error, Followed, Isolation, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId, Wait,
+    Blob, Error, Followed, Isolation, LockMode, LockName, RowLock, Snapshot, Transaction, TreeId,
+    Wait,
 };
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::key::{self, Order};
@@ -164,8 +165,11 @@ async fn lock_parent(
     let (tree, bytes) = locate_parent(parent, key, values)?;
     let rows = parent.table().map_or(tree, |table| table.tree);
     let (snapshot, txn) = (cx.txn.statement().sql()?, &mut cx.txn);
-    let locked = match txn.lock_row_of(Some(&snapshot), tree, &bytes, RowLock::KeyShare, wait).await
-    {
+    let found = match tree == rows {
+        true => txn.lock_row_of(Some(&snapshot), tree, &bytes, RowLock::KeyShare, wait).await,
+        false => Box::pin(lock_row_and_entry(txn, &snapshot, [rows, tree], &bytes, wait)).await,
+    };
+    let locked = match found {
         Ok(None) if txn.may_have_moved_rows(&snapshot, tree) => {
             Box::pin(lock_returned_parent(txn, &snapshot, [rows, tree], &bytes, wait)).await
         }
@@ -179,6 +183,27 @@ async fn lock_parent(
         Err(Error::LockNotAvailable) => Ok(false),
         locked => locked.sql(),
     }
+}
+
+/// Gives the entry at `key` of a unique index. Its row is locked too, since `FOR UPDATE` locks only
+/// that, and is locked first, since writers take the two in that order.
+async fn lock_row_and_entry(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    [rows, index]: [TreeId; 2],
+    key: &[u8],
+    wait: Wait,
+) -> Result<Option<Blob>, Error> {
+    let mut row_key = txn.get(snapshot, index, key).await?.map(|entry| entry.to_vec());
+    if let Some(row_key) = &mut row_key {
+        txn.follow_and_lock(snapshot, rows, row_key, RowLock::KeyShare, wait).await?;
+    }
+    let entry = txn.lock_row_of(Some(snapshot), index, key, RowLock::KeyShare, wait).await?;
+    // At READ COMMITTED this may be a parent that has been committed since the snapshot.
+    if let Some(holder) = entry.as_deref().filter(|&holder| Some(holder) != row_key.as_deref()) {
+        txn.lock_row(rows, holder, RowLock::KeyShare, wait).await?;
+    }
+    Ok(entry)
 }
 
 /// The parent that `snapshot` has at `key` of `index` has lost that key since. It still counts if it
