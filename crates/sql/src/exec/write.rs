@@ -236,7 +236,14 @@ impl<'a> Writer<'a> {
         let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key);
         if !own && txn.isolation() != Isolation::ReadCommitted {
             let seen = txn.get(snapshot, conflict.tree, &conflict.key).await.sql()?;
-            if seen.as_ref() != Some(&conflict.value) {
+            let mut has_changed = seen.as_ref() != Some(&conflict.value);
+            // An index's entry outlasts a change of the row's other columns. `DO UPDATE` locks the row.
+            if conflict.tree != layout.tree && update.is_none() {
+                let latest = txn.latest().sql()?;
+                has_changed |= txn.get(snapshot, layout.tree, &conflict.row_key).await.sql()?
+                    != txn.get(&latest, layout.tree, &conflict.row_key).await.sql()?;
+            }
+            if has_changed {
                 return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
             }
         }

@@ -1,0 +1,17 @@
+# W418: `ON CONFLICT DO NOTHING` overlooked a row that had changed since the snapshot
+
+## How it showed
+In generated schedules whose tables had a unique key in place of a primary one, `INSERT … ON CONFLICT (id) DO NOTHING` succeeded at `REPEATABLE READ`,
+though the row in its way had been updated since the snapshot. PostgreSQL fails with `40001`. Nothing was written.
+
+## Cause
+The check compared only what the arbiter held under that key. For a primary key that is the row, but an index's entry is the same after a change of other columns.
+
+## Fix
+Above `READ COMMITTED`, the row itself is compared too. As with a primary key, an update that left every value as it was is not noticed.
+
+## Cost
+Two more reads for each such conflict.
+
+## Test
+The last schedule of `crates/server/tests/schedules/old_snapshots.txt`.
