@@ -684,6 +684,32 @@ fn three_copies_suffice_for_a_new_process_if_the_writer_has_just_put_the_store_b
     });
 }
 
+/// The store never restarts. The last write of one confirmation lands after the layout has changed again (W502).
+#[test]
+fn three_copies_suffice_for_a_new_process_though_a_confirmation_landed_late() {
+    play(six_nodes, async |stage| {
+        stage.wait(2 * SECOND).await;
+        let mut writes = 0;
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            if key != CONFIRMED_KEY {
+                return None;
+            }
+            writes += 1;
+            (writes > 1).then(|| Unsure::ArrivesAfter(if writes == 2 { 8 } else { 3600 } * SECOND))
+        }));
+        stage.add(Kind::Storage, 0);
+        stage.wait(3 * SECOND).await;
+        stage.add(Kind::Storage, 1);
+        stage.wait(10 * SECOND).await;
+
+        stage.power_off(&[stage.nodes("c1 c2"), vec![stage.voters(0)[0].clone()]].concat());
+        stage.restart(&stage.of_kind(Kind::Database));
+        *stage.write_fault.lock() = None;
+        let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+        assert!(opens, "recovery waits for an operator: {}", stage.describe());
+    });
+}
+
 /// It was paused at one of the three writes that confirm a layout (W248).
 #[test]
 fn a_deposed_writer_leaves_its_successors_confirmation_alone() {
