@@ -11,7 +11,8 @@ The check compared only what the arbiter held under that key. For a primary key 
 Above `READ COMMITTED`, the row itself is compared too. As with a primary key, an update that left every value as it was is not noticed.
 
 ## Cost
-Two more reads for each such conflict.
+Two more reads for each such conflict. At `SERIALIZABLE` the row now counts as read, as it does with a primary key, so a transaction that writes
+fails with `40001` if another updates that row before it commits. PostgreSQL need not fail there, and a retry succeeds. W419 has what is left.
 
 ## Test
-The last schedule of `crates/server/tests/schedules/old_snapshots.txt`.
+The schedule "a conflict on a unique key sees that its row has changed since the snapshot" in `crates/server/tests/schedules/old_snapshots.txt`.
