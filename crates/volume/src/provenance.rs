@@ -231,22 +231,14 @@ pub async fn confirm(
     incarnation: u64,
     layout: u64,
 ) -> Result<bool, meta::Error> {
-    let set = |key, value| set_as_holder(store, ours, key, value, IfEqual::Keep);
-    // A tie whose write timed out may still land, unless the key has been written since.
-    let untie = || set_as_holder(store, ours, CONFIRMED_KEY, incarnation, IfEqual::Rewrite);
+    let set = |key, value| set_as_holder(store, ours, key, value);
     let stored = meta::read::<u64>(store, CONFIRMED_LAYOUT_KEY).await?;
     let mut written = stored.filter(|it| it.value == layout).map(|it| it.version);
-    if written.is_none() && untie().await?.is_some() {
+    if written.is_none() && set(CONFIRMED_KEY, incarnation).await?.is_some() {
         written = set(CONFIRMED_LAYOUT_KEY, layout).await?;
     }
     let Some(written) = written else { return Ok(false) };
     Ok(set(CONFIRMED_KEY, tie(incarnation, written)).await?.is_some())
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum IfEqual {
-    Keep,
-    Rewrite,
 }
 
 /// Gives the version that has `value`, or `None` if a successor has claimed. A successor confirms only once,
@@ -256,13 +248,10 @@ async fn set_as_holder(
     ours: ClaimId,
     key: &str,
     value: u64,
-    if_equal: IfEqual,
 ) -> Result<Option<Version>, meta::Error> {
     loop {
         let expected = match meta::read::<u64>(store, key).await? {
-            Some(stored) if stored.value == value && if_equal == IfEqual::Keep => {
-                return Ok(Some(stored.version));
-            }
+            Some(stored) if stored.value == value => return Ok(Some(stored.version)),
             stored => stored.map(|it| it.version),
         };
         let volume = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
