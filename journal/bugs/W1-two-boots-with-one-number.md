@@ -12,7 +12,7 @@ A machine whose local mark remembers the last boot counts on from that. Any othe
 
 ## Cost
 Boots' numbers are large, and rise in leaps. In the case above they still meet once in a million times. If the new number is the lower, the writer takes the node's replies for late
-ones, until the node starts once more.
+ones, until the node starts once more, which it [does by itself](W505-a-lower-boot-was-ignored-for-good.md).
 
 ## Test
 `a_disk_that_is_taken_for_whole_is_so_under_old_metadata` in `protocol/tests/model/restarts.rs`, which now puts the metadata back at any step.

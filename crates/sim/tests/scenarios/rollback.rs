@@ -1008,6 +1008,29 @@ fn a_replica_that_takes_over_records_no_cut_below_what_it_has_shown() {
     );
 }
 
+/// Only the writer remembers the boot before, whose number is the higher in about half of the timings (W505).
+#[test]
+fn a_node_that_draws_a_lower_number_than_a_forgotten_boot_is_not_ignored_for_good() {
+    play_times(10, six_nodes, async |stage| {
+        let (old, databases) = (stage.nodes("meta a1"), stage.of_kind(Kind::Database));
+        let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
+        let silence = stage.sim.net().tamper(old[0].id(), move |it| {
+            let is_theirs = databases.iter().any(|node| node.id() == it.from);
+            (!is_theirs).then(|| it.message.clone())
+        });
+        for _ in 0..2 {
+            stage.power_off(&old);
+            old.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+            stage.referee().forget_metadata();
+            stage.restart(&old);
+            stage.wait(2 * SECOND).await;
+        }
+        drop(silence);
+        stage.commit().await;
+        stage.heal_and_audit().await;
+    });
+}
+
 #[test]
 fn a_node_whose_start_the_store_has_forgotten_registers_again() {
     for (is_wiped, has_moved) in [(true, false), (false, true), (false, false)] {

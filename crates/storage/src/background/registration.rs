@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ledgerline_host::jitter;
 use ledgerline_meta as meta;
-use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 
 use crate::node::Event;
 use crate::store::Store;
@@ -39,10 +39,16 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
             _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;
         } else if is_spurned
             && entry.address == own.address
-            && (entry.id, entry.boot) != (own.id, own.boot)
+            && ((entry.id, entry.boot) != (own.id, own.boot) || is_outnumbered(&*meta, &own).await)
         {
             tracing::warn!("this node drew its boot's number from old metadata; starting again");
             return store.events.push(Event::Unregistered);
         }
     }
+}
+
+/// Whether a writer has recorded a boot of this disk with a higher number. It takes our replies for late ones.
+async fn is_outnumbered(meta: &dyn meta::Store, own: &Registration) -> bool {
+    let Ok(Some(volume)) = meta::read::<VolumeState>(meta, VOLUME_KEY).await else { return false };
+    volume.value.marks.get(&own.id).is_some_and(|mark| mark.boot > own.boot)
 }
