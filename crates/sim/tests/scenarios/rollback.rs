@@ -818,6 +818,55 @@ fn three_copies_suffice_for_a_new_process_if_a_claimant_has_watched_the_store_re
     });
 }
 
+/// The writer is cut off while the store and a replica restart. The replica hears it again, before it
+/// claims or while its claim is under way. Then the writer is lost with a zone and a node, and the
+/// claimant restarts once it has had time to confirm the store.
+async fn restart_a_claimant_that_heard_the_writer(stage: &Stage, while_claiming: bool) {
+    stage.commit().await;
+    let (writer, meta, epoch) = (stage.writer().unwrap(), stage.named("meta"), stage.epoch());
+    let claimant = stage.replicas()[0].clone();
+    let (writer_id, meta_id, claimant_id) = (writer.id(), meta.id(), claimant.id());
+    stage.lose(move |sent| sent.from == writer_id);
+    stage.power_off(&stage.replicas());
+    stage.restart(&[meta, claimant.clone()]);
+    if while_claiming {
+        let (propose, mut proposed) = tokio::sync::mpsc::channel(1);
+        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
+            if machine == claimant_id && key == VOLUME_KEY {
+                _ = propose.try_send(());
+            }
+            None
+        }));
+        proposed.recv().await;
+    }
+    stage.lose(move |sent| sent.from == meta_id && (sent.to == writer_id || while_claiming));
+    stage.until("the replica hears the writer", || stage.serves(&claimant)).await;
+    assert_eq!(stage.epoch(), epoch);
+
+    stage.power_off(&[stage.nodes(STAYED), vec![writer]].concat());
+    stage.stop_steering();
+    stage.until("the replica claims", || stage.epoch() > epoch).await;
+    stage.wait(3 * SECOND).await;
+    stage.restart(&[claimant]);
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+    let is_in_doubt = stage.blockage().is_some_and(|it| it.reason == Reason::StoreRestarted);
+    assert!(!is_in_doubt, "the store is still in doubt: {}", stage.describe());
+    assert!(opens);
+}
+
+#[test]
+fn three_copies_suffice_for_a_new_process_if_a_claimant_heard_the_writer_before_claiming() {
+    play(six_nodes, async |stage| restart_a_claimant_that_heard_the_writer(stage, false).await);
+}
+
+/// A known limit: a claim that began in doubt discards the watch that has begun since (W506).
+#[test]
+#[should_panic(expected = "the store is still in doubt")]
+fn three_copies_suffice_for_a_new_process_if_a_claimant_heard_the_writer_while_claiming() {
+    play(six_nodes, async |stage| restart_a_claimant_that_heard_the_writer(stage, true).await);
+}
+
 /// A known limit: the zone has etcd's leader and the only replica, and an election looks like a restore.
 #[test]
 #[should_panic(expected = "it waits for an operator")]
