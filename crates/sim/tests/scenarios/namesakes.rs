@@ -326,3 +326,33 @@ fn a_copy_does_not_take_the_place_of_an_original_that_is_switched_off() {
         assert!(!is_seated(stage, &copy), "a copy has taken the original's place");
     });
 }
+
+/// A known limit: the clone finds that the mark outnumbers its boot, and starts afresh (W507).
+#[test]
+#[should_panic(expected = "the clone has taken the original's seats")]
+fn a_running_original_keeps_its_seats_when_its_registration_is_put_back_to_a_clones() {
+    play_times(12, six_nodes, async |stage| {
+        let (original, databases) = (stage.named("a1"), stage.of_kind(Kind::Database));
+        let (store, key) = (&*stage.bystander, format!("{STORAGE_PREFIX}a1"));
+        let clone = copy_of(stage, &original);
+        set_cut(stage, &clone, &original);
+        databases.iter().for_each(|node| set_cut(stage, &clone, node));
+        stage.boot(&clone);
+        stage.wait(6 * SECOND).await;
+        let clones_entry = store.get(&key).await.unwrap().unwrap().value;
+        stage.boot(&original);
+        stage.wait(8 * SECOND).await;
+        stage.longest_commit(3 * SECOND).await;
+        assert!(is_seated(stage, &original));
+
+        for node in &databases {
+            stage.sim.net().mend(node.id(), clone.id());
+            stage.sim.net().mend(clone.id(), node.id());
+        }
+        let version = store.get(&key).await.unwrap().map(|it| it.version);
+        _ = store.put_if(&key, version, clones_entry).await.unwrap();
+        stage.longest_commit(25 * SECOND).await;
+        stage.wait(15 * SECOND).await;
+        assert!(is_seated(stage, &original), "the clone has taken the original's seats");
+    });
+}
