@@ -130,6 +130,9 @@ pub async fn put_back_metadata(mut strike: Strike<'_>) {
     let current = Revision::of(&world.recorded().expect("it was copied"));
     let is_refused =
         old.revision.cuts < current.cuts && old.revision.layout_version == current.layout_version;
+    if is_refused {
+        world.referee().expect_old_copy(old.revision);
+    }
     let kept_away = (!is_refused).then(|| {
         let databases = Vec::from_iter(world.of_kind(Kind::Database).iter().map(|it| it.id()));
         world.sim.net().tamper(meta.id(), move |it| {

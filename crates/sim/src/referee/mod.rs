@@ -40,6 +40,8 @@ pub struct Referee {
     recorded: Option<(Version, Arc<VolumeState>)>,
     /// The store has gone back to an old copy, and counts its versions again.
     versions_repeat: bool,
+    /// Where each old copy stood that database nodes were left to refuse.
+    old_copies: Vec<Revision>,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
@@ -84,6 +86,20 @@ impl Referee {
         if let Some((version, _)) = &mut self.recorded {
             *version = Version(0);
         }
+    }
+
+    /// For a copy from before the last cut that stands in for the store for a while. Its holder may not
+    /// yet know that it is deposed, and write its marks there.
+    pub fn expect_old_copy(&mut self, revision: Revision) {
+        self.old_copies.push(revision);
+    }
+
+    /// Versions rise by random steps, so a write to an old copy can look like the latest.
+    fn is_of_old_copy(&self, state: &VolumeState) -> bool {
+        self.old_copies.contains(&Revision::of(state))
+            && self.recorded().is_some_and(|known| {
+                known.epoch > state.epoch && known.history.cuts().starts_with(state.history.cuts())
+            })
     }
 
     /// For old copies of the metadata and of enough disks that the next cut will be `kept`.
@@ -163,6 +179,9 @@ impl Referee {
             if known.join(found) == known && (found != known || version <= *known_version) {
                 return;
             }
+        }
+        if self.is_of_old_copy(&state) {
+            return;
         }
         self.log.handle_history(&state.history);
         self.recorded = Some((version, Arc::new(state)));
