@@ -171,6 +171,51 @@ fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
     });
 }
 
+/// A known limit: a deposed claimant's cut lands on a copy of the store that still names it (W504).
+#[test]
+#[should_panic(expected = "NoFalseAlarm: a1 says that the log was durable")]
+fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
+    play(six_nodes, async |stage| {
+        let (meta, writer) = (stage.named("meta"), stage.writer().unwrap());
+        let deposed = stage.replicas().remove(0);
+        stage.commit().await;
+        stage.power_off(&stage.replicas()[1..]);
+        let (victim, mut writes) = (deposed.clone(), 0);
+        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
+            if machine != victim.id() || key != VOLUME_KEY {
+                return None;
+            }
+            // The first is its claim, and the second its cut.
+            writes += 1;
+            (writes == 2).then(|| {
+                victim.pause();
+                Unsure::ArrivesAfter(15 * SECOND)
+            })
+        }));
+        writer.power_off();
+        stage.until("it is paused", || deposed.is_paused()).await;
+        let old_image = meta.drive().image();
+        *stage.write_fault.lock() = None;
+        stage.restart(&stage.of_kind(Kind::Database));
+        stage.heal_and_audit().await;
+
+        meta.power_off();
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.referee().forget_versions();
+        stage.boot(&meta);
+        stage.longest_commit(20 * SECOND).await;
+        assert_eq!(stored_volume(stage).await.history.cuts().len(), 2, "the cut has landed");
+        stage.restart(&stage.nodes("a1"));
+        stage.wait(5 * SECOND).await;
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.heal_and_audit().await;
+    });
+}
+
 #[test]
 fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_point() {
     for restarts in [true, false] {

@@ -1,0 +1,29 @@
+# W504: a deposed claimant writes to an old copy of the metadata (the referee mended; a false alarm open)
+
+## How it showed
+Seed 15006355 failed `OneHistory: a cut was taken back`. A node claimed epoch 2 and was paused. Another claimed epoch 3 and recorded its cut. A fault then swapped the
+store for a copy from between the two claims. The first node woke, sent a write to the store, and left its epoch 0.3 ms later, when a storage node told it of epoch 3.
+
+## Cause
+In that seed the referee was wrong. The write had the epoch, cuts and layout that the copy already had, and the node had seen nothing later, so R13 did not forbid it.
+The referee tells the store's latest value by its version. Versions rise by random steps, and this write's came out above that of the real store, which had lost nothing.
+
+A neighbouring case, found by script, is the system's fault. If the claimant is paused just before it records its *cut*, the cut lands on the copy, whose list of cuts then forks from the
+volume's. Nodes take any fork for lost commits. So database nodes that have taken up the copy's list and then meet the true one stop with `ACKNOWLEDGED COMMITS WERE LOST`, and storage nodes report a loss: those with the later commits
+if they start on the copy, and those that heard only the claimant once the current store is back.
+
+The claimant calls itself the writer, but commits nothing, since four copies have its successor's epoch. This was tried with two nodes that heard only the claimant, with spare nodes, and with restarts of the
+database nodes, of storage and of everything. The volume never opened for commits on the copy. With the current store back, a restart, and `acknowledge-loss` for the nodes that still reported, it had every commit and six copies.
+But `acknowledge-loss` on the copy would erase disks that hold the commits.
+
+## Fix
+The fault tells the referee where the copy stands. The referee passes over a value only if it has just that epoch, number of cuts and layout version, and the store has gone on from its cuts to a later epoch.
+A claim, a cut or a layout on the copy is judged as before, so a seed may yet meet the neighbouring case. Nothing is drawn and nobody waits, so no seed's timing changes.
+
+The false alarm is open, and no fix was tried. The claimant cannot know that the copy is old. Nodes would have to tell a fork on which nothing was committed from one on which something was.
+
+## Cost
+None.
+
+## Test
+That seed, in `crates/sim/seeds-that-failed.txt`. `a_deposed_claimants_cut_on_old_metadata_raises_no_alarm`, in `crates/sim/tests/scenarios/rollback.rs`, shows the false alarm and is expected to fail.
