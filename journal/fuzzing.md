@@ -24,6 +24,8 @@ reported as slow took under 0.2 s when run again. CPU time is the kernel's count
 [bugs-found.md](bugs-found.md) has each bug and its test. Coverage was still rising, slowly, so these runs are
 a floor.
 
+All nine targets were run again at 1ac11e9d, which found W360, and for ten minutes each at 72e8d532, on a busy machine, which found nothing.
+
 Mutated SQL of 3 KB found nothing. Some ninety statements written by hand to be large, deep or
 self-referring found five bugs, and suggested a sixth.
 

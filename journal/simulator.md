@@ -92,3 +92,17 @@ Bug 28 is [W141](bugs/W140-a-deposed-writer-went-on-with-old-metadata.md), which
 
 Each failure is in `bugs-found.md`. A small seed took about 0.16 s of CPU in a release build at
 180cf0e (the mean of 80), and one with 1,000 nodes takes from five seconds up.
+
+## The runs before release 0.1.0
+These used fresh seeds on a busy machine, with old disks, old metadata and rebuilds among the faults. None lost a commit.
+
+| Code | Seeds that passed | Failed |
+|---|---|---|
+| 72e8d532 | 6,000 | None |
+| 579273af | 6,000 | W501, the simulator's own fault |
+| 1a0b020e | 26,000 | W501 and W502 |
+| bb77c5e0 | 22,000 | W504 and W505 |
+| 6315e07f | 12,000 | W506 |
+
+W501 and W505 are mended. W502, W504 and W506 are in the README's known issues.
+At 1a0b020e all 27 planted bugs were caught, each within 1,201 seeds, and the audit caught bugs 14 and 17 to 21, each in its first run.
