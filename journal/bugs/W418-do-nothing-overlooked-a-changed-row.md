@@ -8,7 +8,7 @@ though the row in its way had been updated since the snapshot. PostgreSQL fails 
 The check compared only what the arbiter held under that key. For a primary key that is the row, but an index's entry is the same after a change of other columns.
 
 ## Fix
-Above `READ COMMITTED`, the row itself is compared too. As with a primary key, an update that left every value as it was is not noticed.
+Above `READ COMMITTED`, the row itself is compared too. An update that left every value as it was is the second part of W419.
 
 ## Cost
 Two more reads for each such conflict. At `SERIALIZABLE` the row now counts as read, as it does with a primary key, so a transaction that writes

@@ -1,4 +1,4 @@
-# W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails (not mended)
+# W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails (partly mended)
 
 ## How it showed
 A comparison with PostgreSQL of the fixes for W417 and W418 found three differences, all older than those fixes.
@@ -13,10 +13,15 @@ The insert waits only for writers of the index's entry, which such an update lea
 In the third case PostgreSQL seems to check a row of its own transaction again though its reference is unchanged, before the cascade has reached it.
 
 ## Fix
-None has been tried. The first needs a new wait for the row, whose order against writers' locks would have to be tested for deadlocks.
+### The update that changed no value: mended
+Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`is_known_to_be_rewritten` in the engine's
+`transaction/conflicts.rs`). That takes no lock. It is left out if another row has the new one's primary key and that is an arbiter, as PostgreSQL stops there.
+Once the snapshot is older than the last 128 MB of commits, the values still decide. A stored row has no version, so an exact answer would need
+another format, and going by the page would fail inserts that PostgreSQL accepts.
 
 ## Cost
-None.
+Above `READ COMMITTED` each skipped row costs a search of the commits since the snapshot. The time was not measured. `READ COMMITTED` is as it was.
 
 ## Test
-The schedules marked W419 in `crates/server/tests/schedules/old_snapshots.txt` have both answers.
+In `crates/server/tests/schedules/old_snapshots.txt`, "a conflict sees an update that changed no value" and the two schedules after it fail without the fix.
+The next two show what must not fail. Those marked W419 are still open, and have both answers.

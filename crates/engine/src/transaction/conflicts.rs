@@ -104,11 +104,16 @@ impl Fixed {
     fn was_written(&self, row: RowKey<'_>, source: Source) -> Option<bool> {
         let last_commit = self.snapshot.overlay().last_commit();
         match source {
-            Source::Own => return Some(false),
-            Source::Commit(commit) => return Some(commit > last_commit),
-            Source::Pages(lsn) if lsn <= self.snapshot.view.base.lsn() => return Some(false),
-            Source::Pages(_) => {}
+            Source::Own => Some(false),
+            Source::Commit(commit) => Some(commit > last_commit),
+            Source::Pages(lsn) if lsn <= self.snapshot.view.base.lsn() => Some(false),
+            Source::Pages(_) => self.is_in_later_commit(row),
         }
+    }
+
+    /// Searches the commits since the snapshot for a write of the key. `None` if some are forgotten.
+    fn is_in_later_commit(&self, row: RowKey<'_>) -> Option<bool> {
+        let last_commit = self.snapshot.overlay().last_commit();
         let mut chunk = self.snapshot.view.chunks.last()?.clone();
         loop {
             if chunk.find(row, chunk.len()).is_some_and(|written| written.commit > last_commit) {
@@ -191,6 +196,19 @@ impl Transaction {
         whole_tree.trees.insert(tree);
         whole_tree.visited.insert(tree);
         whole_tree.validate().is_err()
+    }
+
+    /// Whether another transaction is known to have written the row since the snapshot, even with the
+    /// value that it had. It needs no lock. False if this one has written it, or if that is forgotten.
+    pub fn is_known_to_be_rewritten(&self, tree: TreeId, key: &[u8]) -> bool {
+        let row = RowKey::new(tree, key);
+        let Some(fixed) = self.fixed.as_ref().filter(|_| !self.owns(tree)) else { return false };
+        if self.writes.find(row, u32::MAX).is_some() {
+            return false;
+        }
+        let last_commit = fixed.snapshot.overlay().last_commit();
+        self.view.newest_write(row).is_some_and(|newest| newest.commit > last_commit)
+            || fixed.is_in_later_commit(row) == Some(true)
     }
 
     /// Keeps a SERIALIZABLE transaction from committing writes, because it has relied on something

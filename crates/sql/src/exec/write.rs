@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Wait};
+use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Transaction, TreeId, Wait};
 use ledgerline_value::{Result, Value, error};
 
 use super::{BATCH_ROWS, Reader, Run, Spool};
@@ -218,7 +218,7 @@ impl<'a> Writer<'a> {
             let Some(conflict) = target.insert(run, writing, new, &insert.arbiters).await? else {
                 return self.wrote(run, true).await;
             };
-            if Box::pin(self.resolve(run, &conflict, insert.update.as_ref())).await? {
+            if Box::pin(self.resolve(run, &conflict, insert)).await? {
                 return Ok(());
             }
         }
@@ -229,8 +229,9 @@ impl<'a> Writer<'a> {
         &mut self,
         run: &mut Run<'_>,
         conflict: &Conflict,
-        update: Option<&ConflictUpdate>,
+        insert: &Insert,
     ) -> Result<bool> {
+        let (update, arbiters) = (insert.update.as_ref(), &insert.arbiters);
         let (txn, snapshot) = (&mut run.cx.txn, run.state.snapshot());
         let layout = &self.plan.target.layout;
         let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key);
@@ -242,6 +243,11 @@ impl<'a> Writer<'a> {
                 let latest = txn.latest().sql()?;
                 has_changed |= txn.get(snapshot, layout.tree, &conflict.row_key).await.sql()?
                     != txn.get(&latest, layout.tree, &conflict.row_key).await.sql()?;
+            }
+            // An update counts even if it left every value as it was.
+            if !has_changed && update.is_none() {
+                has_changed = txn.is_known_to_be_rewritten(layout.tree, &conflict.row_key)
+                    && !self.meets_primary_key_first(txn, conflict, arbiters).await?;
             }
             if has_changed {
                 return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
@@ -281,6 +287,22 @@ impl<'a> Writer<'a> {
             self.update(run, target, assignments).await?;
         }
         Ok(true)
+    }
+
+    /// Whether the new row's primary key is an arbiter, and is taken by another row than `conflict`'s.
+    /// PostgreSQL looks no further than the first conflict, and as a rule tries that key first.
+    async fn meets_primary_key_first(
+        &self,
+        txn: &mut Transaction,
+        conflict: &Conflict,
+        arbiters: &[TreeId],
+    ) -> Result<bool> {
+        let (tree, key) = (self.plan.target.layout.tree, &self.scratch.writing.key);
+        if !arbiters.contains(&tree) || *key == conflict.row_key {
+            return Ok(false);
+        }
+        let latest = txn.latest().sql()?;
+        Ok(txn.get(&latest, tree, key).await.sql()?.is_some())
     }
 
     /// By its primary key. With no other condition, the lock itself is the only read.
