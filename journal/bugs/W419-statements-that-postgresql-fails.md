@@ -19,6 +19,22 @@ Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the sna
 Once the snapshot is older than the last 128 MB of commits, the values still decide. A stored row has no version, so an exact answer would need
 another format, and going by the page would fail inserts that PostgreSQL accepts.
 
+### The open update: two attempts, both undone
+Both waited only above `READ COMMITTED`, and both gave the schedule PostgreSQL's answer.
+1. The insert took the row's `Share` lock for an instant. That also waits for a mere `FOR UPDATE`, which PostgreSQL passes.
+   When that holder went on to update a row of the inserter's, one of the two got `40P01`, where PostgreSQL commits both.
+2. Each update of a table with a secondary unique key took a second lock, which said that the row was written, and the insert waited for that one.
+   This passed a `FOR UPDATE`. But if the writer deleted the row during the wait and committed, the insert failed with `40001`, where PostgreSQL inserts its row.
+   The snapshot still has the old row under that key, and an index here cannot show both. Every such update would also pay for the lock, at any level.
+
+Both also deadlocked when the new row met one row by its primary key and another, with an open update, by a secondary key. That showed a further difference,
+which is older and still open: secondary arbiters are tried first, where PostgreSQL begins with the oldest index, as a rule the primary key. So the wrong one
+of the two rows is checked for changes, which can omit a `40001` or add one. A third attempt, on top of the second, checked the primary key's row in that case.
+It ended that deadlock and gave PostgreSQL's answers for committed updates. It was undone as it failed with `40001` if that row had changed and was
+being deleted, where PostgreSQL waits and succeeds. It cannot wait there by the row's lock without the first attempt's deadlock.
+
+A conflict on the primary key alone has that fault already, at every level: it waits for a mere `FOR UPDATE`, and can so get `40P01`. No fix of that was tried.
+
 ## Cost
 Above `READ COMMITTED` each skipped row costs a search of the commits since the snapshot. The time was not measured. `READ COMMITTED` is as it was.
 
