@@ -227,7 +227,9 @@ impl Binder<'_> {
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {
             bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
         };
-        if typmod < 0 && !matches!(converted.kind, Kind::Fit { .. }) {
+        // A `Fit` reads its own modifier, so it can only lose that to a node above it.
+        let gets_node = || !self.keeps_casts && self.keeps_cast_of(&converted);
+        if typmod < 0 && (!matches!(converted.kind, Kind::Fit { .. }) || gets_node()) {
             converted = self.without_modifier(converted);
         }
         Ok(Binder::fit(converted, typmod, true))
