@@ -52,10 +52,41 @@ async fn two_casts_that_decide_which_key_is_read_are_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "ERROR 42803")]
 async fn a_using_column_is_grouped_by_its_sources() {
-    let sql = "SELECT n FROM t FULL JOIN wide USING (n) GROUP BY t.n, wide.n";
-    assert_answer(sql, "T, (1), SELECT 1").await;
+    let (full, inner) = ("t FULL JOIN wide USING (n)", "t JOIN wide USING (n)");
+    let converted = "t LEFT JOIN (VALUES (1.0)) v (n) USING (n)";
+    let twice = "t FULL JOIN wide USING (n) FULL JOIN (VALUES (2)) v (n) USING (n)";
+    for (output, from, keys, answer) in [
+        ("n", full, "t.n, wide.n", "T, (1), SELECT 1"),
+        ("(SELECT n + 1)", full, "t.n, wide.n", "T, (2), SELECT 1"),
+        ("n", full, "ROLLUP (t.n, wide.n) ORDER BY 1", "T, (1), (1), (), SELECT 3"),
+        ("coalesce(t.n, wide.n)", full, "n", "T, (1), SELECT 1"),
+        ("n", twice, "t.n, wide.n, v.n ORDER BY 1", "T, (1), (2), SELECT 2"),
+        ("n", converted, "t.n", "T, (1), SELECT 1"),
+        ("n", full, "t.n", "ERROR 42803"),
+        ("t.n", full, "n", "ERROR 42803"),
+        ("t.n", inner, "wide.n", "ERROR 42803"),
+        ("s", inner, "n", "ERROR 42803"),
+        (
+            "coalesce(t.n, wide.n)",
+            full,
+            "GROUPING SETS (n, (t.n, wide.n)) HAVING GROUPING(t.n) = 1",
+            "T, (1), SELECT 1",
+        ),
+        (
+            "d",
+            "(VALUES (date '2020-01-01')) a (d) JOIN (VALUES (timestamp '2020-01-01')) b (d) USING (d)",
+            "b.d",
+            "T, (2020-01-01 00:00:00), SELECT 1",
+        ),
+        // PostgreSQL runs these four.
+        ("(SELECT n)", full, "CUBE (n, t.n, wide.n)", "ERROR 0A000"),
+        ("1", full, "CUBE (n, coalesce(t.n, wide.n))", "ERROR 0A000"),
+        ("n", inner, "wide.n", "ERROR 0A000"),
+        ("wide.n", inner, "n", "ERROR 0A000"),
+    ] {
+        assert_answer(&format!("SELECT {output} FROM {from} GROUP BY {keys}"), answer).await;
+    }
 }
 
 #[tokio::test]

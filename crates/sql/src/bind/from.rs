@@ -402,6 +402,7 @@ impl Binder<'_> {
             ];
             self.note_joined(&pair);
             on.push(self.operator("=", pair.clone())?);
+            let left_side = pair[0].clone();
             let written = [&pair[0], &pair[1]].map(|side| (side.ty.clone(), side.typmod));
             // Grouping sets take the merged column for the cast of one side, and not for that side.
             let has_sets = self.level().has_grouping_sets;
@@ -416,10 +417,13 @@ impl Binder<'_> {
             let is_converted = written.map(|side| side != (ty.clone(), typmod));
             let value = match [left_nullable, right_nullable] {
                 // The sides may be `1` and `1.00`. PostgreSQL shows the one that needs no conversion.
-                [false, false]
-                    if is_converted == [true, false] && (has_sets || !key::is_exact(&ty)) =>
-                {
-                    pair.swap_remove(1)
+                [false, false] if is_converted == [true, false] => {
+                    if has_sets || !key::is_exact(&ty) || pair[0].as_column().is_none() {
+                        pair.swap_remove(1)
+                    } else {
+                        self.level().merged.swapped.push((left_side, pair[1].clone()));
+                        pair.swap_remove(0)
+                    }
                 }
                 [true, true] => Expr::new(Kind::Coalesce, pair, ty).with_typmod(typmod),
                 _ => pair.swap_remove(usize::from(left_nullable)),
@@ -431,6 +435,7 @@ impl Binder<'_> {
             let id = value.as_column().unwrap_or_else(|| self.intern(&mut computed, &value));
             merged.push((name, value.stored_in(id).with_typmod(typmod)));
         }
+        self.level().merged.computed.extend(computed.iter().cloned());
         let mut items = [left.items, right.items].concat();
         let place = Place::hoisting("JOIN conditions");
         on.extend(

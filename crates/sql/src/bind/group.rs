@@ -20,15 +20,35 @@ const MAX_SETS: usize = 4096;
 /// Positions in [`Groups::keys`], sorted and each at most once.
 type Set = Vec<usize>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Groups {
     keys: Vec<Key>,
     sets: Vec<Set>,
 }
 
+impl Groups {
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.keys.iter_mut().map(|key| &mut key.value)
+    }
+
+    /// Adds a key to every set.
+    pub fn add(&mut self, value: Expr) {
+        for set in &mut self.sets {
+            set.push(self.keys.len());
+        }
+        self.keys.push(Key { value, output: None });
+    }
+
+    /// The number of keys, counting once those that are written alike.
+    pub fn count_unlike(&self) -> usize {
+        let is_first = |at: &usize| key_like(&self.keys[..*at], &self.keys[*at].value).is_none();
+        (0..self.keys.len()).filter(is_first).count()
+    }
+}
+
 /// Two outputs that are written alike are different keys if `GROUP BY` names each, so that a grouping
 /// set can have one without the other.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Key {
     value: Expr,
     /// The output that `GROUP BY` named, or else the first that is written like the key.
@@ -44,6 +64,16 @@ fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
 fn reads_merged_cast(expr: &Expr) -> bool {
     let is_unnamed = |arg: &Expr| arg.as_column().is_some() && arg.location < 0;
     expr.find(&|it| matches!(it.kind, Kind::Cast(_)) && is_unnamed(&it.args[0])).is_some()
+}
+
+/// Whether a subquery's outer value is a spelled-out `USING` column that would be read from a key.
+/// PostgreSQL computes it there from the sources.
+fn reads_merged_key(subquery: &Expr, keys: &[Key]) -> bool {
+    let Kind::Subquery(query) = &subquery.kind else { return false };
+    let is_key = |it: &Expr| it.as_column().is_none() && key_like(keys, it).is_some();
+    (subquery.args.iter().rev().take(query.params.len()))
+        .filter(|value| !matches!(value.kind, Kind::Aggregate(_) | Kind::Grouping))
+        .any(|value| value.find(&is_key).is_some())
 }
 
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
@@ -225,6 +255,10 @@ impl Binder<'_> {
                     Kind::Grouping => {
                         self.count_nodes(sets.len())?;
                         grouping_mask(node, &written, &sets, number).map(Some)
+                    }
+                    Kind::Subquery(_) if sets.len() > 1 && reads_merged_key(node, &written) => {
+                        let what = "a subquery that reads a USING column which is a grouping key";
+                        Err(SqlError::unsupported(what))
                     }
                     Kind::Column(id) if self.is_local(id) && !dependents.contains(&id) => {
                         if let Err(error) = self.require_dependent(id, &fixed) {

@@ -12,6 +12,7 @@ mod group;
 mod hoist;
 mod limits;
 mod merge;
+mod merged_keys;
 mod naming;
 mod operator;
 mod scope;

@@ -4,6 +4,7 @@ use ledgerline_value::{Field, Result, SqlError, Type, bail, builtin, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnRef, WindowDef};
 
+use super::merged_keys::Merged;
 use super::select::Locking;
 use super::with::NamedQuery;
 use super::{Binder, Location, Outputs, strings};
@@ -41,6 +42,7 @@ pub(super) struct Level {
     pub windows: Vec<WindowDef>,
     pub locking: Locking,
     pub place: Place,
+    pub merged: Merged,
     pub has_grouping_sets: bool,
     /// Set for the clauses that read grouping sets, in which `n` and `n::bigint` are two keys.
     pub keeps_casts: bool,
@@ -172,6 +174,7 @@ impl Binder<'_> {
             windows: Vec::new(),
             locking: Locking::default(),
             place: Place::OUTPUT,
+            merged: Merged::default(),
             has_grouping_sets: false,
             keeps_casts: false,
             first_id: self.found.names.len(),

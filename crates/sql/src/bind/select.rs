@@ -149,7 +149,7 @@ impl Binder<'_> {
             bail!(FEATURE_NOT_SUPPORTED, "FOR UPDATE is not allowed with {what}");
         }
         if is_grouped {
-            query = self.group(query, groups, &mut exprs)?;
+            query = self.group_through_joins(query, groups, &mut exprs)?;
         }
         query = query.filter(exprs.split_off(count));
         query = self.extract_windows(query, &mut exprs)?;
