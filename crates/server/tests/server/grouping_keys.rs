@@ -90,7 +90,14 @@ async fn a_using_column_is_grouped_by_its_sources() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "ERROR 42P10")]
 async fn a_distinct_aggregate_is_ordered_by_its_padded_argument() {
-    assert_answer("SELECT string_agg(DISTINCT c, ',' ORDER BY c) FROM t", "T, (b), SELECT 1").await;
+    let from = "(SELECT c FROM t UNION ALL VALUES ('a'::char(2)), ('b'), ('cc')) t";
+    for (arguments, answer) in [
+        ("c, '-' ORDER BY c", "T, (a-b-cc), SELECT 1"),
+        ("c, '-' ORDER BY c DESC", "T, (cc-b-a), SELECT 1"),
+        ("c::text, '-' ORDER BY c", "ERROR 42P10"),
+    ] {
+        assert_answer(&format!("SELECT string_agg(DISTINCT {arguments}) FROM {from}"), answer)
+            .await;
+    }
 }

@@ -149,10 +149,11 @@ impl Binder<'_> {
         {
             bail!(WRONG_OBJECT_TYPE, "window function {name} requires an OVER clause");
         }
+        let written = if call.agg_order.is_empty() { Vec::new() } else { args.clone() };
         let bound = self.plain_call(schema, name, args, &names)?;
         self.note_call(call, &given, &names, &bound);
         if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
-            return self.aggregate(call, function, bound.args, bound.ty);
+            return self.aggregate(call, function, &written, bound.args, bound.ty);
         }
         self.as_function(call, name, bound)
     }
@@ -462,10 +463,12 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// With `ORDER BY`, `written` has the arguments as they were before their conversion to `inputs`.
     fn aggregate(
         &mut self,
         call: &FuncCall,
         function: &'static Builtin,
+        written: &[Expr],
         mut inputs: Vec<Expr>,
         ty: Type,
     ) -> Result<Expr> {
@@ -482,7 +485,15 @@ impl Binder<'_> {
         let mut order = Vec::new();
         for key in each!(call.agg_order, SortBy) {
             let value = self.operand(&key.node)?;
-            let value = self.comparable(value, "ordering")?;
+            let mut value = self.comparable(value, "ordering")?;
+            // As in PostgreSQL, a key that is written like an argument is converted with it.
+            let argument = written.iter().position(|it| *it == value && it.typmod == value.typmod);
+            if let Some(input) = argument.and_then(|at| inputs.get(at))
+                && call.agg_distinct
+                && uncast(input) != uncast(&value)
+            {
+                value = input.clone();
+            }
             let is_value = |input| uncast(input) == uncast(&value);
             if call.agg_distinct && !inputs[..arguments].iter().any(is_value) {
                 bail!(
