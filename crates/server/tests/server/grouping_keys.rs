@@ -101,3 +101,22 @@ async fn a_distinct_aggregate_is_ordered_by_its_padded_argument() {
             .await;
     }
 }
+
+/// Each call gives another value, so a key that was computed apart would sort by something else (W520).
+#[tokio::test]
+async fn a_volatile_argument_is_its_own_sort_key() {
+    let next = "nextval('q') % 3";
+    for (call, answer) in [
+        (format!("array_agg({next} ORDER BY {next})"), "{0,0,1,1,2,2}"),
+        (format!("array_agg({next} ORDER BY {next} DESC) FILTER (WHERE true)"), "{2,2,1,1,0,0}"),
+        (format!("array_agg(DISTINCT {next} ORDER BY {next})"), "{0,1,2}"),
+        (format!("string_agg(DISTINCT ({next})::char(2), '' ORDER BY ({next})::char(2))"), "012"),
+        (format!("percentile_cont(1) WITHIN GROUP (ORDER BY {next})"), "2"),
+        (format!("percentile_disc(0) WITHIN GROUP (ORDER BY {next})"), "0"),
+    ] {
+        let sql =
+            format!("CREATE SEQUENCE q; SELECT {call}, currval('q') FROM generate_series(1, 6)");
+        assert_answer(&sql, &format!("({answer}")).await;
+        assert_answer(&sql, "6), SELECT 1").await;
+    }
+}

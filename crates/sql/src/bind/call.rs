@@ -501,8 +501,11 @@ impl Binder<'_> {
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list"
                 );
             }
-            inputs.push(value);
-            order.push(super::select::order_of(key)?);
+            let equal = inputs[..arguments].iter().position(is_value).filter(|_| call.agg_distinct);
+            let argument = argument.or(equal);
+            let shared = argument.filter(|_| value.is_volatile());
+            order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));
+            inputs.push(if shared.is_some() { Expr::null(value.ty.clone()) } else { value });
         }
         for input in inputs[..arguments].iter().filter(|_| call.agg_distinct) {
             self.comparable(input.clone(), "equality")?;

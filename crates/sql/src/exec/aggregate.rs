@@ -86,7 +86,7 @@ impl<'p> Streaming<'p> {
             if !call.sorts() {
                 return State::Running(call.start());
             }
-            let mut keys: Vec<_> = (call.arguments..).zip(call.order.iter().copied()).collect();
+            let mut keys = call.order.clone();
             keys.extend(sort::ascending((0..call.arguments).filter(|_| call.distinct)));
             State::Sorting(Box::new((Sorter::new(run.cx), keys)))
         }));

@@ -112,7 +112,9 @@ pub enum Kind {
 pub struct AggregateCall {
     pub function: &'static Builtin,
     pub arguments: usize,
-    pub order: Vec<Order>,
+    /// Each key's position in `args`. A volatile key that is also an argument has that argument's,
+    /// so that it is computed once, and leaves a null in its own place.
+    pub order: Vec<(usize, Order)>,
     pub distinct: bool,
     pub filtered: bool,
 }

@@ -1,0 +1,17 @@
+# W520: an aggregate computed its volatile sort key apart from its argument
+
+## How it showed
+While W465 was mended, `string_agg(DISTINCT f() ORDER BY f())` of a volatile expression gave duplicates. `array_agg(f() ORDER BY f())` was not sorted, and
+`percentile_cont(0.99) WITHIN GROUP (ORDER BY random())` gave any value between 0 and 1. PostgreSQL computes the expression once for each row.
+
+## Cause
+Arguments and sort keys were separate inputs of the aggregate, even where they were written alike. An ordered-set aggregate's one expression was both.
+
+## Fix
+Each sort key names the input that it reads. A volatile key that is written like an argument reads that argument.
+
+## Cost
+None.
+
+## Test
+`a_volatile_argument_is_its_own_sort_key` in `crates/server/tests/server/grouping_keys.rs`.
