@@ -21,7 +21,7 @@ Generated queries were compared with PostgreSQL 15.
 3. A sort key that is written like an argument is converted with it.
 
 Some 87,000 generated queries were compared with PostgreSQL 15 on the final code. Where PostgreSQL gave rows, Ledgerline gave the same or `0A000`, except in 64
-queries with a window over grouping sets. Those that were read partition by a key that equals another in every row, where PostgreSQL contradicts itself (W463).
+queries with a window over grouping sets. There PostgreSQL contradicts itself (W463): each gives Ledgerline's rows once its groups are in a materialized `WITH` query.
 Some that PostgreSQL rejects are accepted, since a cast that changes no value is overlooked. `docs/sql.md` lists both.
 
 ## Cost
