@@ -35,6 +35,12 @@ being deleted, where PostgreSQL waits and succeeds. It cannot wait there by the 
 
 A conflict on the primary key alone has that fault already, at every level: it waits for a mere `FOR UPDATE`, and can so get `40P01`. No fix of that was tried.
 
+### The cascade: one attempt, undone
+An update of a row that the transaction had written queued a check of its unchanged reference to the same table, as PostgreSQL does. That gave the schedule's `23503`.
+But it also refused `(4, null), (3, 4)`, a parent inserted before its child, which PostgreSQL accepts. PostgreSQL skips the check if the cascade reaches
+the child first, so its answer goes by the order of its scan: the same `UPDATE` of those two rows succeeded there with a sequential scan, and failed with an
+index scan. Rows here are kept in the order of their keys. To match it would take PostgreSQL's heap order and its choice of plan, and anything less refuses sound updates.
+
 ## Cost
 Above `READ COMMITTED` each skipped row costs a search of the commits since the snapshot. The time was not measured. `READ COMMITTED` is as it was.
 
