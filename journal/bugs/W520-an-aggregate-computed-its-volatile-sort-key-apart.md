@@ -9,9 +9,11 @@ Arguments and sort keys were separate inputs of the aggregate, even where they w
 
 ## Fix
 Each sort key names the input that it reads. A volatile key that is written like an argument reads that argument.
+The first version also took `f()` for `f()::bigint`, which PostgreSQL computes apart, so the types are now compared too.
+A `COLLATE` on only one of the two, or a cast that changes no value deeper inside, is still overlooked, and the expression is then computed once.
 
 ## Cost
 None.
 
 ## Test
-`a_volatile_argument_is_its_own_sort_key` in `crates/server/tests/server/grouping_keys.rs`.
+`a_volatile_argument_is_its_own_sort_key` and `a_volatile_key_is_not_its_cast` in `crates/server/tests/server/grouping_keys.rs`.

@@ -120,3 +120,16 @@ async fn a_volatile_argument_is_its_own_sort_key() {
         assert_answer(&sql, "6), SELECT 1").await;
     }
 }
+
+/// As in PostgreSQL, even a cast that changes no value makes it another expression.
+#[tokio::test]
+async fn a_volatile_key_is_not_its_cast() {
+    for call in ["array_agg(f()::bigint ORDER BY f())", "array_agg(f() ORDER BY f()::bigint)"] {
+        let sql = format!(
+            "CREATE SEQUENCE q;
+            CREATE FUNCTION f() RETURNS int LANGUAGE sql AS $$ SELECT nextval('q')::int $$;
+            SELECT {call}, currval('q') FROM generate_series(1, 3)"
+        );
+        assert_answer(&sql, "({1,3,5}").await;
+    }
+}

@@ -487,7 +487,9 @@ impl Binder<'_> {
             let value = self.operand(&key.node)?;
             let mut value = self.comparable(value, "ordering")?;
             // As in PostgreSQL, a key that is written like an argument is converted with it.
-            let argument = written.iter().position(|it| *it == value && it.typmod == value.typmod);
+            let is_alike =
+                |it: &Expr| *it == value && (&it.ty, it.typmod) == (&value.ty, value.typmod);
+            let argument = written.iter().position(is_alike);
             if let Some(input) = argument.and_then(|at| inputs.get(at))
                 && call.agg_distinct
                 && uncast(input) != uncast(&value)
