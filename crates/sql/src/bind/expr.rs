@@ -227,9 +227,7 @@ impl Binder<'_> {
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {
             bail!(CANNOT_COERCE, "cannot cast type {from} to {ty}");
         };
-        // A `Fit` reads its own modifier, so it can only lose that to a node above it.
-        let gets_node = || !self.keeps_casts && self.keeps_cast_of(&converted);
-        if typmod < 0 && (!matches!(converted.kind, Kind::Fit { .. }) || gets_node()) {
+        if typmod < 0 && !matches!(converted.kind, Kind::Fit { .. }) {
             converted = self.without_modifier(converted);
         }
         Ok(Binder::fit(converted, typmod, true))

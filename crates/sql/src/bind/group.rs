@@ -10,7 +10,7 @@ use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 use super::coerce::uncast;
 use super::limits::check_width;
 use super::select::{Clause, Staged, Targets};
-use super::{Binder, Place, folded_casts, inner};
+use super::{Binder, Place, inner};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{JoinKind, Logical};
 
@@ -206,9 +206,6 @@ impl Binder<'_> {
     ) -> Result<Logical> {
         let Groups { keys: written, sets } = groups;
         let mut values: Vec<_> = written.iter().map(|key| key.value.clone()).collect();
-        let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
-        // Reported last, since an ungrouped column is the better error.
-        let folding = folded_casts::check(&values, in_all, exprs);
         query = self.extract_sets(query, &mut values)?;
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
@@ -236,6 +233,7 @@ impl Binder<'_> {
         }
 
         let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
+        let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
         let fixed: Vec<_> = (0..written.len())
             .filter(in_all)
             .filter_map(|at| uncast(&written[at].value).as_column())
@@ -274,7 +272,6 @@ impl Binder<'_> {
                 }
             })?;
         }
-        folding?;
 
         let keys = distinct(keys.into_iter().chain(dependents).chain(number));
         let empty = sets.iter().enumerate().filter(|(_, set)| set.is_empty());

@@ -6,7 +6,6 @@ mod choices;
 mod coerce;
 mod doomed;
 mod expr;
-mod folded_casts;
 mod from;
 mod group;
 mod hoist;
