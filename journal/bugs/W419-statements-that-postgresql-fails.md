@@ -42,8 +42,24 @@ the child first, so its answer goes by the order of its scan: the same `UPDATE` 
 index scan. Rows here are kept in the order of their keys. To match it would take PostgreSQL's heap order and its choice of plan, and anything less refuses sound updates.
 
 ## Cost
-Above `READ COMMITTED` each skipped row costs a search of the commits since the snapshot. The time was not measured. `READ COMMITTED` is as it was.
+Above `READ COMMITTED` each skipped row costs one more read. If its leaf was written since the snapshot, it also costs the search of the later commits
+that an `UPDATE` of the row makes. The first form of the fix searched for every row. These times are from a busy machine. `READ COMMITTED` is as it was.
+
+| Rows skipped, and commits since the snapshot | Before | First form | Now |
+|---|---|---|---|
+| 100,000, and none | 0.1 s | 0.2 s | 0.2 s |
+| 100,000, and 20,000 of one row in another table | 0.2 s | 24 s | 0.2 s |
+| 100,000, and 2,000 of 300 rows in another table | 0.1 s | Over 40 s | 0.1 s |
+| 9,500, and 3,001, of which one wrote in every leaf | 0.05 s | 0.8 s | 0.6 s |
+
+The last case still grows as rows times commits, and an `UPDATE` of those rows takes as long. `statement_timeout` ended the first form on time.
+
+Two needless `40001`s, which an update of a value gave already, now follow an update that changed none too. A retry cures both.
+- The new row meets two rows by two secondary keys, and the older index has been rebuilt by `REINDEX CONCURRENTLY` or a change of type. PostgreSQL then tries it last.
+- The transaction has itself widened an `int` column to `bigint` after the other's update. PostgreSQL rewrites the table, and takes its rows for the transaction's own.
 
 ## Test
 In `crates/server/tests/schedules/old_snapshots.txt`, "a conflict sees an update that changed no value" and the two schedules after it fail without the fix.
 The next two show what must not fail. Those marked W419 are still open, and have both answers.
+`news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
+the error wait for a commit that came just after the conflict was found. No test bounds the time.

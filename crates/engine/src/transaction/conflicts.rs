@@ -13,7 +13,7 @@ use super::rows::{Newest, Source};
 use super::seniority::{Claim, MAX_CLAIMS};
 use super::{Isolation, Transaction};
 use crate::commit::{Chunk, Commit, RowKey};
-use crate::tree::KeyRange;
+use crate::tree::{KeyRange, Need};
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId};
 
 /// Beyond these, a read counts as a read of its whole tree.
@@ -200,15 +200,14 @@ impl Transaction {
 
     /// Whether another transaction is known to have written the row since the snapshot, even with the
     /// value that it had. It needs no lock. False if this one has written it, or if that is forgotten.
-    pub fn is_known_to_be_rewritten(&self, tree: TreeId, key: &[u8]) -> bool {
-        let row = RowKey::new(tree, key);
-        let Some(fixed) = self.fixed.as_ref().filter(|_| !self.owns(tree)) else { return false };
-        if self.writes.find(row, u32::MAX).is_some() {
-            return false;
+    pub async fn is_known_to_be_rewritten(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if self.owns(tree) {
+            return Ok(false);
         }
-        let last_commit = fixed.snapshot.overlay().last_commit();
-        self.view.newest_write(row).is_some_and(|newest| newest.commit > last_commit)
-            || fixed.is_in_later_commit(row) == Some(true)
+        let row = RowKey::new(tree, key);
+        let Newest { source, .. } = self.read_newest(row, Need::Value).await?;
+        self.depend_on(row, source);
+        Ok(self.fixed.as_ref().and_then(|fixed| fixed.was_written(row, source)) == Some(true))
     }
 
     /// Keeps a SERIALIZABLE transaction from committing writes, because it has relied on something

@@ -444,7 +444,7 @@ impl Transaction {
 
     /// Also leaves the key's place in `last_read`. The value means nothing unless that is the need.
     #[inline]
-    async fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> Result<Newest> {
+    pub(super) async fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> Result<Newest> {
         let whole = need == Need::Value;
         if let Some(write) = self.writes.find(row, u32::MAX) {
             self.last_read.set(row, write.hint);

@@ -43,6 +43,24 @@ async fn locks_go_at_once_but_replies_wait_for_what_they_saw() {
 }
 
 #[tokio::test]
+async fn news_of_a_rewritten_row_waits_for_its_commit() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &["a", "b"]).await;
+    let mut late = writer.connect(1).begin(Isolation::RepeatableRead);
+    get(&mut late, tree, "a").await.unwrap();
+    volume.set_stalled(true);
+    order_put(&writer, tree, "a").await.unwrap();
+
+    assert_eq!(late.is_known_to_be_rewritten(tree, b"b").await, Ok(false));
+    assert_eq!(late.is_known_to_be_rewritten(tree, b"a").await, Ok(true));
+    let ticket = late.rollback();
+    assert!(ticket.check().is_none());
+    volume.set_stalled(false);
+    ticket.wait().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_read_waits_for_the_rows_and_gaps_that_it_saw_and_not_for_their_neighbours() {
     let volume = MemoryVolume::new();
     let writer = volume.writer();

@@ -246,8 +246,9 @@ impl<'a> Writer<'a> {
             }
             // An update counts even if it left every value as it was.
             if !has_changed && update.is_none() {
-                has_changed = txn.is_known_to_be_rewritten(layout.tree, &conflict.row_key)
-                    && !self.meets_primary_key_first(txn, conflict, arbiters).await?;
+                has_changed =
+                    txn.is_known_to_be_rewritten(layout.tree, &conflict.row_key).await.sql()?
+                        && !self.meets_primary_key_first(txn, conflict, arbiters).await?;
             }
             if has_changed {
                 return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
