@@ -33,7 +33,20 @@ of the two rows is checked for changes, which can omit a `40001` or add one. A t
 It ended that deadlock and gave PostgreSQL's answers for committed updates. It was undone as it failed with `40001` if that row had changed and was
 being deleted, where PostgreSQL waits and succeeds. It cannot wait there by the row's lock without the first attempt's deadlock.
 
-A conflict on the primary key alone has that fault already, at every level: it waits for a mere `FOR UPDATE`, and can so get `40P01`. No fix of that was tried.
+### The mere lock on a primary key's row: mostly mended
+A conflict on the primary key alone had the first attempt's fault already, at every level: it waited for a mere `FOR UPDATE`, and could so get `40P01`.
+The insert took the row's lock before it looked, and a lock does not say whether its holder has written the row.
+
+Each transaction now sets one of 4,096 bits for each key that it writes or increments (the engine's `lock/written.rs`). If others hold the row's lock and none
+has its bit, `DO NOTHING` reads the newest committed row without a lock, and its reply waits for that row to be durable. In every other case, and if there
+is no such row, it goes the old way. So nothing is ever inserted without the lock.
+
+It still waits needlessly in three cases, and no fix of these was built:
+- The holder wrote the row and rolled that back to a savepoint. Bits are cleared only when the transaction ends.
+- Another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800.
+- The insert was already waiting for a writer, and a mere locker got the row before it.
+
+The filter was not tried on the open update of the section above.
 
 ### The cascade: one attempt, undone
 An update of a row that the transaction had written queued a check of its unchanged reference to the same table, as PostgreSQL does. That gave the schedule's `23503`.
@@ -43,7 +56,7 @@ index scan. Rows here are kept in the order of their keys. To match it would tak
 
 ## Cost
 Above `READ COMMITTED` each skipped row costs one more read. If its leaf was written since the snapshot, it also costs the search of the later commits
-that an `UPDATE` of the row makes. The first form of the fix searched for every row. These times are from a busy machine. `READ COMMITTED` is as it was.
+that an `UPDATE` of the row makes. The first form of the fix searched for every row. These times are from a busy machine.
 
 | Rows skipped, and commits since the snapshot | Before | First form | Now |
 |---|---|---|---|
@@ -58,8 +71,12 @@ Two needless `40001`s, which an update of a value gave already, now follow an up
 - The new row meets two rows by two secondary keys, and the older index has been rebuilt by `REINDEX CONCURRENTLY` or a change of type. PostgreSQL then tries it last.
 - The transaction has itself widened an `int` column to `bigint` after the other's update. PostgreSQL rewrites the table, and takes its rows for the transaction's own.
 
+For the filter of written rows, at any level, each write sets a bit, each client has 520 more bytes, and `DO NOTHING` looks into the lock table once more for each row. That was not measured.
+
 ## Test
 In `crates/server/tests/schedules/old_snapshots.txt`, "a conflict sees an update that changed no value" and the two schedules after it fail without the fix.
-The next two show what must not fail. Those marked W419 are still open, and have both answers.
+The next two show what must not fail. Of those that begin "a conflict on the primary key", the first three fail without the filter, and those that say
+"waits" show that an open write is still waited for. In the engine, `a_duplicate_found_behind_a_mere_lock_waits_for_its_commit` covers durability.
+Those marked W419 are still open, and have both answers.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.

@@ -10,6 +10,7 @@ mod rivals;
 mod runs;
 mod table;
 mod wait;
+mod written;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub(crate) use runs::{RUN_LOCK, Run};
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
 use wait::Waiting;
+use written::Written;
 
 use crate::engine::Counters;
 use crate::{Error, Result};
@@ -69,6 +71,7 @@ pub(crate) struct Owner {
     /// When its reservations lapse, by the host's clock.
     lease_end: AtomicU64,
     state: Mutex<OwnerState>,
+    pub written: Box<Written>,
 }
 
 impl Owner {
@@ -160,6 +163,7 @@ impl Locks {
                 spins_in_vain,
                 lease_end,
                 state,
+                written: Box::default(),
             }))
             .clone()
     }

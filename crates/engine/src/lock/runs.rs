@@ -183,6 +183,15 @@ impl Locks {
                 .is_some_and(|run| run.owner == owner.id && run.keys.lock().find(key).is_some())
     }
 
+    /// The owner of the run that has the key.
+    pub(super) fn holder_in_run(&self, space: Keyspace, key: &[u8]) -> Option<u32> {
+        if self.runs.count(space).load(Acquire) == 0 {
+            return None;
+        }
+        let run = self.runs.covering(space, key)?;
+        run.keys.lock().find(key).map(|_| run.owner)
+    }
+
     fn yield_to_run(&self, owner: &Owner, space: Keyspace, key: &[u8], row: HeldRow) -> bool {
         if !row.lock.mode().conflicts_with(RUN_LOCK.mode().bit(false)) {
             return false;

@@ -219,6 +219,12 @@ impl Table {
             && !self.reservers(owner, request).is_empty()
     }
 
+    /// The other owners that hold a row's lock, in any mode.
+    pub fn other_holders(&self, owner: u32, key: u64) -> SmallVec<[u32; 2]> {
+        let request = Request { key, mode: LockMode::AccessExclusive, session: false };
+        self.rivals(owner, request, TRANSACTION_MODES)
+    }
+
     /// The other holders that have one of `among` in a mode that conflicts with the request.
     fn rivals(&self, owner: u32, request: Request, among: Modes) -> SmallVec<[u32; 2]> {
         let rival = |&(holder, modes): &(u32, Modes)| {

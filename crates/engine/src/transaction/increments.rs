@@ -291,6 +291,7 @@ impl Transaction {
             if joined.hash.take().is_some() {
                 self.increments.bytes += ROW_OVERHEAD + value_bytes;
             }
+            self.client.owner().written.add(row.hash);
             self.increments.push(request, row.hash, self.writes.take_stamp(), wanted);
         }
         Ok(outcome)

@@ -335,6 +335,7 @@ impl Transaction {
         self.end_standing(false);
         self.unlock_rows(0);
         self.end_runs();
+        self.client.owner().written.clear();
         if self.row_locks.spilled() {
             self.row_locks.shrink_to_fit();
         }

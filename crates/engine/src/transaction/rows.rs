@@ -286,6 +286,34 @@ impl Transaction {
         Ok(None)
     }
 
+    /// Whether other transactions have locked the row, and none, this one included, has written it.
+    /// It errs only towards false.
+    pub fn is_merely_locked(&self, tree: TreeId, key: &[u8]) -> bool {
+        let (row, locks) = (RowKey::new(tree, key), &self.client.engine().locks);
+        locks.is_merely_locked(self.client.owner(), (self.term(), tree), key, row.hash)
+            && self.writes.find(row, u32::MAX).is_none()
+    }
+
+    /// The value that [`Transaction::insert`] would find in its way, for a row that is merely locked.
+    /// It takes no lock, so it reads as a new snapshot does. `None` does not say that the key is free.
+    pub async fn find_duplicate(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
+        self.writer()?;
+        let (row, latest) = (RowKey::new(tree, key), self.latest()?);
+        let (value, source) = match latest.overlay().find(row) {
+            Some(written) => (written.value.map(Blob::from_slice), Source::Commit(written.commit)),
+            None => {
+                let found = lookup(&latest.view.base, tree, key, true).await?;
+                (found.value, Source::Pages(found.lsn))
+            }
+        };
+        if value.is_none() {
+            return Ok(None);
+        }
+        self.depend_on(row, source);
+        self.note_duplicate(row, source)?;
+        self.with_own_increments(row, value, u32::MAX)
+    }
+
     /// Takes `NoKeyUpdate`, which is free just after `lock_row`.
     pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
         let row = RowKey::new(tree, key);
@@ -522,6 +550,7 @@ impl Transaction {
         if let Some(trees) = &mut self.trees {
             trees.count_write(row.tree, row.key.len() + value_bytes);
         }
+        self.client.owner().written.add(row.hash);
         self.writes.push(row, value, hint);
         Ok(())
     }

@@ -247,3 +247,26 @@ async fn the_catalog_version_moves_with_the_catalog_and_nothing_else() {
     put(&nodes[0], TreeId::CATALOG, "a", "1").await;
     assert!(versions().into_iter().zip(before).all(|(now, before)| now > before));
 }
+
+#[tokio::test]
+async fn a_duplicate_found_behind_a_mere_lock_waits_for_its_commit() {
+    let volume = MemoryVolume::new();
+    let writer = volume.writer();
+    let tree = tree_with(&writer, &[]).await;
+    volume.set_stalled(true);
+    order_put(&writer, tree, "a").await.unwrap();
+    let mut locker = begin(&writer);
+    locker.lock_row(tree, b"a", RowLock::Update, Wait::No).await.unwrap().unwrap();
+    // The row is at first in the overlay, and later in the pages.
+    for _ in 0..40 {
+        let mut inserter = begin(&writer);
+        assert!(inserter.is_merely_locked(tree, b"a"));
+        assert!(inserter.find_duplicate(tree, b"a").await.unwrap().is_some());
+        assert!(inserter.ticket().check().is_none());
+        let batches = writer.stats().batches;
+        order_put(&writer, tree, "z").await.unwrap();
+        eventually(|| writer.stats().batches > batches).await;
+    }
+    locker.delete(tree, b"a").await.unwrap();
+    assert!(!begin(&writer).is_merely_locked(tree, b"a"));
+}

@@ -115,7 +115,7 @@ impl Writer<'_> {
             *value = run.eval(expr, old).await?;
         }
         if target.prepare(run, None, new).await? {
-            target.insert(run, writing, new, &[]).await?;
+            target.insert(run, writing, new, &[], false).await?;
             self.wrote(run, true).await?;
         }
         Ok(())

@@ -215,7 +215,8 @@ impl<'a> Writer<'a> {
         }
         loop {
             let Scratch { writing, new, .. } = self.scratch;
-            let Some(conflict) = target.insert(run, writing, new, &insert.arbiters).await? else {
+            let (arbiters, skips) = (&insert.arbiters, insert.update.is_none());
+            let Some(conflict) = target.insert(run, writing, new, arbiters, skips).await? else {
                 return self.wrote(run, true).await;
             };
             if Box::pin(self.resolve(run, &conflict, insert)).await? {

@@ -128,7 +128,7 @@ impl TableWriter {
         if !target.prepare(run, None, row).await? {
             return Ok(false);
         }
-        target.insert(run, &mut self.writing, row, &[]).await?;
+        target.insert(run, &mut self.writing, row, &[], false).await?;
         // No statement can be reading trees that the catalog does not name yet.
         if !self.in_catalog || cx.exec.open_statements() == usize::from(self.has_older_snapshot) {
             target.spill(cx).await?;

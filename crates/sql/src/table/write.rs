@@ -109,12 +109,14 @@ impl Target {
     }
 
     /// Stores a prepared row. If one of the `arbiters` already has its key, stores nothing.
+    /// `skips` says that the caller will leave that row alone, and so need not wait for a mere lock.
     pub async fn insert(
         &self,
         run: &mut Run<'_>,
         writing: &mut Writing,
         row: &[Value],
         arbiters: &[TreeId],
+        skips: bool,
     ) -> Result<Option<Box<Conflict>>> {
         run.cx.txn.check_room().sql()?;
         let tree = self.layout.tree;
@@ -139,7 +141,14 @@ impl Target {
             }
         }
         let first = run.cx.txn.next_stamp();
-        if let Some(value) = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()? {
+        let mut in_the_way = None;
+        if skips && arbiters.contains(&tree) && run.cx.txn.is_merely_locked(tree, &writing.key) {
+            in_the_way = Box::pin(run.cx.txn.find_duplicate(tree, &writing.key)).await.sql()?;
+        }
+        if in_the_way.is_none() {
+            in_the_way = run.cx.txn.insert(tree, &writing.key, &writing.value).await.sql()?;
+        }
+        if let Some(value) = in_the_way {
             if !arbiters.contains(&tree) {
                 return Err(violation::duplicate_row(run.cx, &self.relation, row));
             }

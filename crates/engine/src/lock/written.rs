@@ -1,0 +1,64 @@
+//! Telling a holder that has written a row from one that has merely locked it.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use super::runs::Keyspace;
+use super::{Locks, Owner};
+
+/// With 4,096 bits, a transaction of 40 writes seems to have written one other row in a hundred.
+const WORDS: usize = 64;
+
+/// A filter of the rows that an owner's transaction has written. It may have more, and never has
+/// fewer. Only that transaction changes it.
+pub(crate) struct Written {
+    words: [AtomicU64; WORDS],
+    is_used: AtomicBool,
+}
+
+impl Default for Written {
+    fn default() -> Self {
+        Self { words: [const { AtomicU64::new(0) }; WORDS], is_used: AtomicBool::new(false) }
+    }
+}
+
+impl Written {
+    #[inline]
+    pub fn add(&self, hash: u64) {
+        let (word, bit) = self.place(hash);
+        word.store(word.load(Relaxed) | bit, Release);
+        self.is_used.store(true, Relaxed);
+    }
+
+    /// Call once the transaction's row locks are released.
+    #[inline]
+    pub fn clear(&self) {
+        if self.is_used.load(Relaxed) {
+            self.words.iter().for_each(|word| word.store(0, Release));
+            self.is_used.store(false, Relaxed);
+        }
+    }
+
+    fn may_have(&self, hash: u64) -> bool {
+        let (word, bit) = self.place(hash);
+        word.load(Acquire) & bit != 0
+    }
+
+    #[inline]
+    fn place(&self, hash: u64) -> (&AtomicU64, u64) {
+        (&self.words[(hash / 64) as usize % WORDS], 1 << (hash % 64))
+    }
+}
+
+impl Locks {
+    /// Whether others hold a lock on the row, and it is certain that none of them has written it.
+    pub fn is_merely_locked(&self, asker: &Owner, space: Keyspace, key: &[u8], hash: u64) -> bool {
+        let (term, _) = space;
+        let mut holders = self.table.other_holders(asker.id, hash ^ term);
+        holders.extend(self.holder_in_run(space, key).filter(|holder| *holder != asker.id));
+        !holders.is_empty() && {
+            let owners = self.owners.lock();
+            holders.iter().all(|id| owners.get(id).is_some_and(|it| !it.written.may_have(hash)))
+        }
+    }
+}
