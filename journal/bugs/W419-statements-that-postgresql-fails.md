@@ -75,8 +75,9 @@ For the filter of written rows, at any level, each write sets a bit, each client
 
 ## Test
 In `crates/server/tests/schedules/old_snapshots.txt`, "a conflict sees an update that changed no value" and the two schedules after it fail without the fix.
-The next two show what must not fail. Of those that begin "a conflict on the primary key", the first three fail without the filter, and those that say
+The next two show what must not fail. Of those that begin "a conflict on the primary key", the first three and the one with many locked rows fail without the filter, and those that say
 "waits" show that an open write is still waited for. In the engine, `a_duplicate_found_behind_a_mere_lock_waits_for_its_commit` covers durability.
+With the filter, 6,000 generated schedules broke no rule, nor did 8,000 more in which every upsert was made a `DO NOTHING`.
 Those marked W419 are still open, and have both answers.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.
