@@ -120,3 +120,21 @@ async fn a_volatile_key_is_not_its_cast() {
         assert_answer(&sql, "({1,3,5}").await;
     }
 }
+
+#[tokio::test]
+async fn nullif_does_not_read_its_test_from_a_key() {
+    for (call, test, answer) in [
+        ("nullif(s, 'a')", "s = 'a'", "()"),
+        ("nullif(n, 1)", "n = 1", "()"),
+        ("nullif(1, n)", "1 = n", "()"),
+        ("nullif(n, 2)", "n = 2", "(1)"),
+        ("nullif(d, '2020-01-01')", "d = '2020-01-01'", "()"),
+        ("nullif(n, 2)", "nullif(n, 2)", "()"),
+    ] {
+        let sql = format!(
+            "SELECT {call} FROM t, (VALUES (date '2020-01-01')) v (d)
+            GROUP BY n, s, d, ROLLUP ({test}) HAVING GROUPING({test}) = 1"
+        );
+        assert_answer(&sql, &format!("T, {answer}, SELECT 1")).await;
+    }
+}

@@ -39,7 +39,7 @@ pub(super) fn sharing(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> R
     as_operand(value, body)
 }
 
-fn as_operand(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
+pub(super) fn as_operand(value: Expr, body: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
     let body = body(value.with_kind(Kind::Operand, Vec::new()))?;
     let (ty, typmod) = (body.ty.clone(), body.typmod);
     Ok(Expr::new(Kind::Let, vec![value, body], ty).with_typmod(typmod))

@@ -8,7 +8,7 @@ use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
 
 use super::choices::Meaning;
 use super::coerce::require_known_fields;
-use super::expr::sharing;
+use super::expr::{as_operand, sharing};
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 
@@ -129,10 +129,13 @@ impl Binder<'_> {
         let is_stored = self.stored_uses.is_some();
         let may_be_indexed =
             self.cx.exec.in_immutable || self.variables.is_some_and(|it| it.is_immutable());
+        // Its test must not be taken for a key that a grouping set leaves out.
+        let may_copy =
+            self.keeps_casts || !self.keeps_cast_of(&left) && !self.keeps_cast_of(&right);
         if is_moment && !is_stored && !may_be_indexed {
-            return sharing(left, |left| {
-                Ok(unless(self.operator("=", vec![left.clone(), right])?, left))
-            });
+            let body =
+                |left: Expr| Ok(unless(self.operator("=", vec![left.clone(), right])?, left));
+            return if may_copy { sharing(left, body) } else { as_operand(left, body) };
         }
         let (equal, mut args, _) = self.resolve_operator("=", vec![left, right])?;
         let (right, left) = (args.remove(1), args.remove(0));
@@ -144,9 +147,9 @@ impl Binder<'_> {
         if let Some(choices) = self.choices().filter(|_| is_widened) {
             choices.meanings.push(Meaning::WidenedNullIf);
         }
-        sharing(left, |left| {
-            Ok(unless(applied(equal, vec![left.clone(), right], Type::Bool), left))
-        })
+        let body =
+            |left: Expr| Ok(unless(applied(equal, vec![left.clone(), right], Type::Bool), left));
+        if may_copy { sharing(left, body) } else { as_operand(left, body) }
     }
 
     fn between(
