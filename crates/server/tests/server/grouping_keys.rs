@@ -138,3 +138,21 @@ async fn nullif_does_not_read_its_test_from_a_key() {
         assert_answer(&sql, &format!("T, {answer}, SELECT 1")).await;
     }
 }
+
+/// `answer` has the aggregate's value over three rows, and then the number of calls of `f`.
+async fn assert_calls(aggregate: &str, answer: &str) {
+    let sql = format!(
+        "CREATE SEQUENCE q;
+        CREATE FUNCTION f() RETURNS text LANGUAGE sql AS $$ SELECT nextval('q')::text $$;
+        SELECT {aggregate} || ' in ' || currval('q') FROM generate_series(1, 3)"
+    );
+    assert_answer(&sql, &format!("({answer})")).await;
+}
+
+#[tokio::test]
+async fn a_volatile_subquery_that_is_argument_and_key_runs_once() {
+    assert_calls("string_agg((SELECT f()), '' ORDER BY (SELECT f()))", "111 in 1").await;
+    assert_calls("string_agg(DISTINCT (SELECT f()), '' ORDER BY (SELECT f()))", "1 in 1").await;
+    assert_calls("mode() WITHIN GROUP (ORDER BY (SELECT f()) || 'x')", "1x in 1").await;
+    assert_calls("string_agg((SELECT f()), '' ORDER BY (SELECT f() || ''))", "111 in 2").await;
+}

@@ -487,8 +487,9 @@ impl Binder<'_> {
             let value = self.operand(&key.node)?;
             let mut value = self.comparable(value, "ordering")?;
             // As in PostgreSQL, a key that is written like an argument is converted with it.
-            let is_alike =
-                |it: &Expr| *it == value && (&it.ty, it.typmod) == (&value.ty, value.typmod);
+            let is_alike = |it: &Expr| {
+                it.is_written_like(&value) && (&it.ty, it.typmod) == (&value.ty, value.typmod)
+            };
             let argument = written.iter().position(is_alike);
             if let Some(input) = argument.and_then(|at| inputs.get(at))
                 && call.agg_distinct
@@ -505,7 +506,8 @@ impl Binder<'_> {
             }
             let equal = inputs[..arguments].iter().position(is_value).filter(|_| call.agg_distinct);
             let argument = argument.or(equal);
-            let shared = argument.filter(|_| value.is_volatile());
+            let varies = |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.volatile);
+            let shared = argument.filter(|_| value.is_volatile() || value.find(&varies).is_some());
             order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));
             inputs.push(if shared.is_some() { Expr::null(value.ty.clone()) } else { value });
         }

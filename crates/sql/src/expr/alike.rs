@@ -13,7 +13,11 @@ use crate::stack::with_stack;
 
 pub(super) fn subqueries(a: &Subquery, b: &Subquery) -> bool {
     // One that reads no outer column does not count as volatile, yet each copy has its own value.
-    if a.id - a.first_id != b.id - b.first_id || a.volatile && a.params.is_empty() {
+    !(a.volatile && a.params.is_empty()) && as_written(a, b)
+}
+
+pub(super) fn as_written(a: &Subquery, b: &Subquery) -> bool {
+    if a.id - a.first_id != b.id - b.first_id {
         return false;
     }
     Pairing { own: a.first_id..=a.id, first_of_other: b.first_id, seen: FxHashSet::default() }

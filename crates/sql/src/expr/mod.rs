@@ -316,6 +316,17 @@ impl PartialEq for Expr {
 }
 
 impl Expr {
+    /// As equality, but volatile subqueries are alike too.
+    pub fn is_written_like(&self, other: &Expr) -> bool {
+        let same_head = match (&self.kind, &other.kind) {
+            (Kind::Subquery(a), Kind::Subquery(b)) => alike::as_written(a, b),
+            _ => self.has_same_head(other),
+        };
+        same_head
+            && self.args.len() == other.args.len()
+            && self.args.iter().zip(&other.args).all(|(a, b)| a.is_written_like(b))
+    }
+
     /// Equality, but for the arguments.
     fn has_same_head(&self, other: &Expr) -> bool {
         use Kind::*;
