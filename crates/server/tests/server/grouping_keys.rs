@@ -156,3 +156,13 @@ async fn a_volatile_subquery_that_is_argument_and_key_runs_once() {
     assert_calls("mode() WITHIN GROUP (ORDER BY (SELECT f()) || 'x')", "1x in 1").await;
     assert_calls("string_agg((SELECT f()), '' ORDER BY (SELECT f() || ''))", "111 in 2").await;
 }
+
+#[tokio::test]
+async fn a_volatile_key_differs_by_its_collation_and_its_inner_types() {
+    assert_calls(r#"string_agg(f(), '' ORDER BY f() COLLATE "C")"#, "135 in 6").await;
+    assert_calls(r#"string_agg(f() COLLATE "C", '' ORDER BY f())"#, "135 in 6").await;
+    assert_calls(r#"string_agg(f() COLLATE "C", '' ORDER BY f() COLLATE "C")"#, "123 in 3").await;
+    assert_calls(r#"mode() WITHIN GROUP (ORDER BY f() COLLATE "C")"#, "1 in 3").await;
+    let (widened, plain) = ("length(f())::bigint::text", "length(f())::text");
+    assert_calls(&format!("string_agg({widened}, '' ORDER BY {plain})"), "111 in 6").await;
+}

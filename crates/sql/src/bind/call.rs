@@ -89,6 +89,14 @@ fn shape_of(function: &str, ty: &Type) -> Result<Expr> {
     }
 }
 
+/// The name in an expression's outermost `COLLATE`, which binding drops.
+fn collation(node: Option<&Node>) -> Option<&str> {
+    match node?.node.as_ref()? {
+        NodeEnum::CollateClause(clause) => strings(&clause.collname).pop(),
+        _ => None,
+    }
+}
+
 fn row_type(columns: &Arc<[Field]>, declared: Type) -> Type {
     if columns.len() > 1 { Type::record_of(columns.clone()) } else { declared }
 }
@@ -487,9 +495,7 @@ impl Binder<'_> {
             let value = self.operand(&key.node)?;
             let mut value = self.comparable(value, "ordering")?;
             // As in PostgreSQL, a key that is written like an argument is converted with it.
-            let is_alike = |it: &Expr| {
-                it.is_written_like(&value) && (&it.ty, it.typmod) == (&value.ty, value.typmod)
-            };
+            let is_alike = |it: &Expr| it.is_written_like(&value) && it.typmod == value.typmod;
             let argument = written.iter().position(is_alike);
             if let Some(input) = argument.and_then(|at| inputs.get(at))
                 && call.agg_distinct
@@ -505,7 +511,11 @@ impl Binder<'_> {
                 );
             }
             let equal = inputs[..arguments].iter().position(is_value).filter(|_| call.agg_distinct);
-            let argument = argument.or(equal);
+            let collates_alike = |at: &usize| {
+                call.agg_within_group
+                    || collation(call.args.get(*at)) == collation(key.node.as_deref())
+            };
+            let argument = argument.filter(collates_alike).or(equal);
             let varies = |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.volatile);
             let shared = argument.filter(|_| value.is_volatile() || value.find(&varies).is_some());
             order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));

@@ -316,13 +316,14 @@ impl PartialEq for Expr {
 }
 
 impl Expr {
-    /// As equality, but volatile subqueries are alike too.
+    /// As equality, but volatile subqueries are alike too, and the types of all parts count.
     pub fn is_written_like(&self, other: &Expr) -> bool {
         let same_head = match (&self.kind, &other.kind) {
             (Kind::Subquery(a), Kind::Subquery(b)) => alike::as_written(a, b),
             _ => self.has_same_head(other),
         };
         same_head
+            && self.ty == other.ty
             && self.args.len() == other.args.len()
             && self.args.iter().zip(&other.args).all(|(a, b)| a.is_written_like(b))
     }
