@@ -166,3 +166,15 @@ async fn a_volatile_key_differs_by_its_collation_and_its_inner_types() {
     let (widened, plain) = ("length(f())::bigint::text", "length(f())::text");
     assert_calls(&format!("string_agg({widened}, '' ORDER BY {plain})"), "111 in 6").await;
 }
+
+#[tokio::test]
+async fn a_subquery_does_not_read_a_tableoid_that_is_left_out() {
+    for (output, keys, answer) in [
+        // PostgreSQL has a null in the total.
+        ("(SELECT tableoid > 0)", "ROLLUP (tableoid)", "ERROR 0A000"),
+        ("(SELECT tableoid > 0)", "tableoid, ROLLUP (n)", "T, (t), (t), SELECT 2"),
+        ("tableoid > 0", "ROLLUP (tableoid) ORDER BY 1", "T, (t), (), SELECT 2"),
+    ] {
+        assert_answer(&format!("SELECT {output} FROM t GROUP BY {keys}"), answer).await;
+    }
+}

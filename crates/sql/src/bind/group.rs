@@ -234,6 +234,11 @@ impl Binder<'_> {
 
         let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
         let in_all = |at: &usize| sets.iter().all(|set| set.contains(at));
+        // It is a constant, which a subquery would not take from the group.
+        let oids = &self.level().inner_oids;
+        if (0..written.len()).any(|at| oids.contains(&written[at].value) && !in_all(&at)) {
+            return Err(SqlError::unsupported("a subquery that reads tableoid from grouping sets"));
+        }
         let fixed: Vec<_> = (0..written.len())
             .filter(in_all)
             .filter_map(|at| uncast(&written[at].value).as_column())

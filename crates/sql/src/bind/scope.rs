@@ -44,6 +44,8 @@ pub(super) struct Level {
     pub place: Place,
     pub merged: Merged,
     pub has_grouping_sets: bool,
+    /// Each `tableoid` that is named in a subquery of the clauses that read grouping sets.
+    pub inner_oids: Vec<Expr>,
     /// Set for the clauses that read grouping sets, in which `n` and `n::bigint` are two keys.
     pub keeps_casts: bool,
     /// Columns with lower ids belong to enclosing queries.
@@ -176,6 +178,7 @@ impl Binder<'_> {
             place: Place::OUTPUT,
             merged: Merged::default(),
             has_grouping_sets: false,
+            inner_oids: Vec::new(),
             keeps_casts: false,
             first_id: self.found.names.len(),
         });
@@ -293,6 +296,11 @@ impl Binder<'_> {
         let found = self.resolve_column(reference)?;
         self.note_references([&found]);
         self.note_column(reference, [&found]);
+        if found.as_column().is_none() && strings(&reference.fields).last() == Some(&"tableoid") {
+            for level in self.levels.iter_mut().rev().skip(1).filter(|level| level.keeps_casts) {
+                level.inner_oids.push(found.clone());
+            }
+        }
         if let (Kind::Field(at), [record]) = (&found.kind, &found.args[..])
             && let (Kind::Param(_), Type::Composite(row)) = (&record.kind, &record.ty)
         {
