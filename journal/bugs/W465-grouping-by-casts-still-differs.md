@@ -24,6 +24,8 @@ Generated queries were compared with PostgreSQL 15.
 
 Some 87,000 generated queries were compared with PostgreSQL 15 while that refusal was in place. Where PostgreSQL gave rows, Ledgerline gave the same or `0A000`, except in 64
 queries with a window over grouping sets. There PostgreSQL contradicts itself (W463): each gives Ledgerline's rows once its groups are in a materialized `WITH` query.
+Once it was undone, 21,000 more were compared with PostgreSQL and with the build from before these fixes. None that had been right gave other rows, and 18 got the `0A000` above.
+Of those that had failed, only two with such a window gave other rows than PostgreSQL.
 Some that PostgreSQL rejects are accepted, since a cast that changes no value is overlooked. `docs/sql.md` lists both.
 
 ## Cost

@@ -178,3 +178,17 @@ async fn a_subquery_does_not_read_a_tableoid_that_is_left_out() {
         assert_answer(&format!("SELECT {output} FROM t GROUP BY {keys}"), answer).await;
     }
 }
+
+/// Known bug W521. Nothing is left of the `COLLATE` once the expression is bound.
+#[tokio::test]
+#[should_panic(expected = "(123 in 3)")]
+async fn a_volatile_key_differs_by_an_inner_collation() {
+    assert_calls(r#"string_agg(upper(f() COLLATE "C"), '' ORDER BY upper(f()))"#, "135 in 6").await;
+}
+
+/// Known bug W521. The call converts it back, and neither cast has a node.
+#[tokio::test]
+#[should_panic(expected = "(123 in 3)")]
+async fn a_volatile_key_differs_by_a_cast_that_is_undone() {
+    assert_calls("string_agg(upper(f()::varchar), '' ORDER BY upper(f()))", "135 in 6").await;
+}
