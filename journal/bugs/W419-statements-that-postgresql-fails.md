@@ -73,6 +73,9 @@ Two needless `40001`s, which an update of a value gave already, now follow an up
 
 For the filter of written rows, at any level, each write sets a bit, each client has 520 more bytes, and `DO NOTHING` looks into the lock table once more for each row. That was not measured.
 
+A review found one gap that it did not reproduce. If a commit lands between the look at the newest commits and the search, the `40001` may be sent before that commit is durable,
+and is then needless if the commit is lost. The same review raced 24 clients at all three levels, through 12 kills and 6 pauses of the writer. Each of 137,505 skipped rows had been there.
+
 ## Test
 In `crates/server/tests/schedules/old_snapshots.txt`, "a conflict sees an update that changed no value" and the two schedules after it fail without the fix.
 The next two show what must not fail. Of those that begin "a conflict on the primary key", the first three and the one with many locked rows fail without the filter, and those that say

@@ -20,12 +20,14 @@ A review of W465 and W520 compared queries with PostgreSQL 15.
 4. That comparison now includes the types of all parts and the outermost `COLLATE`. **The rest is still open:** it cannot see an inner `COLLATE`, or a cast whose result is
    converted again without a node, as in `upper(f()::varchar)`. Comparing the syntax trees was not tried: it would take `f(n)` and `f(t.n)` for two expressions, which brings W520 back.
    Keeping a node for each such cast and `COLLATE` was not tried either. PostgreSQL also computes both in `string_agg(v() COLLATE "C", ',' ORDER BY v() COLLATE "C")`
-   of a `varchar`, where Ledgerline computes one. With `DISTINCT`, a `COLLATE` on only one of the two is accepted, where PostgreSQL gives `42P10`.
+   of a `varchar`, where Ledgerline computes one. With `DISTINCT`, a `COLLATE` on only one of the two is accepted, or on both of a `char(n)`, where PostgreSQL gives `42P10`.
 
 ## Cost
 The refusal also hits an earlier build's view. It applies as well where such a subquery is inside an aggregate, or reads the `tableoid` of its own mention of the same table.
+A `NULLIF` beside a key that is the `CASE` which it stands for can still differ from PostgreSQL. Three such queries, all with a literal `NULL` as the second argument, agreed before the fix.
+They now show the first argument, as SQL asks, where PostgreSQL shows null or not by the order of the keys. Nine more differed before and after, and were not looked into.
 
 ## Test
 In `crates/server/tests/server/grouping_keys.rs`: `a_subquery_does_not_read_a_tableoid_that_is_left_out`, `nullif_does_not_read_its_test_from_a_key`,
 `a_volatile_subquery_that_is_argument_and_key_runs_once` and `a_volatile_key_differs_by_its_collation_and_its_inner_types`.
-`a_volatile_key_differs_by_an_inner_collation` and `a_volatile_key_differs_by_a_cast_that_is_undone` show what is open, and are expected to fail.
+`a_volatile_key_differs_by_an_inner_collation`, `a_volatile_key_differs_by_a_cast_that_is_undone` and `a_nullif_reads_the_case_that_it_stands_for` show what is open, and are expected to fail.

@@ -192,3 +192,12 @@ async fn a_volatile_key_differs_by_an_inner_collation() {
 async fn a_volatile_key_differs_by_a_cast_that_is_undone() {
     assert_calls("string_agg(upper(f()::varchar), '' ORDER BY upper(f()))", "135 in 6").await;
 }
+
+/// Known bug W521. PostgreSQL shows no null either once the two keys change places.
+#[tokio::test]
+#[should_panic(expected = "T, (1), (1), SELECT 2")]
+async fn a_nullif_reads_the_case_that_it_stands_for() {
+    let sql = "SELECT nullif(n, NULL) FROM t
+        GROUP BY ROLLUP (CASE WHEN n = NULL THEN NULL ELSE n END), n ORDER BY 1";
+    assert_answer(sql, "T, (1), (), SELECT 2").await;
+}
