@@ -15,4 +15,4 @@ same nodes paused, until one is. Each of those must give the right answer too.
 The product is unchanged.
 
 ## Test
-That test, in `crates/ledgerline/tests/cluster/bad_disks.rs`. It still fails if no read is ever hedged.
+That test, in `crates/ledgerline/tests/cluster/bad_disks.rs`. It cannot pass unless a read is hedged.
