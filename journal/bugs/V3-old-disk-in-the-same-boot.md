@@ -44,12 +44,38 @@ worlds, so it does the same. Each further witness that we could think of is amon
 | a1's clock, and its broken connections | A suspended machine wakes to the same, whether its clock stood still or was stepped. P6 lets a pause cost only time. |
 | A counter in a1's memory, on another disk of a1, or in its virtual TPM | It is in the snapshot. |
 
-The argument fails only if a1 can read something that the snapshot does not restore, such as a hypervisor's generation id. That exists only on some platforms,
-and cannot be tested without one, so it has not been built.
+The argument fails only if a1 can read something that the snapshot does not restore, such as a hypervisor's generation id. That exists only on some platforms.
+It is used where it does, as [the next section](#where-the-hypervisor-tells) says, and the bug stays open everywhere else.
 
 Asking for four of the *old* voters would close it, and would make every loss of a zone and a node wait for an operator. Otherwise each commit
 would have to be written to a place that cannot be put back, or the hypervisor would have to tell the guest. A commit that a replier, the metadata or the
 claimant knows to be durable is not lost even here.
+
+## Where the hypervisor tells
+**None of this was tried on a hypervisor.** The facts are from Linux's drivers, the VMClock specification (UAPI.13) and Firecracker's source.
+
+| Source | What a process can see | Used |
+|---|---|---|
+| The ACPI VM generation id | Linux only reseeds its random numbers with it, and no file shows it. | No |
+| The uevent `NEW_VMGENID` | It was in Linux 6.8, and was reverted in 6.9. It follows an interrupt, so a reply could go out first. | No |
+| The kernel's `boot_id` | It is in the snapshot. | No |
+| VMClock's disruption marker | It changes at every live migration too, so routine work on hosts would restart nodes. | No |
+| VMClock's generation counter | The hypervisor changes it before the machine runs again, and `/dev/vmclock0` reads it from the shared page. The device is root's unless a udev rule says otherwise. | Yes |
+
+The specification that we read gives the counter's flag as bit 7 and its offset as 0x64, which overlaps the field before it. Linux's header has bit 8 and 0x68, and we follow that.
+A device with another magic or version, or without the flag, has no counter, and nor has one that cannot be read.
+
+A node reads the counter before its boot has a number. It reads it again whenever its journal's task wakes, so that it adds no frame that would hide lost ones, and before each report or
+acknowledgment. A change ends the boot without an answer. The next is doubtful, as after a reboot, so in the second world above recovery waits for a fourth reply. No message or stored format changes.
+
+The machine may be saved between that last reading and the reply. But the request had arrived by then, and any fence was stored. So the reply was true when the snapshot was taken, and is
+one that the network might have delayed. A request that arrives after the load is answered only after a reading that follows the load.
+
+A counter that changes for no reason costs what a reboot does: a catch-up under a live writer, and otherwise one or two more replies, or `vouch`. No disk is condemned for it.
+Where there is a counter, each turn of the journal's task makes two more system calls.
+
+The tests are in `crates/sim/tests/scenarios/hypervisors.rs`. The simulator cannot copy a running process, so `a_running_node_from_a_snapshot_is_not_one_of_only_three_that_make_a_cut`
+suspends one, which the survivors cannot tell from the second world, and changes its counter. Before this change the volume opened. Real processes were run with a file in the device's place.
 
 ## Cost
 `Ack` is positional and gains a field of a few bytes, which needs a new wire version.

@@ -23,6 +23,14 @@ The folder's fingerprint ([O1](O1-copy-erases-the-original.md)) makes a stay els
 there. Asking for a fifth reply whenever the store has restarted unseen would stop the second history, and the first too. A local mark for the store would not help if its machine
 is put back with its memory, and etcd keeps none.
 
+## Where the hypervisor tells
+A node that can read its hypervisor's counter of snapshots ([V3](V3-old-disk-in-the-same-boot.md#where-the-hypervisor-tells)) keeps the value beside its local mark. A mark from under another value
+clears no doubt, and the boot's number is drawn as after a reboot. So two machines that are put back with their memory are two doubtful disks, and need a fifth reply. The mark is not simply
+dropped, as it may show that the disk is old, and dropping it would give that disk a vote. The new value is noted only after the old mark has been replaced.
+
+That was not tried on a hypervisor. It does nothing without a counter, or for a disk that ran on another machine, since the first machine is then never loaded from a snapshot.
+`two_machines_that_are_put_back_and_told_so_lose_no_commit`, in `crates/sim/tests/scenarios/hypervisors.rs`, lost a commit before. Its twin, in which they are not told, is expected to fail.
+
 ## Cost
 If a group has only three copies, the writer is lost, and one of the three processes restarts, recovery waits for a fourth copy or for `vouch`. That gives back a part
 of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).

@@ -38,6 +38,9 @@ pub trait Disk: Send + Sync {
     fn birth(&self, name: &str) -> Birth;
     /// This folder's memo of that name. An error says why the machine cannot keep one.
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
+    /// Changes when the machine is loaded from a snapshot, which may have put back the folder, its memos
+    /// and this process together. `None` if no hypervisor says. Takes no longer than a system call.
+    fn vm_generation(&self) -> Option<u64>;
 }
 
 /// What a file is given when it is made. Writes, a new owner, a reboot and a mount on another machine
@@ -51,7 +54,7 @@ pub struct Birth {
 }
 
 /// A few bytes in the machine's memory. They outlive the process but not the machine's boot, and no
-/// copy of the folder has them. They may vanish at any time, but are never put back to older ones.
+/// copy of the folder has them. They may vanish at any time, but are put back only with the machine.
 pub trait Memo: Send + Sync {
     /// What was last written, if it is still there.
     fn read(&self) -> Option<Vec<u8>>;

@@ -18,6 +18,7 @@ use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::uncached::{self, Uncached};
+use super::vmclock::VmClock;
 use super::{memo, random_reads};
 use crate::{Birth, Disk, File, KernelCache, Memo, RandomReader};
 
@@ -29,6 +30,7 @@ pub struct Folder {
     /// The lock is on the folder itself, so there is no lock file to delete, copy or restore.
     handle: fs::File,
     writable: bool,
+    vmclock: Option<VmClock>,
 }
 
 impl Folder {
@@ -40,7 +42,12 @@ impl Folder {
         create_durably(path).map_err(described)?;
         let handle = fs::File::open(path).map_err(described)?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: std::path::absolute(path)?, handle, writable: true }),
+            Ok(()) => Ok(Self {
+                path: std::path::absolute(path)?,
+                handle,
+                writable: true,
+                vmclock: VmClock::find(),
+            }),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 io::ErrorKind::ResourceBusy,
                 format!("data folder {} is in use by another process", path.display()),
@@ -51,7 +58,12 @@ impl Folder {
 
     /// For looking at a node's files: takes no lock, and refuses every change.
     pub fn read_only(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: path.to_owned(), handle: fs::File::open(path)?, writable: false })
+        Ok(Self {
+            path: path.to_owned(),
+            handle: fs::File::open(path)?,
+            writable: false,
+            vmclock: None,
+        })
     }
 
     /// Whether the path by which the folder was opened now names another, or nothing. The next
@@ -224,6 +236,10 @@ impl Disk for Folder {
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         self.for_change()?;
         Ok(Box::new(memo::open(&self.path, name)?))
+    }
+
+    fn vm_generation(&self) -> Option<u64> {
+        self.vmclock.as_ref()?.generation()
     }
 }
 

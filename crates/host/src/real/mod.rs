@@ -13,6 +13,7 @@ mod runtime;
 mod timer;
 mod tls;
 mod uncached;
+mod vmclock;
 
 use std::sync::Arc;
 

@@ -11,6 +11,7 @@ mod doubt;
 mod failover;
 mod feed;
 mod handover;
+mod hypervisors;
 mod membership;
 mod namesakes;
 mod new_stores;

@@ -36,6 +36,8 @@ pub struct DiskConditions {
     pub shows_births: bool,
     /// Is added to every file's time of birth.
     pub birth_error: u64,
+    /// What the hypervisor shows, if anything.
+    pub vm_generation: Option<u64>,
     /// Whether files show their inodes' generations.
     pub shows_generations: bool,
 }
@@ -63,6 +65,7 @@ impl Default for DiskConditions {
             serial: None,
             shows_births: false,
             birth_error: 0,
+            vm_generation: None,
             shows_generations: false,
         }
     }
@@ -159,6 +162,15 @@ impl Drive {
         state.names = image.0.iter().map(|(name, content)| (name.clone(), file(content))).collect();
         state.durable_names = state.names.clone();
         state.unsynced_names.clear();
+    }
+
+    /// What a snapshot of the machine has besides the image.
+    pub fn memos(&self) -> BTreeMap<String, Vec<u8>> {
+        self.state.lock().memos.clone()
+    }
+
+    pub fn restore_memos(&self, memos: BTreeMap<String, Vec<u8>>) {
+        self.state.lock().memos = memos;
     }
 
     /// Puts a copy in the place of a file, which [`Drive::restore`] does not: that is a snapshot of the

@@ -148,6 +148,10 @@ impl Disk for Mount {
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         Ok(Box::new(NamedMemo { mount: self.clone(), name: name.to_owned() }))
     }
+
+    fn vm_generation(&self) -> Option<u64> {
+        self.drive.state.lock().conditions.vm_generation
+    }
 }
 
 impl Memo for NamedMemo {

@@ -50,6 +50,8 @@ pub enum Ending {
     Contradicted(LostCommits),
     /// The metadata store has forgotten this boot.
     Unregistered,
+    /// The machine was loaded from a snapshot, so this boot may have forgotten what it acknowledged (R9).
+    FromSnapshot,
 }
 
 pub enum Event {
@@ -160,6 +162,11 @@ impl Node {
         let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
         loop {
             let mut next = self.wait().await;
+            // New frames would make up for lost ones, and hide the loss from the holder.
+            self.notice_snapshot();
+            if let Some(ending) = self.ending {
+                return ending;
+            }
             self.intake.measure_room();
             while let Some(event) = next {
                 self.handle(event).await;
@@ -172,6 +179,16 @@ impl Node {
             self.fill_holes();
             self.save().await;
             self.answer_holder().await;
+            if let Some(ending) = self.ending {
+                return ending;
+            }
+        }
+    }
+
+    fn notice_snapshot(&mut self) {
+        if self.ending.is_none() && self.local_mark.is_from_snapshot(&*self.store.disk) {
+            tracing::warn!("this machine was loaded from a snapshot; starting as after a reboot");
+            self.ending = Some(Ending::FromSnapshot);
         }
     }
 
@@ -256,6 +273,11 @@ impl Node {
     }
 
     async fn answer_holder(&mut self) {
+        // A snapshot from after this look holds the requests too, so its answers are merely late.
+        self.notice_snapshot();
+        if matches!(self.ending, Some(Ending::FromSnapshot)) {
+            return;
+        }
         let store = &*self.store;
         let position = store.ring.lock().position();
         self.local_mark.raise(&store.host, self.orders.reach(position)).await;
