@@ -66,7 +66,8 @@ The specification that we read gives the counter's flag as bit 7 and its offset 
 A device with another magic or version, or without the flag, has no counter, and nor has one that cannot be read.
 
 A node reads the counter before its boot has a number. It reads it again whenever its journal's task wakes, so that it adds no frame that would hide lost ones, and before each report or
-acknowledgment. A change ends the boot without an answer. The next is doubtful, as after a reboot, so in the second world above recovery waits for a fourth reply. No message or stored format changes.
+acknowledgment. A change ends the boot without an answer. The next is doubtful, as after a reboot, so in the second world above recovery waits for a fourth reply. No message or format on disk changes.
+Where there is a counter the local mark gains eight bytes, and an earlier build ignores such a mark.
 
 The machine may be saved between that last reading and the reply. But the request had arrived by then, and any fence was stored. So the reply was true when the snapshot was taken, and is
 one that the network might have delayed. A request that arrives after the load is answered only after a reading that follows the load.

@@ -24,9 +24,13 @@ there. Asking for a fifth reply whenever the store has restarted unseen would st
 is put back with its memory, and etcd keeps none.
 
 ## Where the hypervisor tells
-A node that can read its hypervisor's counter of snapshots ([V3](V3-old-disk-in-the-same-boot.md#where-the-hypervisor-tells)) keeps the value beside its local mark. A mark from under another value
+A node that can read its hypervisor's counter of snapshots ([V3](V3-old-disk-in-the-same-boot.md#where-the-hypervisor-tells)) keeps the value in the same file as its local mark. A mark from under another value
 clears no doubt, and the boot's number is drawn as after a reboot. So two machines that are put back with their memory are two doubtful disks, and need a fifth reply. The mark is not simply
-dropped, as it may show that the disk is old, and dropping it would give that disk a vote. The new value is noted only after the old mark has been replaced.
+dropped, as it may show that the disk is old, and dropping it would give that disk a vote.
+
+At first the value had a file of its own, which was written only at the start of a boot. After a week the next boot swept that away as abandoned, just before reading it, and believed the
+snapshot's mark. Real processes showed that once the file's time was set back, and `two_machines_that_are_put_back_after_a_week_of_running_lose_no_commit` lost a commit.
+One failed read at the start also left a whole boot unwatched. It is now watched against the mark's value (`a_counter_that_could_not_be_read_at_the_start_is_still_watched`).
 
 That was not tried on a hypervisor. It does nothing without a counter, or for a disk that ran on another machine, since the first machine is then never loaded from a snapshot.
 `two_machines_that_are_put_back_and_told_so_lose_no_commit`, in `crates/sim/tests/scenarios/hypervisors.rs`, lost a commit before. Its twin, in which they are not told, is expected to fail.

@@ -10,28 +10,8 @@ use crate::files::Identity;
 pub struct Keeper {
     memo: Option<Box<dyn Memo>>,
     mark: LocalMark,
-    generation: Option<Generation>,
-}
-
-/// The hypervisor's counter of snapshots loaded, as it was before this boot had a number.
-struct Generation {
-    value: u64,
-    /// Has the value under which the local mark was written.
-    memo: Option<Box<dyn Memo>>,
-}
-
-impl Generation {
-    fn is_new(&self) -> bool {
-        let noted = self.memo.as_ref().and_then(|memo| memo.read());
-        noted.is_some_and(|noted| noted != self.value.to_le_bytes())
-    }
-
-    /// After an error the next boot doubts the disk once more, or knows no more than without a counter.
-    fn note(&self) {
-        if let Some(memo) = &self.memo {
-            memo.write(&self.value.to_le_bytes()).ok();
-        }
-    }
+    /// The hypervisor's counter of snapshots loaded, as last read before this boot had a number.
+    generation: Option<u64>,
 }
 
 /// The machine's memory while a boot is being numbered.
@@ -42,19 +22,24 @@ pub struct Beginning {
     is_marked: bool,
     /// What the disk holds.
     found: Reach,
-    generation: Option<Generation>,
+    generation: Option<u64>,
+    /// `last` was written under another generation.
+    is_from_snapshot: bool,
 }
 
 impl Beginning {
     pub fn read(disk: &dyn Disk, identity: &Identity, found: Reach) -> Self {
         let name = format!("{:016x}-{:016x}", identity.cluster, identity.id.0);
         let memo = disk.memo(&name).inspect_err(warn).ok();
-        let last = memo.as_ref().and_then(|memo| codec::decode(&memo.read()?).ok());
-        let generation = disk.vm_generation().map(|value| {
+        let (last, noted) = memo.as_ref().and_then(|memo| decode(&memo.read()?)).unzip();
+        let (noted, shown) = (noted.flatten(), disk.vm_generation());
+        if let Some(value) = shown {
             tracing::info!("the hypervisor counts loads of snapshots; its counter is {value}");
-            Generation { value, memo: disk.memo(&format!("{name}-vm")).ok() }
-        });
-        Self { memo, last, is_marked: false, found, generation }
+        }
+        // One failed read must not end the watch for a whole boot.
+        let generation = shown.or(noted);
+        let is_from_snapshot = noted.is_some() && noted != generation;
+        Self { memo, last, is_marked: false, found, generation, is_from_snapshot }
     }
 
     /// A number above `highest`, which is marked before it is registered. A registration without its
@@ -64,7 +49,7 @@ impl Beginning {
             return mark.boot;
         }
         // A mark from a snapshot may have missed boots and frames. It can still speak against the disk.
-        let is_from_snapshot = self.generation.as_ref().is_some_and(Generation::is_new);
+        let is_from_snapshot = std::mem::take(&mut self.is_from_snapshot);
         let boot = draw(self.last.filter(|_| !is_from_snapshot));
         let mut mark = LocalMark::at_start(self.last, boot, self.found);
         if is_from_snapshot {
@@ -78,11 +63,8 @@ impl Beginning {
             );
         }
         // Nothing has been promised yet, and the next boot will see that this one left no mark.
-        self.memo.take_if(|memo| memo.write(&codec::encode(&mark)).inspect_err(warn).is_err());
-        // Only once the snapshot's mark is gone, or the next boot would believe that.
-        if let Some(generation) = self.generation.as_ref().filter(|_| self.memo.is_some()) {
-            generation.note();
-        }
+        let bytes = encode(&mark, self.generation);
+        self.memo.take_if(|memo| memo.write(&bytes).inspect_err(warn).is_err());
         (self.last, self.is_marked) = (Some(mark), true);
         mark.boot
     }
@@ -92,6 +74,21 @@ impl Beginning {
         let mark = self.last.filter(|_| self.is_marked).expect("the boot has a number");
         Keeper { memo: self.memo, mark, generation: self.generation }
     }
+}
+
+/// The generation follows the mark in the same memo, so that neither can vanish without the other.
+fn encode(mark: &LocalMark, generation: Option<u64>) -> Vec<u8> {
+    let mut bytes = Vec::from(codec::encode(mark));
+    bytes.extend(generation.into_iter().flat_map(u64::to_le_bytes));
+    bytes
+}
+
+fn decode(bytes: &[u8]) -> Option<(LocalMark, Option<u64>)> {
+    if let Ok(mark) = codec::decode(bytes) {
+        return Some((mark, None));
+    }
+    let (mark, generation) = bytes.split_last_chunk()?;
+    Some((codec::decode(mark).ok()?, Some(u64::from_le_bytes(*generation))))
 }
 
 fn warn(error: &std::io::Error) {
@@ -110,8 +107,7 @@ impl Keeper {
     /// Whether the machine has been loaded from a snapshot since this boot began. The boot may then have
     /// acknowledged more than it remembers.
     pub fn is_from_snapshot(&self, disk: &dyn Disk) -> bool {
-        let Some(generation) = &self.generation else { return false };
-        disk.vm_generation().is_some_and(|now| now != generation.value)
+        self.generation.is_some_and(|then| disk.vm_generation().is_some_and(|now| now != then))
     }
 
     /// To be called before any reply that speaks of `reach`. A mark that could not be raised would
@@ -119,7 +115,7 @@ impl Keeper {
     pub async fn raise(&mut self, host: &Host, reach: Reach) {
         if std::mem::replace(&mut self.mark.reach, reach) != reach
             && let Some(memo) = &self.memo
-            && let Err(error) = memo.write(&codec::encode(&self.mark))
+            && let Err(error) = memo.write(&encode(&self.mark, self.generation))
         {
             host.runtime.halt(&format!("cannot raise the local mark: {error}"));
             std::future::pending().await

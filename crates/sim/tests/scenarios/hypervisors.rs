@@ -29,10 +29,27 @@ async fn start_with_counters(stage: &Stage) {
     stage.wait(2 * SECOND).await;
 }
 
+async fn sweep_idle_memos(stage: &Stage) {
+    let storage = stage.of_kind(Kind::Storage);
+    let earlier = Vec::from_iter(storage.iter().map(|node| node.drive().memos()));
+    stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    for (node, earlier) in storage.iter().zip(earlier) {
+        let mut memos = node.drive().memos();
+        memos.retain(|name, bytes| earlier.get(name) != Some(bytes));
+        assert!(!memos.is_empty(), "the mark itself is in use");
+        node.drive().restore_memos(memos);
+    }
+}
+
 /// Zone c misses a commit, and both machines of zone a go back to before it, local marks and all.
-/// Every process restarts, and zone b stays away.
-async fn put_two_machines_back(stage: &Stage, generation: u64) {
+/// Every process restarts, and zone b stays away. If `is_swept`, the machines have been up for so long
+/// that the memos which commits do not write are taken for abandoned.
+async fn put_two_machines_back(stage: &Stage, generation: u64, is_swept: bool) {
     start_with_counters(stage).await;
+    if is_swept {
+        sweep_idle_memos(stage).await;
+    }
     stage.nodes("c1 c2 meta").iter().for_each(|node| node.kill());
     let old = stage.nodes("a1 a2");
     let snapshots = Vec::from_iter(old.iter().map(|it| (it.drive().image(), it.drive().memos())));
@@ -60,14 +77,19 @@ async fn put_two_machines_back(stage: &Stage, generation: u64) {
 
 #[test]
 fn two_machines_that_are_put_back_and_told_so_lose_no_commit() {
-    play(six_nodes, async |stage| put_two_machines_back(stage, 1).await);
+    play(six_nodes, async |stage| put_two_machines_back(stage, 1, false).await);
+}
+
+#[test]
+fn two_machines_that_are_put_back_after_a_week_of_running_lose_no_commit() {
+    play(six_nodes, async |stage| put_two_machines_back(stage, 1, true).await);
 }
 
 /// A known limit: these are just the replies of processes that were killed while a zone is away.
 #[test]
 #[should_panic(expected = "the volume opens without an acknowledged commit")]
 fn two_machines_that_are_put_back_and_not_told_lose_no_commit() {
-    play(six_nodes, async |stage| put_two_machines_back(stage, 0).await);
+    play(six_nodes, async |stage| put_two_machines_back(stage, 0, false).await);
 }
 
 /// The writer, a zone and a node are lost while another node is suspended. The simulator cannot copy
@@ -94,6 +116,25 @@ fn a_running_node_from_a_snapshot_is_not_one_of_only_three_that_make_a_cut() {
         stage.vouch(&stage.voters(0)[..1]).await;
         stage.await_writer().await;
         stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_counter_that_could_not_be_read_at_the_start_is_still_watched() {
+    play(six_nodes, async |stage| {
+        start_with_counters(stage).await;
+        let node = stage.nodes("a1");
+        let boot = || stage.recorded().unwrap().marks[&stage.disk_of(&node[0])].boot;
+        node[0].kill();
+        show(&node, None);
+        stage.restart(&node);
+        stage.wait(3 * SECOND).await;
+        let started = boot();
+        show(&node, Some(0));
+        stage.always("the boot goes on", 3 * SECOND, || boot() == started).await;
+        show(&node, Some(1));
+        stage.wait(3 * SECOND).await;
+        assert!(boot() > started + 1, "the node goes on as if it had lost nothing");
     });
 }
 
