@@ -5,7 +5,7 @@
 //! that there is no counter. This has not been tried on a hypervisor.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Names the device, or is `none`.
@@ -27,10 +27,11 @@ impl VmClock {
     }
 
     fn open(path: &Path) -> Option<Self> {
-        File::open(path).ok().map(Self).filter(|it| it.generation().is_some())
+        let file = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path);
+        file.ok().map(Self).filter(|it| it.generation().is_some())
     }
 
-    /// The driver repeats a read that an update has overlapped.
+    /// The driver repeats a read that an update has overlapped, and fails if that goes on.
     pub fn generation(&self) -> Option<u64> {
         let mut page = [0; GENERATION_AT + 8];
         self.0.read_exact_at(&mut page, 0).ok()?;
@@ -77,5 +78,13 @@ mod tests {
         let device = device();
         device.as_file().set_len(104).unwrap();
         assert!(VmClock::open(device.path()).is_none());
+    }
+
+    #[test]
+    fn a_pipe_gives_no_counter_and_is_not_waited_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let pipe = folder.path().join("pipe");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RUSR).unwrap();
+        assert!(VmClock::open(&pipe).is_none());
     }
 }
