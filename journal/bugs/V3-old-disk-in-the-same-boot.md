@@ -65,14 +65,17 @@ claimant knows to be durable is not lost even here.
 The specification that we read gives the counter's flag as bit 7 and its offset as 0x64, which overlaps the field before it. Linux's header has bit 8 and 0x68, and we follow that.
 A device with another magic or version, or without the flag, has no counter, and nor has one that cannot be read.
 
-A node reads the counter before its boot has a number. It reads it again whenever its journal's task wakes, so that it adds no frame that would hide lost ones, and before each report or
-acknowledgment. A change ends the boot without an answer. The next is doubtful, as after a reboot, so in the second world above recovery waits for a fourth reply. No message or format on disk changes.
+A node reads the counter before its boot has a number. It reads it again whenever its journal's task wakes, so that it does not add frames that would hide lost ones, and before each report or
+acknowledgment. A machine that was saved in the middle of a turn still finishes that turn's writes, and no test needs the reading on waking. A change ends the boot without an answer. The next is doubtful, as after a reboot, so in the second world above recovery waits for a fourth reply. No message or format on disk changes.
 Where there is a counter the local mark gains eight bytes, and an earlier build ignores such a mark.
 
 The machine may be saved between that last reading and the reply. But the request had arrived by then, and any fence was stored. So the reply was true when the snapshot was taken, and is
-one that the network might have delayed. A request that arrives after the load is answered only after a reading that follows the load.
+one that the network might have delayed. A request that arrives after the load gets a report or an acknowledgment only after a reading that follows the load. If that reading fails, the reply goes out as it would without a counter.
 
 A counter that changes for no reason costs what a reboot does: a catch-up under a live writer, and otherwise one or two more replies, or `vouch`. No disk is condemned for it.
+It costs more for a disk that was found below its local mark since the machine last rebooted. The node cannot tell that a writer has checked it since, so it has no vote until the next check.
+In the simulator, with one such disk, one node away and every counter changed, recovery waited where it opened after a reboot. A counter that never stopped changing would keep its node starting again.
+The process's random numbers are in the snapshot, so two loads of one snapshot against the same old metadata may draw the same number for their boots, which two reboots would not.
 Where there is a counter, each turn of the journal's task makes two more system calls.
 
 The tests are in `crates/sim/tests/scenarios/hypervisors.rs`. The simulator cannot copy a running process, so `a_running_node_from_a_snapshot_is_not_one_of_only_three_that_make_a_cut`
