@@ -1,4 +1,5 @@
-//! Known bugs W616, W617, W619 and W631. The tests expect PostgreSQL 15's answers.
+//! Corners of routines and cursors. The tests expect PostgreSQL 15's answers, and those that are
+//! expected to fail show the README's known issues.
 
 use crate::node::Node;
 
@@ -20,14 +21,12 @@ async fn insert_with_trigger(statements: &str) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "INSERT 0 1")]
 async fn a_trigger_cannot_return_a_new_that_was_given_other_types() {
     let replies = insert_with_trigger("new := (new.a, 1.5, new.price)").await;
     assert!(replies.contains("42804"), "{replies}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "(20), INSERT 0 1")]
 async fn new_takes_the_names_of_the_row_that_it_is_given() {
     let replies = insert_with_trigger("SELECT new.b, new.a, new.price INTO new; new.b := 0").await;
     assert!(replies.contains("(01), INSERT 0 1"), "{replies}");

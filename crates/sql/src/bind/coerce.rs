@@ -41,6 +41,12 @@ impl Binder<'_> {
         if expr.ty == *ty || (*ty == Type::Record && matches!(expr.ty, Type::Composite(_))) {
             return Ok(Some(expr));
         }
+        // This would round a trigger's row on its way back, as in `RETURN coalesce(new, old)`.
+        if let (Kind::Param(slot), Type::Composite(_)) = (&expr.kind, ty)
+            && self.variables.is_some_and(|variables| variables.has_left_type(*slot, ty))
+        {
+            return Ok(None);
+        }
         let location = expr.location;
         if let (Kind::Row(_), Type::Composite(target)) = (&expr.kind, ty) {
             if target.fields.len() != expr.args.len() {

@@ -54,7 +54,10 @@ impl Binder<'_> {
         if matches!(name, "@>" | "<@" | "&&") {
             require_known_fields(&chosen.args)?;
         }
+        // Such a row is checked as it is compared, since an earlier field may decide.
+        let acts_as_record = |arg: &Expr| matches!((&arg.kind, self.variables), (Kind::Param(slot), Some(all)) if all.acts_as_record(*slot));
         if let [Type::Composite(left), Type::Composite(right)] = &chosen.args[..]
+            && !args.iter().any(acts_as_record)
             && !left
                 .fields
                 .iter()

@@ -159,7 +159,7 @@ impl<'a> Frame<'a> {
             (Some(declared), Some(fields)) if same_fields(fields, &declared.fields) => {
                 convert(cx, value, from, &variable.ty)?
             }
-            _ => convert(cx, value, from, &self.type_of(cx, target.slot))?,
+            _ => variable.take_row(cx, value, from, &self.type_of(cx, target.slot))?,
         };
         if variable.typmod != NO_TYPMOD {
             value = apply_typmod(value, &variable.ty, variable.typmod, false)?;
@@ -185,7 +185,10 @@ impl<'a> Frame<'a> {
         let variable = &self.routine.program.namespace.variables[target.slot];
         let subscripts: Vec<_> =
             target.subscripts.iter().map(|&slot| self.values[slot].clone()).collect();
-        let whole = self.type_of(cx, target.slot);
+        let whole = match variable.acts_as_record(&self.values[target.slot]) {
+            true => Cow::Owned(Type::Record),
+            false => self.type_of(cx, target.slot),
+        };
         let (mut place, mut ty, mut typmod) =
             (&mut self.values[target.slot], &*whole, variable.typmod);
         if let Some(name) = &target.field {
@@ -275,7 +278,9 @@ impl<'a> Frame<'a> {
             _ => None,
         };
         // A `record` takes any number of columns.
+        let variables = &self.routine.program.namespace.variables;
         let width = match whole.as_deref() {
+            Some(_) if variables[targets[0].slot].is_trigger_row => None,
             Some(Type::Composite(shape)) => Some(shape.fields.len()),
             Some(_) => None,
             None => Some(targets.len()),
@@ -287,7 +292,7 @@ impl<'a> Frame<'a> {
             row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
         if let Some(ty) = whole {
             let record = record_of_row(columns, values.take(columns.len()).collect())?;
-            let row = convert(cx, record, &Type::Unknown, &ty)?;
+            let row = variables[targets[0].slot].take_row(cx, record, &Type::Unknown, &ty)?;
             return self.assign(cx, &targets[0], row, &ty);
         }
         for (index, target) in targets.iter().enumerate() {
@@ -300,10 +305,11 @@ impl<'a> Frame<'a> {
     /// Applies `strict_multi_assignment` to `:=`, if that gives a row to a variable of a row type.
     #[inline]
     pub fn check_width(&self, cx: &mut Context, target: &Target, value: &Value) -> Result<()> {
-        let declared = &self.routine.program.namespace.variables[target.slot].ty;
+        let variable = &self.routine.program.namespace.variables[target.slot];
         if let Value::Record(record) = value
             && self.takes_row(target)
-            && let Some(shape) = shape_of(&cx.catalog.renewed(declared))
+            && !variable.is_trigger_row
+            && let Some(shape) = shape_of(&cx.catalog.renewed(&variable.ty))
         {
             let width = shape.fields.len();
             return extra_checks::check_widths(cx, record.values.len(), width);

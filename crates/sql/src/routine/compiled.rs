@@ -162,7 +162,9 @@ impl Routine {
             let rows = [("new", row.clone()), ("old", row.clone())];
             let arguments = [("tg_argv", Type::Text.array())];
             for (name, ty) in rows.into_iter().chain(TRIGGER_VARIABLES).chain(arguments) {
-                let slot = namespace.declare(&function.name, name, Variable::new(name, ty));
+                let is_trigger_row = matches!(name, "new" | "old");
+                let variable = Variable { is_trigger_row, ..Variable::new(name, ty) };
+                let slot = namespace.declare(&function.name, name, variable);
                 inputs.push(slot);
                 if name == "tg_level" {
                     trigger_level = Some(slot);

@@ -35,6 +35,8 @@ pub struct Variable {
     pub typmod: i32,
     pub constant: bool,
     pub not_null: bool,
+    /// A trigger's `new` or `old`, which can hold any row: see `trigger_rows.rs`.
+    pub is_trigger_row: bool,
 }
 
 /// A cursor's variable. It hides outer names as any other does, but cannot be read or assigned to.
@@ -129,7 +131,14 @@ impl Variable {
     }
 
     pub fn new(name: &str, ty: Type) -> Variable {
-        Variable { name: name.to_owned(), ty, typmod: NO_TYPMOD, constant: false, not_null: false }
+        Variable {
+            name: name.to_owned(),
+            ty,
+            typmod: NO_TYPMOD,
+            constant: false,
+            not_null: false,
+            is_trigger_row: false,
+        }
     }
 }
 
@@ -425,6 +434,9 @@ impl View<'_> {
 
     /// That of the value that the variable holds.
     fn type_of(&self, slot: Slot) -> Type {
+        if self.acts_as_record(slot) {
+            return Type::Record;
+        }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);
         other_version(&ty, &self.frame[slot]).unwrap_or_else(|| ty.into_owned())
     }
@@ -463,7 +475,18 @@ impl Variables for View<'_> {
         self.names.is_immutable
     }
 
+    fn acts_as_record(&self, slot: Slot) -> bool {
+        self.names.variables[slot].acts_as_record(&self.frame[slot])
+    }
+
+    fn has_left_type(&self, slot: usize, ty: &Type) -> bool {
+        self.acts_as_record(slot) && self.names.variables[slot].ty.oid() == ty.oid()
+    }
+
     fn note_whole(&self, slot: usize) {
+        if self.acts_as_record(slot) {
+            return;
+        }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);
         match other_version(&ty, &self.frame[slot]) {
             Some(_) => self.outdated.lock().push(slot),

@@ -16,6 +16,7 @@ use super::iterations::{Callers, Iterating};
 use super::program::{Handler, Iteration, Op, StepIndex};
 use super::row_types::conform;
 use super::sets::ReturnedSet;
+use super::trigger_rows::fits_unchanged;
 use crate::Context;
 use crate::bind::MIXED_NULL_IF;
 use crate::catalog::{Catalog, Language, altered_concurrently};
@@ -354,8 +355,11 @@ impl<'a> Frame<'a> {
         let fits = |record: &Record, shape: &CompositeType| {
             let mut pairs = record.fields.iter().zip(&*shape.fields);
             record.values.len() == shape.fields.len()
-                && (is_same_row_type(from, &self.routine.result)
-                    || pairs.all(|(given, wanted)| given.ty.oid() == wanted.ty.oid()))
+                && match self.routine.trigger_level {
+                    _ if is_same_row_type(from, &self.routine.result) => true,
+                    Some(_) => fits_unchanged(record, shape),
+                    None => pairs.all(|(given, wanted)| given.ty.oid() == wanted.ty.oid()),
+                }
         };
         if let Type::Composite(shape) = &self.routine.result {
             match &value {

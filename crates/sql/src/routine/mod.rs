@@ -15,6 +15,7 @@ mod queries;
 mod raise;
 mod row_types;
 mod sets;
+mod trigger_rows;
 
 use std::future::poll_fn;
 use std::pin::pin;

@@ -36,6 +36,15 @@ pub trait Variables: Sync {
     fn is_cursor(&self, _slot: usize) -> bool {
         false
     }
+    /// Whether the variable in this slot is a trigger's `new` or `old`, and holds a row that is unlike
+    /// its table's.
+    fn acts_as_record(&self, _slot: usize) -> bool {
+        false
+    }
+    /// Whether it is such a one, and `ty` is the row type of the trigger's table.
+    fn has_left_type(&self, _slot: usize, _ty: &Type) -> bool {
+        false
+    }
     /// Told of each variable that is used as one value, and not only for a field that is named.
     fn note_whole(&self, _slot: usize) {}
     /// True for SQL functions, and under `#variable_conflict use_column`.

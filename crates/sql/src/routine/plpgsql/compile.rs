@@ -295,7 +295,7 @@ impl<'a> Compiler<'a> {
                     "variable \"{name}\" must have a default value, since it's declared NOT NULL"
                 );
             }
-            let variable = Variable { name: name.clone(), ty, typmod, constant, not_null };
+            let variable = Variable { typmod, constant, not_null, ..Variable::new(&name, ty) };
             let slot = self.program.namespace.declare(label, &name, variable);
             self.emit(Op::Assign(Target::whole(slot), value));
         }
