@@ -1,4 +1,4 @@
-# W631: three errors of cursors and routines differ from PostgreSQL's (open)
+# W631: three errors of cursors and routines differ from PostgreSQL's
 
 ## How it showed
 Comparisons with PostgreSQL 15 found these. All three are older than the fixes for W609 to W618.
@@ -12,8 +12,15 @@ Comparisons with PostgreSQL 15 found these. All three are older than the fixes f
 2. The statement's columns are checked after it has been started.
 3. If the row has no such field, `f` is taken for the function's label.
 
-## Why it is open
-No fix has been tried. In each case PostgreSQL fails too, or the cursor can only be closed. Refusing the third would break routines that work here now.
+## Fix
+1. The cursor is put back, marked as failed and without its query. A commit does not keep it, even if it was declared `WITH HOLD`.
+2. Such a write is compiled, so that its own errors come first, and is then refused with `42601`.
+3. The binder no longer falls back on the label once the row has won the name.
+
+A portal that fails in the protocol's Execute is still closed, and `RETURN QUERY` of DDL still gives `42804`.
+
+## Cost
+A routine that read a parameter in the third way now fails, as it does in PostgreSQL.
 
 ## Test
-`crates/server/tests/server/routine_corners.rs` has one for each, which is expected to fail.
+`crates/server/tests/server/routine_corners.rs` has one for each. `failed_cursors.sql` and `routine_refusals.sql`, in `crates/server/tests/scripts`, have PostgreSQL's output. All fail on the old code.

@@ -53,7 +53,6 @@ async fn a_cursor_that_is_left_open_over_a_write_starts_after_ddl() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "34000")]
 async fn a_cursor_that_has_failed_still_exists_after_a_rollback_to_a_savepoint() {
     let node = Node::writer();
     let mut raw = node.raw().await;
@@ -64,7 +63,6 @@ async fn a_cursor_that_has_failed_still_exists_after_a_rollback_to_a_savepoint()
 }
 
 #[tokio::test]
-#[should_panic(expected = "(42804 2)")]
 async fn return_query_refuses_a_write_without_returning_before_it_runs() {
     let schema = "CREATE TABLE t (id int); CREATE SEQUENCE s;
         CREATE FUNCTION f() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN
@@ -76,7 +74,6 @@ async fn return_query_refuses_a_write_without_returning_before_it_runs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "(3), SELECT 1")]
 async fn a_row_that_has_its_functions_name_hides_the_parameters() {
     let schema = "CREATE TABLE t (id int);
         CREATE FUNCTION f(a int) RETURNS int LANGUAGE plpgsql AS $$

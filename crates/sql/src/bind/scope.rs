@@ -284,9 +284,7 @@ impl Binder<'_> {
             [first, second] if self.variables?.is_labelled(first, second) => {
                 find(Some(first), second)
             }
-            [first, second] => find(None, first)
-                .and_then(|record| field_of(&record, second))
-                .or_else(|| find(Some(first), second)),
+            [first, second] => field_of(&find(None, first)?, second),
             [label, record, field] => field_of(&find(Some(label), record)?, field),
             _ => None,
         }?;

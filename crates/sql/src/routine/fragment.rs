@@ -191,8 +191,9 @@ impl Namespace {
         else {
             return false;
         };
-        let row = self.chain(visible).find(|(_, it)| it.name == first);
-        let row = row.filter(|(_, it)| is_row(&self.variables[it.slot].ty));
+        let row = self
+            .chain(visible)
+            .find(|(_, it)| it.name == first && is_row(&self.variables[it.slot].ty));
         self.identity.is_none() || row.is_none_or(|(at, row)| at < labelled && row.label != first)
     }
 

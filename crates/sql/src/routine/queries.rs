@@ -47,6 +47,17 @@ fn has_into(select: &SelectStmt) -> bool {
     successors(Some(select), |it| it.larg.as_deref()).any(|it| it.into_clause.is_some())
 }
 
+/// Whether it is a write without `RETURNING`.
+fn is_bare_write(node: &NodeEnum) -> bool {
+    match node {
+        NodeEnum::InsertStmt(it) => it.returning_clause.is_none(),
+        NodeEnum::UpdateStmt(it) => it.returning_clause.is_none(),
+        NodeEnum::DeleteStmt(it) => it.returning_clause.is_none(),
+        NodeEnum::MergeStmt(it) => it.returning_clause.is_none(),
+        _ => false,
+    }
+}
+
 impl Frame<'_> {
     /// Starts the statement in `self.stream`.
     pub async fn open(&mut self, cx: &mut Context, query: &Query, first: usize) -> Result<()> {
@@ -372,6 +383,11 @@ impl Frame<'_> {
         let mut count = 0;
         match query {
             Query::Static(fragment) => {
+                if self.routine.language == Language::PlPgSql && is_bare_write(&fragment.node) {
+                    // An error in the statement itself comes first.
+                    self.static_plan(cx, fragment).await?;
+                    return Err(returns_no_rows());
+                }
                 self.stream.fails_late = self.has_handlers();
                 let opened =
                     self.open_static(cx, fragment, if may_pause { 1 } else { ahead }).await;
@@ -393,6 +409,10 @@ impl Frame<'_> {
                 // Each statement adds its rows.
                 for statement in std::mem::take(&mut dynamic.statements) {
                     dynamic.statements = vec![statement];
+                    if is_bare_write(&dynamic.statements[0]) {
+                        dynamic.lone_plan(cx).await?;
+                        return Err(returns_no_rows());
+                    }
                     self.stream.fails_late = self.has_handlers();
                     let opened = self.start_dynamic(cx, &dynamic, ahead).await;
                     let stream = self.take_returned(opened)?;
@@ -529,6 +549,10 @@ async fn utility(cx: &mut Context, node: &NodeEnum, arguments: Arguments<'_>) ->
         Tag::Counted(_, rows) => Stream::stored(rows),
         _ => Stream::default(),
     })
+}
+
+fn returns_no_rows() -> SqlError {
+    error!(SYNTAX_ERROR, "a write without RETURNING does not return tuples")
 }
 
 fn too_many_rows() -> SqlError {

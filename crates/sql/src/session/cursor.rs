@@ -63,6 +63,9 @@ impl Session {
         describes: bool,
         out: &mut impl Output,
     ) -> Result<Option<Tag>> {
+        if self.cx.session.portals.get("cursor", &fetch.portalname)?.progress == Progress::Failed {
+            return Err(cannot_be_run(&fetch.portalname));
+        }
         let counts_from_end =
             fetch.direction() == FetchDirection::FetchAbsolute && fetch.how_many < 0;
         if counts_from_end
@@ -72,36 +75,40 @@ impl Session {
         }
         let walk = plan_walk(self.cx.session.portals.get("cursor", &fetch.portalname)?, fetch)?;
         let mut portal = self.cx.session.portals.take("cursor", &fetch.portalname)?;
-        if portal.progress == Progress::Ready && portal.columns().is_some() {
-            self.start_plan(&mut portal, 0, false).await?;
-            portal.progress = Progress::Started;
-        }
-        let Some(columns) = portal.columns().map(<[_]>::to_vec) else {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "portal \"{}\" cannot be run",
-                fetch.portalname
-            );
-        };
-        if describes && !fetch.ismove {
-            outer.formats.0.extend(portal.cursor.binary.then_some(true));
-            out.describe(&columns, &outer.formats);
-        }
-        portal.stream.ensure_started(&mut self.cx).await?;
-        let (mut kept, mut kept_bytes, mut count) = (Rows::default(), 0, 0);
-        while count < walk.steps && self.step(&mut portal, walk.step, walk.steps - count).await? {
-            count += 1;
-            if fetch.ismove {
-                continue;
-            } else if max_rows == usize::MAX {
-                self.send_current(&mut portal.stream, &columns, &outer.formats, out).await?;
-            } else if let (_, Some(row)) = portal.stream.current() {
-                kept_bytes += size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
-                check_held_bytes(kept_bytes)?;
-                kept.push(row.iter().cloned());
+        let fetched = async {
+            if portal.progress == Progress::Ready && portal.columns().is_some() {
+                self.start_plan(&mut portal, 0, false).await?;
+                portal.progress = Progress::Started;
             }
-        }
+            let Some(columns) = portal.columns().map(<[_]>::to_vec) else {
+                return Err(cannot_be_run(&fetch.portalname));
+            };
+            if describes && !fetch.ismove {
+                outer.formats.0.extend(portal.cursor.binary.then_some(true));
+                out.describe(&columns, &outer.formats);
+            }
+            portal.stream.ensure_started(&mut self.cx).await?;
+            let (mut kept, mut kept_bytes, mut count) = (Rows::default(), 0, 0);
+            while count < walk.steps
+                && self.step(&mut portal, walk.step, walk.steps - count).await?
+            {
+                count += 1;
+                if fetch.ismove {
+                    continue;
+                } else if max_rows == usize::MAX {
+                    self.send_current(&mut portal.stream, &columns, &outer.formats, out).await?;
+                } else if let (_, Some(row)) = portal.stream.current() {
+                    kept_bytes +=
+                        size_of_val(row) + row.iter().map(Value::heap_bytes).sum::<usize>();
+                    check_held_bytes(kept_bytes)?;
+                    kept.push(row.iter().cloned());
+                }
+            }
+            Ok((columns, kept, count))
+        };
+        let fetched = fetched.await.inspect_err(|_| portal.fail());
         self.cx.session.portals.put(&fetch.portalname, portal);
+        let (columns, kept, count) = fetched?;
         if fetch.ismove || max_rows == usize::MAX {
             return Ok(Some(Tag::Counted(if fetch.ismove { "MOVE" } else { "FETCH" }, count)));
         }
@@ -142,9 +149,9 @@ impl Context {
 
     async fn read_to_end(&mut self, name: &str) -> Result<()> {
         let mut portal = self.session.portals.take("cursor", name)?;
-        portal.stream.materialize(self).await?;
+        let read = portal.stream.materialize(self).await.inspect_err(|_| portal.fail());
         self.session.portals.put(name, portal);
-        Ok(())
+        read
     }
 
     /// For a routine that has ended the transaction.
@@ -195,6 +202,10 @@ impl Context {
     pub(crate) fn close_unstarted_portals(&mut self) {
         self.session.portals.close_unstarted();
     }
+}
+
+fn cannot_be_run(name: &str) -> SqlError {
+    error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"{name}\" cannot be run")
 }
 
 fn plan_walk(portal: &Portal, fetch: &FetchStmt) -> Result<Walk> {

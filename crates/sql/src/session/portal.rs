@@ -47,6 +47,8 @@ pub(super) enum Progress {
     /// Its rows are in the stream.
     Started,
     Done,
+    /// A `FETCH` from it has failed, so it can only be closed.
+    Failed,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,6 +90,14 @@ impl Portal {
         self.params.clear();
         self.memory = None;
         self.stream.close();
+    }
+
+    /// Frees its query, and keeps its name taken.
+    pub fn fail(&mut self) {
+        (self.progress, self.is_only_bound) = (Progress::Failed, false);
+        self.stream = Stream::default();
+        // No commit is to keep it, unless one already has.
+        self.cursor.hold &= self.lasting;
     }
 
     /// Whether it is a query that must read as of its Bind, and has not started.

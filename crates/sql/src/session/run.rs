@@ -50,7 +50,7 @@ impl Session {
                 }
             }
             portal.progress = Progress::Started;
-        } else if portal.columns().is_none() {
+        } else if portal.progress == Progress::Failed || portal.columns().is_none() {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
         }
 
