@@ -1,18 +1,19 @@
-# W563: `DISCARD ALL` runs after another statement of a pipeline (not mended)
+# W563: `DISCARD ALL` runs after another statement of a pipeline
 
 ## How it showed
 Random pipelines without `BEGIN` were sent to Ledgerline and to PostgreSQL 15. PostgreSQL refused a `DISCARD ALL` that followed another statement
 with `25001`. Ledgerline ran it.
 
 ## Cause
-The statement asks only whether a block is open.
+The statement asked only whether a block is open.
 
 ## Fix
-None was tried. PostgreSQL also commits after some statements, `DISCARD ALL` among them, and then accepts it again. A refusal that did not follow
-those commits exactly could break the reset that a pool sends, while what is accepted does what the client asked.
+The session notes when an Execute has run a statement that PostgreSQL leaves uncommitted, and refuses `DISCARD ALL` until that transaction ends.
+An empty statement, a Bind alone, and those after which PostgreSQL commits, such as `DISCARD ALL` itself, do not count. Nor do `REINDEX` and the concurrent
+forms with `IF EXISTS` or `IF NOT EXISTS`, since PostgreSQL commits after those if they find nothing to do.
 
 ## Cost
-None.
+A client that relied on the old behaviour now fails, as it does with PostgreSQL 15.
 
 ## Test
-`a_pipeline_is_a_block_for_a_discard`, in `crates/server/tests/server/extended.rs`, is expected to fail.
+`a_pipeline_is_a_block_for_a_discard`, in `crates/server/tests/server/extended.rs`, fails on the old code. `a_discard_may_follow_what_postgresql_has_committed` guards the resets that must keep working.

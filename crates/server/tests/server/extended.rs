@@ -438,12 +438,31 @@ async fn a_pipeline_is_no_block_for_a_lock() {
     assert_eq!(replies, "1, 2, 1, 2, DO, ready I");
 }
 
-/// Known bug W563.
 #[tokio::test]
-#[should_panic(expected = "DISCARD ALL")]
 async fn a_pipeline_is_a_block_for_a_discard() {
     let replies = run_past_a_portal("TABLE t", "TABLE u", run("DISCARD ALL")).await;
     assert_eq!(replies, "1, 2, 1, 2, SELECT 0, 1, 2, ERROR 25001, ready I");
+}
+
+#[tokio::test]
+async fn a_discard_may_follow_what_postgresql_has_committed() {
+    let node = Node::writer();
+    let mut raw = node.raw().await;
+    raw.query("CREATE TABLE t (id int)").await;
+    for earlier in [
+        &[""][..],
+        &["DISCARD ALL"],
+        &["DROP INDEX CONCURRENTLY IF EXISTS missing"],
+        &["TABLE t", "COMMIT"],
+        &["BEGIN", "TABLE t", "ROLLBACK"],
+    ] {
+        let mut messages: Vec<_> = earlier.iter().map(|text| run(text)).collect();
+        messages.extend([run("DISCARD ALL"), sync()]);
+        let replies = raw.exchange(&messages).await;
+        assert!(replies.ends_with("DISCARD ALL, ready I"), "{earlier:?}: {replies}");
+        // A Sync ends the pipeline, so this does not count against the next.
+        raw.exchange(&[run("TABLE t"), sync()]).await;
+    }
 }
 
 #[tokio::test]

@@ -30,6 +30,7 @@ impl Session {
             refusals: Default::default(),
             savepoints: Vec::new(),
             statements_run: 0,
+            is_in_pipeline: false,
             reveals: super::Reveals::Nothing,
             revealed_catalog: 0,
             text: None,

@@ -66,6 +66,8 @@ pub struct Session {
     savepoints: Vec<transaction::NamedSavepoint>,
     /// In this transaction.
     statements_run: u64,
+    /// Whether an Execute in this transaction has run a statement that PostgreSQL leaves uncommitted.
+    is_in_pipeline: bool,
     /// What the replies since the last clearance tell the client of the open transaction's reads,
     /// which must be durable before they leave (R2).
     reveals: Reveals,

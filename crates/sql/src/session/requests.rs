@@ -8,6 +8,7 @@ use ledgerline_memory::Charge;
 use ledgerline_memory::meter::Footprint;
 use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
+use pg_query::protobuf::DiscardMode;
 
 use super::portal::Progress;
 use super::statement::{Kind, ends_failure};
@@ -29,6 +30,21 @@ pub(super) struct Prepared {
     pub created: i64,
     /// For the parts that it shares with a cache. `None` for the unnamed statement, where those are small.
     memory: Option<Charge>,
+}
+
+/// False for any statement after which PostgreSQL may commit without waiting for a Sync.
+#[inline]
+fn begins_pipeline(statement: &Statement) -> bool {
+    match statement.node.as_deref() {
+        _ if matches!(statement.kind, Kind::Plan(_)) => true,
+        Some(NodeEnum::DiscardStmt(discard)) => discard.target() != DiscardMode::DiscardAll,
+        // It commits after these if they find nothing to do.
+        Some(NodeEnum::IndexStmt(index)) => !(index.concurrent && index.if_not_exists),
+        Some(NodeEnum::DropStmt(drop)) => !(drop.concurrent && drop.missing_ok),
+        Some(NodeEnum::ReindexStmt(_)) => false,
+        None | Some(NodeEnum::TransactionStmt(_)) => false,
+        Some(_) => true,
+    }
 }
 
 impl Session {
@@ -402,8 +418,10 @@ impl Session {
                 statement.confirm_same_objects(&self.cx, scope)?;
             }
         }
+        let begins_pipeline = portal.statement.as_deref().is_some_and(begins_pipeline);
         let (deadline, closings) = (Deadline::of(&self.cx), self.cx.session.portals.closings);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
+        self.is_in_pipeline |= begins_pipeline;
         if tag.is_err()
             || (self.cx.session.portals.closings != closings && portal.progress == Progress::Done)
         {
@@ -445,7 +463,7 @@ impl Session {
             }
         } else if !self.cx.session.in_transaction {
             self.cx.begin();
-            self.statements_run = 0;
+            (self.statements_run, self.is_in_pipeline) = (0, false);
             self.cx.confirm_nothing_lost()?;
         }
         self.show_activity(text);

@@ -287,7 +287,7 @@ impl Session {
     fn discard(&mut self, what: DiscardMode) -> Result<&'static str> {
         Ok(match what {
             DiscardMode::DiscardAll => {
-                if self.cx.session.in_block {
+                if self.cx.session.in_block || self.is_in_pipeline {
                     bail!(
                         ACTIVE_SQL_TRANSACTION,
                         "DISCARD ALL cannot run inside a transaction block"
