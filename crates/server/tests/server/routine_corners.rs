@@ -81,3 +81,14 @@ async fn a_row_that_has_its_functions_name_hides_the_parameters() {
     let replies = replies(schema, "SELECT f(3)").await;
     assert!(replies.contains("42703"), "{replies}");
 }
+
+#[tokio::test]
+async fn a_cursor_that_a_deferred_trigger_leaves_open_ends_with_the_commit() {
+    let schema = "CREATE TABLE t (id int);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT * FROM t; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER f AFTER INSERT ON t INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION f()";
+    let replies = replies(schema, "BEGIN; INSERT INTO t VALUES (1); COMMIT; FETCH c").await;
+    assert!(replies.contains("COMMIT, ERROR 34000"), "{replies}");
+}

@@ -102,6 +102,8 @@ impl Context {
     /// Returns once the commit has its place in the order; the clearance covers the rest.
     pub(crate) async fn commit(&mut self) -> Result<()> {
         let mut checked = self.check_deferred().await;
+        // A deferred trigger may have left one open.
+        self.close_adopted_cursors(0);
         if checked.is_ok() && self.session.temporaries.is_some() && self.txn.has_writes() {
             checked = Box::pin(ddl::temporary::before_commit(self)).await;
         }
