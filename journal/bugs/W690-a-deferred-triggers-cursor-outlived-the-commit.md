@@ -1,4 +1,4 @@
-# W617b: a deferred trigger's cursor outlived the commit
+# W690: a deferred trigger's cursor outlived the commit
 
 ## How it showed
 While W617 was being weighed, a deferred trigger opened a named `refcursor` and left it open. After the commit, `pg_cursors` listed it and `FETCH` gave rows from it. PostgreSQL 15 gives `34000`.
