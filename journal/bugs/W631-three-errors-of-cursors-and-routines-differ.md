@@ -17,6 +17,9 @@ Comparisons with PostgreSQL 15 found these. All three are older than the fixes f
 2. Such a write is compiled, so that its own errors come first, and is then refused with `42601`.
 3. The binder no longer falls back on the label once the row has won the name.
 
+The third change at first broke routines that had worked. A row was taken to be in the same block as a labelled variable if its block had the same label, so in `f(f t)` with an inner
+block `<<f>>`, that block's `f.n` failed. The fallback had hidden this, except where the row had such a field, which was then read or written instead. Blocks now have numbers.
+
 A portal that fails in the protocol's Execute is still closed, and `RETURN QUERY` of DDL still gives `42804`.
 
 ## Cost
@@ -24,3 +27,4 @@ A routine that read a parameter in the third way now fails, as it does in Postgr
 
 ## Test
 `crates/server/tests/server/routine_corners.rs` has one for each. `failed_cursors.sql` and `routine_refusals.sql`, in `crates/server/tests/scripts`, have PostgreSQL's output. All fail on the old code.
+The end of `routine_labels.sql` has the blocks that share a label.

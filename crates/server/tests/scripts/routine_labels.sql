@@ -27,3 +27,13 @@ SELECT inner_label();
 CREATE FUNCTION quoted(quoted t, id int) RETURNS text LANGUAGE sql AS $$ SELECT quoted.id || ' ' || quoted.amount $$;
 CREATE FUNCTION unquoted(unquoted t, id int) RETURNS text RETURN unquoted.id || ' ' || unquoted.amount;
 SELECT quoted((1, 2), 3), unquoted((1, 2), 3);
+-- W631: an inner block's label wins over an outer row, even if the row's block has that label too.
+CREATE FUNCTION twice(twice t) RETURNS text LANGUAGE plpgsql AS $$ <<twice>> DECLARE n int := 5; id int := 6; BEGIN
+    twice.id := twice.id + 10;
+    RETURN concat_ws(' ', twice, twice.n, id, twice.amount);
+END $$;
+SELECT twice((1, 2));
+CREATE FUNCTION looped(looped t) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+    <<looped>> FOR n IN 7..7 LOOP RETURN looped.n; END LOOP;
+END $$;
+SELECT looped((1, 2));

@@ -70,6 +70,8 @@ pub struct Namespace {
     names: Vec<Name>,
     /// The innermost name, while compiling.
     pub visible: Option<usize>,
+    /// The number of the block or loop that last began to declare names.
+    block: usize,
     pub conflict: Conflict,
     pub cache_share: CacheShare,
     /// Tells a PL/pgSQL routine from all others. A SQL function has none, as it keeps no literal's value.
@@ -79,6 +81,8 @@ pub struct Namespace {
 
 struct Name {
     label: String,
+    /// Two blocks may have one label.
+    block: usize,
     name: String,
     slot: Slot,
     outer: Option<usize>,
@@ -152,9 +156,13 @@ impl Namespace {
         self.variables.len() - 1
     }
 
+    pub fn begin_block(&mut self) {
+        self.block += 1;
+    }
+
     pub fn name(&mut self, label: &str, name: &str, slot: Slot) {
         let (label, name) = (label.to_owned(), name.to_owned());
-        self.names.push(Name { label, name, slot, outer: self.visible });
+        self.names.push(Name { label, block: self.block, name, slot, outer: self.visible });
         self.visible = Some(self.names.len() - 1);
     }
 
@@ -186,7 +194,7 @@ impl Namespace {
     /// it could be either, PL/pgSQL takes the one that is declared further in, or in one block the
     /// row. A SQL function takes its parameter.
     fn is_labelled(&self, visible: Option<usize>, first: &str, second: &str) -> bool {
-        let Some((labelled, _)) =
+        let Some((labelled, Name { block, .. })) =
             self.chain(visible).find(|(_, it)| it.label == first && it.name == second)
         else {
             return false;
@@ -194,7 +202,7 @@ impl Namespace {
         let row = self
             .chain(visible)
             .find(|(_, it)| it.name == first && is_row(&self.variables[it.slot].ty));
-        self.identity.is_none() || row.is_none_or(|(at, row)| at < labelled && row.label != first)
+        self.identity.is_none() || row.is_none_or(|(at, row)| at < labelled && row.block != *block)
     }
 
     /// The variable that a dotted name starts with, and how many of its parts that took.

@@ -163,6 +163,7 @@ impl<'a> Compiler<'a> {
 
     fn block(&mut self, label: String) -> Result<()> {
         let outer = (self.program.namespace.visible, self.cursors.len());
+        self.program.namespace.begin_block();
         if self.tokens.is("declare") {
             while !self.tokens.is("begin") {
                 if !self.tokens.take("declare") {

@@ -70,6 +70,7 @@ impl Compiler<'_> {
         let targets = match declared {
             Some(ty) => {
                 let name = self.tokens.name()?;
+                self.program.namespace.begin_block();
                 let slot = self.program.namespace.declare(&label, &name, Variable::new(&name, ty));
                 vec![Target::whole(slot)]
             }
