@@ -16,7 +16,7 @@ writes with them. None returned the row that it had assigned: one began with `ol
 ## Fix
 No assignment is refused. A row with the table's names and types is taken as before. Any other is kept as it is, and while the variable holds it, statements are compiled for its fields,
 as they are for a `record` (`crates/sql/src/routine/trigger_rows.rs`). `RETURN` already failed with `42804` for a row of other types. In a trigger it now does so too if a modifier would change a value.
-As in PostgreSQL, the row cannot be cast back to the table's type, which `RETURN coalesce(new, old)` would do.
+As in PostgreSQL, the row cannot be cast back to the table's type, which `RETURN coalesce(new, old)` would do. A `CALL` that needed that cast at first gave `XX000`, and now gives `42846`.
 
 About 2,500 triggers, the review's among them, were run on PostgreSQL 15, the old code and the new. A first version refused four that had worked: they compared such a row with the table's,
 and an early field decided before the one of another type. That comparison is now checked as it runs.

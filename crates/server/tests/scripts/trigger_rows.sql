@@ -66,3 +66,8 @@ begin
 end $$;
 create trigger g before insert on t for each row execute function f();
 insert into t select g, 7 from generate_series(1, 4) g returning *;
+-- Such a row cannot be given to a procedure that takes the table's.
+create procedure p(inout given t) language plpgsql as 'begin end';
+create or replace function f() returns trigger language plpgsql as $$
+begin new := row(new.*); call p(new); return new; end $$;
+insert into t values (1);

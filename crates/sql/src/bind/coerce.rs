@@ -164,7 +164,7 @@ impl Binder<'_> {
     }
 
     /// For a type that resolution has chosen, or that an explicit cast names.
-    pub(super) fn coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Expr> {
+    pub(crate) fn coerce(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Expr> {
         let (from, location) = (expr.ty.clone(), expr.location);
         self.try_coerce(expr, ty, how)?
             .ok_or_else(|| error!(CANNOT_COERCE, "cannot cast type {from} to {ty}").at(location))

@@ -82,8 +82,7 @@ impl ProcedureCall {
                 (None, Some(default)) => binder.default_argument(default)?,
                 _ => return Err(SqlError::internal("a parameter without an argument")),
             };
-            let cast = binder.try_coerce(argument, &parameter.ty, Coercion::Assignment)?;
-            let cast = cast.ok_or_else(|| SqlError::internal("an argument without a cast"))?;
+            let cast = binder.coerce(argument, &parameter.ty, Coercion::Assignment)?;
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
         let param_types = binder.found.params.clone();
