@@ -1,4 +1,4 @@
-# W616: a row that is assigned to `NEW` is converted
+# W616: a row that is assigned to `NEW` is converted (partly open)
 
 ## How it showed
 A trigger ran `new := (new.id, 1.5)` on a table of two integers, and stored 2. PostgreSQL 15 fails with `42804` when the row is returned.
@@ -21,9 +21,18 @@ As in PostgreSQL, the row cannot be cast back to the table's type, which `RETURN
 About 2,500 triggers, the review's among them, were run on PostgreSQL 15, the old code and the new. A first version refused four that had worked: they compared such a row with the table's,
 and an early field decided before the one of another type. That comparison is now checked as it runs.
 
-## What still differs
-PostgreSQL refuses more uses of such a row than Ledgerline does, such as `new.*`, as it does of any `record` variable.
-`pg_typeof(new)` does not name another table whose row it holds. [sql.md](../../docs/sql.md) lists these.
+## What is still open
+Of those 2,489 triggers, 789 still differ from PostgreSQL. Four succeed in both with another answer, all through `pg_typeof(new)`. Those that only PostgreSQL runs get `0A000`, as they did before,
+for features such as domains. PostgreSQL refuses all the rest: Ledgerline runs them, as it does `new.*` of a `record`, or gives another code. A review with further triggers found two things.
+
+1. **A wrong answer, as before the fix.** After `new := (SELECT u FROM u)`, PostgreSQL's `new` has the type `u`. Here it has the table's type if the columns are alike, and is a `record` otherwise.
+   So `pg_typeof(new)` differs, and of `which(t)` and `which(u)` the wrong one is called. A row's value holds its fields but not its type, so the fix above cannot reach this.
+   The type would have to be kept beside each variable and checked by every compiled statement. That has not been tried.
+2. **A refusal that the fix brought.** After `SELECT a INTO old`, PostgreSQL compares `old` with the table's row until a field decides, and fails only if none does before the rows cease to match.
+   That works here for `new = old`, but not for a copy, as in `r := old; r = new`, `new = ANY (ARRAY[old])` or `(SELECT old) = new` (`42804`), nor for `new IN (old, old)` (`42846`). The old code ran these, on a converted row.
+   The check at compile time was kept for them, since the one at run time misses some rows that PostgreSQL refuses. For that reason `new NOT IN (SELECT wider FROM wider)` now gives an answer once `new` holds an unlike row, where the old code and PostgreSQL fail.
+
+The fix stays, because the old code silently stored a rounded value or changed the wrong field, and the triggers that are now refused fail in PostgreSQL too whenever their first fields are equal.
 
 ## Cost
 A trigger that PostgreSQL rejects, and that relied on the conversion or on the table's names, now fails here too.
@@ -31,3 +40,4 @@ A trigger that PostgreSQL rejects, and that relied on the conversion or on the t
 ## Test
 `crates/server/tests/scripts/trigger_rows.sql` has PostgreSQL's output, and fails on the old code. So do the first two tests in `crates/server/tests/server/routine_corners.rs`.
 The end of `crates/server/tests/scripts/trigger_columns.sql` has assignments that must keep working.
+The last two tests in `routine_corners.rs` show what is open, and are expected to fail.

@@ -92,3 +92,27 @@ async fn a_cursor_that_a_deferred_trigger_leaves_open_ends_with_the_commit() {
     let replies = replies(schema, "BEGIN; INSERT INTO t VALUES (1); COMMIT; FETCH c").await;
     assert!(replies.contains("COMMIT, ERROR 34000"), "{replies}");
 }
+
+/// Known bug W616.
+#[tokio::test]
+#[should_panic(expected = "(11), INSERT 0 1")]
+async fn new_takes_the_type_of_another_tables_row() {
+    let schema = "CREATE TABLE t (a int, b int); CREATE TABLE u AS SELECT 1 a, 2 b;
+        CREATE FUNCTION which(t) RETURNS int RETURN 1;
+        CREATE FUNCTION which(u) RETURNS int RETURN 2;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            new := (SELECT u FROM u); new.b := which(new); RETURN new;
+        END $$;
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()";
+    let replies = replies(schema, "INSERT INTO t VALUES (0, 0) RETURNING a::text || b").await;
+    assert!(replies.contains("(12), INSERT 0 1"), "{replies}");
+}
+
+/// Known bug W616.
+#[tokio::test]
+#[should_panic(expected = "42804")]
+async fn a_copy_of_an_unlike_old_is_compared_until_a_field_decides() {
+    let statements = "SELECT 0 a INTO old; IF new <> ALL (ARRAY[old]) THEN new.b := 0; END IF";
+    let replies = insert_with_trigger(statements).await;
+    assert!(replies.contains("(10), INSERT 0 1"), "{replies}");
+}
