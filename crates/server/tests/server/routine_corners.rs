@@ -1,4 +1,5 @@
-//! Known bugs W616, W617, W619 and W631. The tests expect PostgreSQL 15's answers.
+//! Corners of routines and cursors. The tests expect PostgreSQL 15's answers, and those that are
+//! expected to fail show the README's known issues.
 
 use crate::node::Node;
 
@@ -20,14 +21,12 @@ async fn insert_with_trigger(statements: &str) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "INSERT 0 1")]
 async fn a_trigger_cannot_return_a_new_that_was_given_other_types() {
     let replies = insert_with_trigger("new := (new.a, 1.5, new.price)").await;
     assert!(replies.contains("42804"), "{replies}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "(20), INSERT 0 1")]
 async fn new_takes_the_names_of_the_row_that_it_is_given() {
     let replies = insert_with_trigger("SELECT new.b, new.a, new.price INTO new; new.b := 0").await;
     assert!(replies.contains("(01), INSERT 0 1"), "{replies}");
@@ -54,7 +53,6 @@ async fn a_cursor_that_is_left_open_over_a_write_starts_after_ddl() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "34000")]
 async fn a_cursor_that_has_failed_still_exists_after_a_rollback_to_a_savepoint() {
     let node = Node::writer();
     let mut raw = node.raw().await;
@@ -65,7 +63,6 @@ async fn a_cursor_that_has_failed_still_exists_after_a_rollback_to_a_savepoint()
 }
 
 #[tokio::test]
-#[should_panic(expected = "(42804 2)")]
 async fn return_query_refuses_a_write_without_returning_before_it_runs() {
     let schema = "CREATE TABLE t (id int); CREATE SEQUENCE s;
         CREATE FUNCTION f() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN
@@ -77,11 +74,45 @@ async fn return_query_refuses_a_write_without_returning_before_it_runs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "(3), SELECT 1")]
 async fn a_row_that_has_its_functions_name_hides_the_parameters() {
     let schema = "CREATE TABLE t (id int);
         CREATE FUNCTION f(a int) RETURNS int LANGUAGE plpgsql AS $$
         DECLARE f t; BEGIN RETURN f.a; END $$";
     let replies = replies(schema, "SELECT f(3)").await;
     assert!(replies.contains("42703"), "{replies}");
+}
+
+#[tokio::test]
+async fn a_cursor_that_a_deferred_trigger_leaves_open_ends_with_the_commit() {
+    let schema = "CREATE TABLE t (id int);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$
+        DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT * FROM t; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER f AFTER INSERT ON t INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION f()";
+    let replies = replies(schema, "BEGIN; INSERT INTO t VALUES (1); COMMIT; FETCH c").await;
+    assert!(replies.contains("COMMIT, ERROR 34000"), "{replies}");
+}
+
+/// Known bug W616.
+#[tokio::test]
+#[should_panic(expected = "(11), INSERT 0 1")]
+async fn new_takes_the_type_of_another_tables_row() {
+    let schema = "CREATE TABLE t (a int, b int); CREATE TABLE u AS SELECT 1 a, 2 b;
+        CREATE FUNCTION which(t) RETURNS int RETURN 1;
+        CREATE FUNCTION which(u) RETURNS int RETURN 2;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            new := (SELECT u FROM u); new.b := which(new); RETURN new;
+        END $$;
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()";
+    let replies = replies(schema, "INSERT INTO t VALUES (0, 0) RETURNING a::text || b").await;
+    assert!(replies.contains("(12), INSERT 0 1"), "{replies}");
+}
+
+/// Known bug W616.
+#[tokio::test]
+#[should_panic(expected = "42804")]
+async fn a_copy_of_an_unlike_old_is_compared_until_a_field_decides() {
+    let statements = "SELECT 0 a INTO old; IF new <> ALL (ARRAY[old]) THEN new.b := 0; END IF";
+    let replies = insert_with_trigger(statements).await;
+    assert!(replies.contains("(10), INSERT 0 1"), "{replies}");
 }

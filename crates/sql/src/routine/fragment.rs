@@ -35,6 +35,8 @@ pub struct Variable {
     pub typmod: i32,
     pub constant: bool,
     pub not_null: bool,
+    /// A trigger's `new` or `old`, which can hold any row: see `trigger_rows.rs`.
+    pub is_trigger_row: bool,
 }
 
 /// A cursor's variable. It hides outer names as any other does, but cannot be read or assigned to.
@@ -68,6 +70,8 @@ pub struct Namespace {
     names: Vec<Name>,
     /// The innermost name, while compiling.
     pub visible: Option<usize>,
+    /// The number of the block or loop that last began to declare names.
+    block: usize,
     pub conflict: Conflict,
     pub cache_share: CacheShare,
     /// Tells a PL/pgSQL routine from all others. A SQL function has none, as it keeps no literal's value.
@@ -77,6 +81,8 @@ pub struct Namespace {
 
 struct Name {
     label: String,
+    /// Two blocks may have one label.
+    block: usize,
     name: String,
     slot: Slot,
     outer: Option<usize>,
@@ -129,7 +135,14 @@ impl Variable {
     }
 
     pub fn new(name: &str, ty: Type) -> Variable {
-        Variable { name: name.to_owned(), ty, typmod: NO_TYPMOD, constant: false, not_null: false }
+        Variable {
+            name: name.to_owned(),
+            ty,
+            typmod: NO_TYPMOD,
+            constant: false,
+            not_null: false,
+            is_trigger_row: false,
+        }
     }
 }
 
@@ -143,9 +156,13 @@ impl Namespace {
         self.variables.len() - 1
     }
 
+    pub fn begin_block(&mut self) {
+        self.block += 1;
+    }
+
     pub fn name(&mut self, label: &str, name: &str, slot: Slot) {
         let (label, name) = (label.to_owned(), name.to_owned());
-        self.names.push(Name { label, name, slot, outer: self.visible });
+        self.names.push(Name { label, block: self.block, name, slot, outer: self.visible });
         self.visible = Some(self.names.len() - 1);
     }
 
@@ -177,14 +194,15 @@ impl Namespace {
     /// it could be either, PL/pgSQL takes the one that is declared further in, or in one block the
     /// row. A SQL function takes its parameter.
     fn is_labelled(&self, visible: Option<usize>, first: &str, second: &str) -> bool {
-        let Some((labelled, _)) =
+        let Some((labelled, Name { block, .. })) =
             self.chain(visible).find(|(_, it)| it.label == first && it.name == second)
         else {
             return false;
         };
-        let row = self.chain(visible).find(|(_, it)| it.name == first);
-        let row = row.filter(|(_, it)| is_row(&self.variables[it.slot].ty));
-        self.identity.is_none() || row.is_none_or(|(at, row)| at < labelled && row.label != first)
+        let row = self
+            .chain(visible)
+            .find(|(_, it)| it.name == first && is_row(&self.variables[it.slot].ty));
+        self.identity.is_none() || row.is_none_or(|(at, row)| at < labelled && row.block != *block)
     }
 
     /// The variable that a dotted name starts with, and how many of its parts that took.
@@ -425,6 +443,9 @@ impl View<'_> {
 
     /// That of the value that the variable holds.
     fn type_of(&self, slot: Slot) -> Type {
+        if self.acts_as_record(slot) {
+            return Type::Record;
+        }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);
         other_version(&ty, &self.frame[slot]).unwrap_or_else(|| ty.into_owned())
     }
@@ -463,7 +484,18 @@ impl Variables for View<'_> {
         self.names.is_immutable
     }
 
+    fn acts_as_record(&self, slot: Slot) -> bool {
+        self.names.variables[slot].acts_as_record(&self.frame[slot])
+    }
+
+    fn has_left_type(&self, slot: usize, ty: &Type) -> bool {
+        self.acts_as_record(slot) && self.names.variables[slot].ty.oid() == ty.oid()
+    }
+
     fn note_whole(&self, slot: usize) {
+        if self.acts_as_record(slot) {
+            return;
+        }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);
         match other_version(&ty, &self.frame[slot]) {
             Some(_) => self.outdated.lock().push(slot),

@@ -50,7 +50,7 @@ impl Session {
                 }
             }
             portal.progress = Progress::Started;
-        } else if portal.columns().is_none() {
+        } else if portal.progress == Progress::Failed || portal.columns().is_none() {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
         }
 
@@ -287,7 +287,7 @@ impl Session {
     fn discard(&mut self, what: DiscardMode) -> Result<&'static str> {
         Ok(match what {
             DiscardMode::DiscardAll => {
-                if self.cx.session.in_block {
+                if self.cx.session.in_block || self.is_in_pipeline {
                     bail!(
                         ACTIVE_SQL_TRANSACTION,
                         "DISCARD ALL cannot run inside a transaction block"

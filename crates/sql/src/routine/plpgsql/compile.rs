@@ -163,6 +163,7 @@ impl<'a> Compiler<'a> {
 
     fn block(&mut self, label: String) -> Result<()> {
         let outer = (self.program.namespace.visible, self.cursors.len());
+        self.program.namespace.begin_block();
         if self.tokens.is("declare") {
             while !self.tokens.is("begin") {
                 if !self.tokens.take("declare") {
@@ -295,7 +296,7 @@ impl<'a> Compiler<'a> {
                     "variable \"{name}\" must have a default value, since it's declared NOT NULL"
                 );
             }
-            let variable = Variable { name: name.clone(), ty, typmod, constant, not_null };
+            let variable = Variable { typmod, constant, not_null, ..Variable::new(&name, ty) };
             let slot = self.program.namespace.declare(label, &name, variable);
             self.emit(Op::Assign(Target::whole(slot), value));
         }
