@@ -40,7 +40,7 @@ because the old answer, a skipped row, was not PostgreSQL's either, and any inse
 ### The order of the keys: mostly mended
 Above `READ COMMITTED`, `DO NOTHING` looks at the primary key before the first secondary arbiter that is newer, and waits there in the same way.
 `REINDEX CONCURRENTLY` and a change of type move a secondary index to the end of its table's list, as PostgreSQL gives it a new oid. The primary key is not in that list,
-and its place goes by oids, which stay. So it is wrong once the primary key, or an index older than it, has been rebuilt. An exact order needs a new field in the catalog's format.
+and its place goes by oids, which stay. So it is wrong once the primary key, or an index older than it, has been rebuilt. An exact order needs a new field in the catalog's format, which was not built.
 
 ### The widened column: partly mended
 If the transaction has itself widened an integer column, an update that changed no value is overlooked, since PostgreSQL has rewritten the table. One that changed a value
@@ -93,6 +93,6 @@ The next two show what must not fail. Of those that begin "a conflict on the pri
 "waits" show that an open write is still waited for. In the engine, `a_duplicate_found_behind_a_mere_lock_waits_for_its_commit` covers durability.
 With the filter, 6,000 generated schedules broke no rule, nor did 8,000 more in which every upsert was made a `DO NOTHING`.
 Those that begin "a conflict with two rows" cover the order of the keys, and those on "an open update" the wait.
-Those marked W419 are still open, and have both answers.
+Those marked W419 are still open, and have both answers. There is one for each case above, and for a rebuilt primary key and a rebuilt older index there is one for each direction.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.
