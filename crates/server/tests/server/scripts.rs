@@ -47,7 +47,7 @@ scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(two_types);
 scripts!(rare_forms);
-scripts!(deferred_order);
+scripts!(deferred_order deferred_batches);
 scripts!(altering_tables);
 scripts!(literal_moments);
 scripts!(value_order);

@@ -40,6 +40,16 @@ enum Step {
     Statement(Arc<TriggerRule>, u64),
 }
 
+impl Step {
+    fn is_deferred(&self, cx: &Context) -> bool {
+        match self {
+            Step::Key(obligation) => obligation.is_deferred(cx),
+            Step::Row(rule, _) => cx.exec.deferred.defers_trigger(&rule.trigger),
+            Step::Statement(..) => false,
+        }
+    }
+}
+
 /// All of a statement's writes of one kind to one table share their statement triggers.
 struct Writes {
     table: Oid,
@@ -130,11 +140,7 @@ impl AfterQueue {
 
     /// As in PostgreSQL, what a statement puts off comes before anything that its triggers put off.
     fn put_deferred_first(&mut self, cx: &Context) {
-        let is_deferred = |step: &Step| match step {
-            Step::Key(obligation) => obligation.is_deferred(cx),
-            Step::Row(rule, _) => cx.exec.deferred.defers_trigger(&rule.trigger),
-            Step::Statement(..) => false,
-        };
+        let is_deferred = |step: &Step| step.is_deferred(cx);
         if self.steps.iter().skip_while(|step| is_deferred(step)).any(is_deferred) {
             self.steps.make_contiguous().sort_by_cached_key(|step| !is_deferred(step));
         }
@@ -142,17 +148,21 @@ impl AfterQueue {
 
     /// Takes every step, and those that they add.
     pub async fn drain(&mut self, run: &mut Run<'_>) -> Result<()> {
-        let mut left_in_round = 0;
+        let (mut left_in_round, mut defers) = (0, false);
         loop {
             if left_in_round == 0 {
                 self.put_deferred_first(run.cx);
-                left_in_round = self.steps.len();
+                (left_in_round, defers) = (self.steps.len(), true);
             }
             let Some(step) = self.steps.pop_front() else { break };
             left_in_round -= 1;
+            // After the deferred steps, the rest of the round is due, whatever its triggers set.
+            defers = defers && step.is_deferred(run.cx);
             match step {
-                Step::Key(obligation) => foreign_key::meet(run.cx, obligation, true, self).await?,
-                Step::Row(rule, rows) if run.cx.exec.deferred.defers_trigger(&rule.trigger) => {
+                Step::Key(obligation) => {
+                    foreign_key::meet(run.cx, obligation, defers, self).await?
+                }
+                Step::Row(rule, rows) if defers => {
                     run.cx.defer_trigger(&rule.relation, rule.trigger.oid, rule.event, rows)?;
                 }
                 Step::Row(rule, [old, new]) => {

@@ -1,11 +1,13 @@
 //! The checks that wait for the end of a transaction: foreign keys and constraint triggers.
 
+use std::ops::Range;
+
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, Value, bail};
 
 use super::AfterQueue;
 use super::foreign_key::{Obligation, meet};
-use crate::catalog::{ForeignKey, Oid, Relation, Trigger};
+use crate::catalog::{Catalog, ForeignKey, Oid, Relation, Trigger};
 use crate::rows::row_bytes;
 use crate::{Command, Context, routine};
 
@@ -14,8 +16,8 @@ pub struct Deferred {
     /// In the order in which they were put off. One that is done keeps its place, since a rollback
     /// to a savepoint can make it pending again.
     entries: Vec<Entry>,
-    /// Positions in `entries`, in the order in which they were done.
-    done: Vec<usize>,
+    /// The positions in `entries` of those that are due or done, in the order in which they fell due.
+    taken: Vec<usize>,
     /// Of all the entries that there have been.
     bytes: usize,
     memory: Option<Charge>,
@@ -29,7 +31,15 @@ struct Entry {
     /// The table whose row was changed.
     table: Oid,
     check: Check,
-    is_done: bool,
+    progress: Progress,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    PutOff,
+    /// In a batch that is being run, where a trigger's `SET CONSTRAINTS` can neither hasten nor delay it.
+    Due,
+    Done,
 }
 
 #[derive(Clone)]
@@ -46,7 +56,7 @@ enum Check {
 /// What a savepoint returns to.
 pub struct DeferredMark {
     entries: usize,
-    done: usize,
+    taken: usize,
     timing: Timing,
 }
 
@@ -66,14 +76,14 @@ impl Deferred {
     pub fn mark(&self) -> DeferredMark {
         DeferredMark {
             entries: self.entries.len(),
-            done: self.done.len(),
+            taken: self.taken.len(),
             timing: self.timing.clone(),
         }
     }
 
     pub fn return_to(&mut self, mark: &DeferredMark) {
-        for at in self.done.drain(mark.done.min(self.done.len())..) {
-            self.entries[at].is_done = false;
+        for at in self.taken.drain(mark.taken.min(self.taken.len())..) {
+            self.entries[at].progress = Progress::PutOff;
         }
         self.entries.truncate(mark.entries);
         self.timing.clone_from(&mark.timing);
@@ -84,12 +94,35 @@ impl Deferred {
     }
 
     fn pending(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter().filter(|entry| !entry.is_done)
+        self.entries.iter().filter(|entry| entry.progress != Progress::Done)
     }
 
-    fn mark_done(&mut self, at: usize) {
-        self.entries[at].is_done = true;
-        self.done.push(at);
+    /// Marks those of the entries that fall due now, and gives their places in `taken`.
+    fn take_due(
+        &mut self,
+        among: Range<usize>,
+        catalog: &Catalog,
+        may_defer: bool,
+    ) -> Range<usize> {
+        let first = self.taken.len();
+        for at in among {
+            let entry = &self.entries[at];
+            if entry.progress == Progress::PutOff && !(may_defer && self.defers(entry, catalog)) {
+                self.entries[at].progress = Progress::Due;
+                self.taken.push(at);
+            }
+        }
+        first..self.taken.len()
+    }
+
+    fn defers(&self, entry: &Entry, catalog: &Catalog) -> bool {
+        match &entry.check {
+            Check::Key(obligation) => {
+                obligation.key(catalog).is_some_and(|key| self.defers_key(key))
+            }
+            Check::Trigger { trigger, .. } => find_trigger(catalog, entry.table, *trigger)
+                .is_some_and(|(_, trigger)| self.defers_trigger(trigger)),
+        }
     }
 
     fn is_put_off(&self, constraint: Oid, initially: bool) -> bool {
@@ -132,7 +165,7 @@ impl Context {
         let bytes = deferred.bytes + size_of::<Entry>() + heap_bytes;
         deferred.memory.get_or_insert_with(|| account.charge()).cover(bytes)?;
         deferred.bytes = bytes;
-        deferred.entries.push(Entry { table, check, is_done: false });
+        deferred.entries.push(Entry { table, check, progress: Progress::PutOff });
         Ok(())
     }
 
@@ -189,54 +222,45 @@ impl Context {
     }
 
     /// Makes the pending checks or, if `may_defer`, those whose constraints are not deferred now. A
-    /// trigger may itself put off more, so this goes on to the end of a growing list.
+    /// trigger may itself put off more, so this goes on in batches to the end of a growing list.
     async fn meet_deferred(&mut self, may_defer: bool) -> Result<()> {
         // A trigger's function may have been replaced since the last statement.
         self.refresh_catalog().await?;
-        let mut at = 0;
-        while let Some(entry) = self.exec.deferred.entries.get(at) {
-            if !entry.is_done {
-                let (table, check) = (entry.table, entry.check.clone());
-                self.make_check(at, table, check, may_defer).await?;
+        let mut seen = 0;
+        while seen < self.exec.deferred.entries.len() {
+            let unseen = seen..self.exec.deferred.entries.len();
+            seen = unseen.end;
+            for place in self.exec.deferred.take_due(unseen, &self.catalog, may_defer) {
+                self.make_check(self.exec.deferred.taken[place]).await?;
+                self.breathe().await?;
             }
-            at += 1;
             self.breathe().await?;
         }
         Ok(())
     }
 
     /// A check whose constraint has been dropped is done, with nothing to do.
-    async fn make_check(
-        &mut self,
-        at: usize,
-        table: Oid,
-        check: Check,
-        may_defer: bool,
-    ) -> Result<()> {
-        let (catalog, deferred) = (self.catalog.clone(), &mut self.exec.deferred);
-        match check {
+    async fn make_check(&mut self, at: usize) -> Result<()> {
+        let (catalog, entry) = (self.catalog.clone(), &mut self.exec.deferred.entries[at]);
+        entry.progress = Progress::Done;
+        match entry.check.clone() {
+            // Only checks are put off, and nothing follows a check.
             Check::Key(obligation) => {
-                if may_defer && obligation.key(&catalog).is_some_and(|key| deferred.defers_key(key))
-                {
-                    return Ok(());
-                }
-                deferred.mark_done(at);
-                // Only checks are put off, and nothing follows a check.
                 meet(self, obligation, false, &mut AfterQueue::default()).await
             }
             Check::Trigger { trigger, command, rows } => {
-                let found = catalog.relation(table).and_then(|table| {
-                    Some((table, table.table()?.triggers.iter().find(|it| it.oid == trigger)?))
-                });
-                if may_defer && found.is_some_and(|(_, trigger)| deferred.defers_trigger(trigger)) {
+                let Some((table, trigger)) = find_trigger(&catalog, entry.table, trigger) else {
                     return Ok(());
-                }
-                deferred.mark_done(at);
-                let Some((table, trigger)) = found else { return Ok(()) };
+                };
                 let [old, new] = rows.each_ref().map(Option::as_deref);
-                let table = (&**table, &table.row_type());
+                let table = (table, &table.row_type());
                 routine::fire_trigger(self, table, trigger, command, old, new, None).await.map(drop)
             }
         }
     }
+}
+
+fn find_trigger(catalog: &Catalog, table: Oid, trigger: Oid) -> Option<(&Relation, &Trigger)> {
+    let table = catalog.relation(table)?;
+    Some((table, table.table()?.triggers.iter().find(|it| it.oid == trigger)?))
 }
