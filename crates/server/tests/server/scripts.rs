@@ -47,7 +47,7 @@ scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(two_types);
 scripts!(rare_forms);
-scripts!(deferred_order deferred_batches);
+scripts!(deferred_order deferred_batches generated_in_triggers);
 scripts!(altering_tables);
 scripts!(literal_moments);
 scripts!(value_order);

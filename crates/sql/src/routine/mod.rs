@@ -90,8 +90,9 @@ pub async fn fire_trigger(
     let arguments = trigger.arguments.iter().map(Value::text).collect();
     let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
     let args = &mut [
-        // Generated columns are computed after the last BEFORE trigger.
-        record(new, !trigger.before),
+        // Generated columns are computed after the last BEFORE trigger. Until then an inserted row
+        // has null there, or what an earlier trigger assigned, which PostgreSQL shows.
+        record(new, !trigger.before || event == Command::Insert),
         record(old, true),
         Value::text(&trigger.name),
         Value::text(if trigger.before { "BEFORE" } else { "AFTER" }),
