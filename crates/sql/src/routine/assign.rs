@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_value::{
-    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, Type, Value, apply_typmod, bail, wire,
+    Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, SqlError, Type, Value, apply_typmod,
+    bail, wire,
 };
 
 use super::extra_checks;
-use super::fragment::{Fragment, Slot};
+use super::fragment::{Form, Fragment, Slot};
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
 use super::row_types::{self, conform, fields_of, same_fields, shape_of};
@@ -90,6 +91,12 @@ fn subscript_for(cx: &Context, container: &Type, subscript: Value) -> Result<Val
         Some(_) => convert(cx, value, from, &Type::Text),
         None => bail!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"),
     }
+}
+
+/// PostgreSQL would set the whole variable to null.
+fn element_from_no_row() -> SqlError {
+    SqlError::unsupported("an empty set in an element's assignment")
+        .with_hint("Write the value as a subquery, in parentheses.")
 }
 
 impl Target {
@@ -240,19 +247,28 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// Fails if an element's value, which has just been evaluated, is a query that gave no row.
+    pub fn require_row(&mut self, cx: &Context, value: &Fragment) -> Result<()> {
+        let variant = value.variant(cx, &self.routine.program.namespace, &mut self.values)?;
+        match variant.form {
+            Form::Plan(_) if self.row_count == 0 => Err(element_from_no_row()),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn assign_fields(
         &mut self,
         cx: &mut Context,
         targets: &[Target],
         row: &Fragment,
+        may_lack_row: bool,
     ) -> Result<()> {
         let (Value::Record(row), _) = self.evaluate(cx, row).await? else {
-            // PostgreSQL would set the whole variable to null.
-            bail!(
-                FEATURE_NOT_SUPPORTED,
-                "an empty set in an element's assignment is not supported"
-            );
+            return Err(element_from_no_row());
         };
+        if may_lack_row && row.values.last().is_some_and(Value::is_null) {
+            return Err(element_from_no_row());
+        }
         let Record { fields, values } = Arc::unwrap_or_clone(row);
         for ((target, value), field) in targets.iter().zip(values).zip(&*fields) {
             self.assign(cx, target, value, &field.ty)?;

@@ -161,9 +161,12 @@ impl<'a> Frame<'a> {
     async fn step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
         match op {
             Op::Assign(target, None) => self.assign(cx, target, Value::Null, &Type::Unknown)?,
-            Op::Assign(target, Some(value)) => {
+            Op::Assign(target, Some(fragment)) => {
                 let earlier_count = self.row_count;
-                let (value, ty) = self.evaluate(cx, value).await?;
+                let (value, ty) = self.evaluate(cx, fragment).await?;
+                if value.is_null() && !target.subscripts.is_empty() {
+                    self.require_row(cx, fragment)?;
+                }
                 self.check_width(cx, target, &value)?;
                 let is_converted = !value.is_null();
                 if let Err(error) = self.assign(cx, target, value, &ty) {
@@ -174,8 +177,8 @@ impl<'a> Frame<'a> {
                     return Err(error);
                 }
             }
-            Op::AssignFields(targets, row) => {
-                Box::pin(self.assign_fields(cx, targets, row)).await?
+            Op::AssignFields { targets, row, may_lack_row } => {
+                Box::pin(self.assign_fields(cx, targets, row, *may_lack_row)).await?
             }
             Op::Jump(to) => return Ok(Flow::Jump(*to)),
             Op::JumpUnless(condition, to) => {

@@ -34,7 +34,12 @@ pub enum Op {
     /// Without a value, assigns null.
     Assign(Target, Option<Fragment>),
     /// Gives each target one field of a row constructor, whose parts read one snapshot.
-    AssignFields(Vec<Target>, Fragment),
+    /// `may_lack_row` says that the last is a query's value, and is null if that gave no row.
+    AssignFields {
+        targets: Vec<Target>,
+        row: Fragment,
+        may_lack_row: bool,
+    },
     /// Keeps the subject of a `CASE` as a record with the one field `value`, and so with its type.
     AssignSubject(Slot, Fragment),
     Jump(StepIndex),

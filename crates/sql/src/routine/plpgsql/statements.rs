@@ -122,7 +122,13 @@ impl Compiler<'_> {
             if targets.len() == count {
                 let text = format!("ROW({})", fields.join(", "));
                 let row = Fragment::expression(&text, &self.program.namespace)?;
-                self.emit(Op::AssignFields(std::mem::take(&mut targets), row));
+                let may_lack_row = !part.is_lone_expression()
+                    && targets.last().is_some_and(|it| !it.subscripts.is_empty());
+                self.emit(Op::AssignFields {
+                    targets: std::mem::take(&mut targets),
+                    row,
+                    may_lack_row,
+                });
             }
         }
         Ok(())
