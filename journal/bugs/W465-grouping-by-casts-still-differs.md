@@ -61,6 +61,18 @@ W554 mended the negations and subqueries whose columns are keys, and refuses two
   With `ROLLUP ((SELECT name … r), r)` its value could be copied, but that would take the name from every subtotal, so it was not.
 - `DISTINCT` over a constant key has no one answer to copy. With `enable_sort` off, PostgreSQL gives Ledgerline's rows.
 
+A `COALESCE` that a literal decides, as the key `coalesce(1, n)`, is now imitated as a `CASE` is. Of 811 generated reports with a `COALESCE` as a key, that mended 348 and spoiled none.
+Another 51 still differ, as when the literal has to be converted from an integer to `numeric`. `a_total_has_the_value_of_a_coalesce_that_a_literal_decides` fails without it.
+
+Four more refusals were built, and compared with PostgreSQL on generated reports of just their forms. All were dropped, since each refused many that are right, and Ledgerline's other answers are those that SQL asks for.
+
+| Refused, if a set leaves the key out | Had differed | Had been right |
+|---|---|---|
+| `DISTINCT` with a constant key among the outputs | 0 | 72 |
+| A sort by a constant key | 173 | 129 |
+| A window with a constant key | 125 | 242 |
+| An output that compares a key with `true` or `false`, which can also lead to another key | 199 | 303 |
+
 These tests show what is open, and are expected to fail: `a_total_has_the_value_of_a_key_that_is_cast_twice`, `a_total_has_the_value_of_a_key_that_is_simplified_away`,
 `a_total_has_the_value_of_a_key_that_is_negated_inside_an_output`, `a_total_has_the_value_of_a_key_that_is_simplified_to_a_constant`, `a_simplified_expression_reads_another_key`,
 `a_total_has_the_value_of_a_subquery_that_is_a_key`, `distinct_overlooks_a_constant_key`, `a_sort_overlooks_a_constant_key` and `a_window_overlooks_a_constant_key`.

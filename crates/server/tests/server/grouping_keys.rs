@@ -149,11 +149,24 @@ async fn a_simplified_expression_reads_another_key() {
     assert_answer(sql, "T, (t), SELECT 1").await;
 }
 
+#[tokio::test]
+async fn a_total_has_the_value_of_a_coalesce_that_a_literal_decides() {
+    for (output, key, answer) in [
+        ("coalesce(1, n) + 1", "coalesce(1, n)", "T, (2), (2), SELECT 2"),
+        ("coalesce(NULL, 1, n) + 1", "coalesce(NULL, 1, n)", "T, (2), (2), SELECT 2"),
+        ("coalesce(1, n)", "coalesce(1, n)", "T, (1), (), SELECT 2"),
+        ("coalesce(n, 1) + 1", "coalesce(n, 1)", "T, (2), (), SELECT 2"),
+        ("coalesce(NULL, n) + 1", "coalesce(NULL, n)", "T, (2), (), SELECT 2"),
+    ] {
+        assert_answer(&format!("SELECT {output} FROM t GROUP BY ROLLUP ({key})"), answer).await;
+    }
+}
+
 /// Known bug W465. PostgreSQL makes a constant of the key, and so never reads it.
 #[tokio::test]
 #[should_panic(expected = "T, (2), (), SELECT 2")]
 async fn a_total_has_the_value_of_a_key_that_is_simplified_to_a_constant() {
-    let sql = "SELECT coalesce(1, n) + 1 FROM t GROUP BY ROLLUP (coalesce(1, n)) ORDER BY 1";
+    let sql = "SELECT (n = 1 OR true)::int + 1 FROM t GROUP BY ROLLUP (n = 1 OR true) ORDER BY 1";
     assert_answer(sql, "T, (2), (2), SELECT 2").await;
 }
 

@@ -49,7 +49,7 @@ fn is_met(test: &Expr) -> Option<bool> {
     }
 }
 
-/// The operand that literals reduce a `CASE` or a `NULLIF` to.
+/// The operand that literals reduce a `CASE`, a `NULLIF` or a `COALESCE` to.
 fn decided(expr: &Expr) -> Option<&Expr> {
     match (&expr.kind, &expr.args[..]) {
         (Kind::Let, [value, body]) => {
@@ -61,11 +61,15 @@ fn decided(expr: &Expr) -> Option<&Expr> {
                 None => Some(otherwise),
             }
         }
+        (Kind::Coalesce, operands) => operands
+            .iter()
+            .find(|it| !it.as_constant().is_some_and(Value::is_null))
+            .filter(|it| it.as_constant().is_some()),
         _ => None,
     }
 }
 
-/// The literal that a `CASE` is reduced to, as when a report switches one of its keys off.
+/// The literal that a `CASE` or its kin is reduced to, as when a report switches one of its keys off.
 pub(super) fn decided_literal(expr: &Expr) -> Option<Expr> {
     let operand = std::iter::successors(decided(expr), |it| decided(it)).last()?;
     Some(expr.with_kind(Kind::Const(operand.as_constant()?.clone()), Vec::new()))
