@@ -31,6 +31,7 @@ mod seating;
 mod security;
 mod short_of_room;
 mod spills;
+mod stable_deferred_triggers;
 mod stale_catalogs;
 mod starved;
 mod unlike_types;
