@@ -10,7 +10,8 @@ PostgreSQL's query computes the whole new array, so with no row it has no array.
 It is refused with `0A000`, as an empty set beside a call in a subscript already was. A value that is written as a subquery, in parentheses, gives a null element in both.
 
 ## Cost
-If a subscript has a call or a subquery too, the value is computed as a subquery, and no row cannot be told from a null. So `a[f()] := n FROM t` is also refused if `n` is null, which had been right.
+None. The first form also refused `a[f()] := n FROM t` if `n` was null, which had been right: beside a call in a subscript the value is computed as a subquery,
+and no row looked like a null. A review found that, and the subquery now gives its whole row.
 
 ## Test
 `crates/server/tests/server/element_assignments.rs` fails without the fix.

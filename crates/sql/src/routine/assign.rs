@@ -93,6 +93,11 @@ fn subscript_for(cx: &Context, container: &Type, subscript: Value) -> Result<Val
     }
 }
 
+fn typed_values(row: Arc<Record>) -> impl Iterator<Item = (Value, Type)> {
+    let Record { fields, values } = Arc::unwrap_or_clone(row);
+    values.into_iter().enumerate().map(move |(at, value)| (value, fields[at].ty.clone()))
+}
+
 /// PostgreSQL would set the whole variable to null.
 fn element_from_no_row() -> SqlError {
     SqlError::unsupported("an empty set in an element's assignment")
@@ -266,12 +271,18 @@ impl<'a> Frame<'a> {
         let (Value::Record(row), _) = self.evaluate(cx, row).await? else {
             return Err(element_from_no_row());
         };
-        if may_lack_row && row.values.last().is_some_and(Value::is_null) {
-            return Err(element_from_no_row());
+        let mut parts: Vec<_> = typed_values(row).collect();
+        if may_lack_row {
+            let Some((Value::Record(row), _)) = parts.pop() else {
+                return Err(element_from_no_row());
+            };
+            if row.values.len() != 1 {
+                bail!(SYNTAX_ERROR, "query returned {} columns", row.values.len());
+            }
+            parts.extend(typed_values(row));
         }
-        let Record { fields, values } = Arc::unwrap_or_clone(row);
-        for ((target, value), field) in targets.iter().zip(values).zip(&*fields) {
-            self.assign(cx, target, value, &field.ty)?;
+        for (target, (value, ty)) in targets.iter().zip(parts) {
+            self.assign(cx, target, value, &ty)?;
         }
         Ok(())
     }

@@ -34,7 +34,7 @@ pub enum Op {
     /// Without a value, assigns null.
     Assign(Target, Option<Fragment>),
     /// Gives each target one field of a row constructor, whose parts read one snapshot.
-    /// `may_lack_row` says that the last is a query's value, and is null if that gave no row.
+    /// `may_lack_row` says that the last is a query's whole row, and is null if that gave none.
     AssignFields {
         targets: Vec<Target>,
         row: Fragment,

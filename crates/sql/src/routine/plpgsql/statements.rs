@@ -117,13 +117,18 @@ impl Compiler<'_> {
             let plain = format!("({text})");
             let fits = part.is_lone_expression()
                 && Fragment::expression(&plain, &self.program.namespace).is_ok();
-            fields.push(if fits { plain } else { format!("(SELECT {text})") });
+            let may_lack_row = !part.is_lone_expression() && !target.subscripts.is_empty();
+            fields.push(if may_lack_row {
+                format!(r#"(SELECT "its row" FROM (SELECT {text}) AS "its row")"#)
+            } else if fits {
+                plain
+            } else {
+                format!("(SELECT {text})")
+            });
             targets.push(target);
             if targets.len() == count {
                 let text = format!("ROW({})", fields.join(", "));
                 let row = Fragment::expression(&text, &self.program.namespace)?;
-                let may_lack_row = !part.is_lone_expression()
-                    && targets.last().is_some_and(|it| !it.subscripts.is_empty());
                 self.emit(Op::AssignFields {
                     targets: std::mem::take(&mut targets),
                     row,
