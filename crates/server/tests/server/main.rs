@@ -5,6 +5,7 @@ mod catalog_size;
 mod commutative;
 mod concurrent_ddl;
 mod earlier_builds;
+mod early_key_checks;
 mod element_assignments;
 mod extended;
 mod grouping_keys;
