@@ -10,7 +10,7 @@ A storage node's answer does not say whether its layout is a settled one, so the
 
 ## Fix
 A replica that finds the store old, in a look or as it claims, loses its watch until it hears a writer or finds the store confirmed.
-That only adds doubt, and only after a restore. If the right store is then brought back and no writer is left, that replica needs four copies or an operator's word.
+That only adds doubt, and only after a restore. If the right store is then brought back and no writer is left, that replica needs four copies or an operator's word ([W730](W730-a-restore-that-is-undone-costs-the-watch.md)).
 
 ## Test
 `old_metadata_is_refused_by_a_replica_that_has_heard_of_a_later_layout_only_from_storage`, in `crates/sim/tests/scenarios/watches.rs`, failed before the fix.

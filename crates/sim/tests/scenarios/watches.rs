@@ -9,7 +9,7 @@ use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CONFIRMED_LAYOUT_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, CONFIRMED_LAYOUT_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::wire::Sent;
@@ -342,39 +342,53 @@ fn three_copies_suffice_for_a_replica_that_has_outlived_a_restore_and_an_operato
 /// the later layout that storage nodes had told it of (W578).
 #[test]
 fn old_metadata_is_refused_by_a_replica_that_has_heard_of_a_later_layout_only_from_storage() {
-    play(six_nodes, async |stage| {
-        let (meta, kept) = (stage.named("meta"), stage.commit().await);
-        let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
-        stage.wait(2 * SECOND).await;
-        let old_image = meta.drive().image();
-        let inside = Vec::from_iter(replaced.iter().chain([&replica]).map(|node| node.id()));
-        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
-        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-        stage.commit().await;
-        let witnessed = stage.recorded().unwrap().layout.version;
+    play(six_nodes, async |stage| count_up_a_copy_that_a_replica_found_old(stage, true).await);
+}
 
-        let mut others = stage.of_kind(Kind::Database);
-        others.retain(|node| *node != replica);
-        stage.power_off(&[&others[..], &added, std::slice::from_ref(&meta)].concat());
-        stage.stop_steering();
-        stage.wait(2 * SECOND).await;
-        stage.power_off(&stage.nodes(STAYED));
-        stage.referee().lose_commits_after(kept);
-        meta.drive().restore(&old_image);
-        stage.boot(&meta);
-        stage
-            .until("it sees the restore", || replica.status().unwrap().old_metadata.is_some())
-            .await;
-        stage.boot(&others[0]);
-        while stored_volume(stage).await.layout.version <= witnessed {
-            stage.add(Kind::Storage, 2);
-            stage.wait(2 * SECOND).await;
-        }
-        others[0].power_off();
-        stage.add(Kind::Storage, 0);
-        let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
-        assert!(!opens, "the volume opens without acknowledged commits");
+/// No claim of the replica reads the old copy, so a look alone must end its watch (W578, W730).
+#[test]
+fn old_metadata_is_refused_by_a_replica_that_found_it_old_only_in_a_look() {
+    play(six_nodes, async |stage| count_up_a_copy_that_a_replica_found_old(stage, false).await);
+}
+
+async fn count_up_a_copy_that_a_replica_found_old(stage: &Stage, may_claim: bool) {
+    let (meta, kept) = (stage.named("meta"), stage.commit().await);
+    let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+    stage.wait(2 * SECOND).await;
+    let old_image = meta.drive().image();
+    let inside = Vec::from_iter(replaced.iter().chain([&replica]).map(|node| node.id()));
+    stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    stage.commit().await;
+    let witnessed = stage.recorded().unwrap().layout.version;
+
+    // A claim begins by reading the cluster's id.
+    let store = meta.id();
+    let no_claims = stage.sim.net().tamper(replica.id(), move |it| {
+        let key = CLUSTER_KEY.as_bytes();
+        let is_claim = it.to == store && it.message.windows(key.len()).any(|part| part == key);
+        (may_claim || !is_claim).then(|| it.message.clone())
     });
+    let mut others = stage.of_kind(Kind::Database);
+    others.retain(|node| *node != replica);
+    stage.power_off(&[&others[..], &added, std::slice::from_ref(&meta)].concat());
+    stage.stop_steering();
+    stage.wait(2 * SECOND).await;
+    stage.power_off(&stage.nodes(STAYED));
+    stage.referee().lose_commits_after(kept);
+    meta.drive().restore(&old_image);
+    stage.boot(&meta);
+    stage.until("it sees the restore", || replica.status().unwrap().old_metadata.is_some()).await;
+    stage.boot(&others[0]);
+    while stored_volume(stage).await.layout.version <= witnessed {
+        stage.add(Kind::Storage, 2);
+        stage.wait(2 * SECOND).await;
+    }
+    drop(no_claims);
+    others[0].power_off();
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
 }
 
 /// The writer's answers renew the replica's watch, though the two do not read the same store (W579).
@@ -447,5 +461,70 @@ fn three_copies_suffice_on_a_slow_store() {
         stage.add(Kind::Storage, 0);
         let opens = stage.within(300 * SECOND, || stage.writer().is_some()).await;
         assert!(opens, "no recovery ends");
+    });
+}
+
+/// A copy from before a failover stands in for the store, until the only replica has found it old. The right
+/// store comes back, and the writer is lost with a zone and a node. Gives whether the replica opens the volume.
+async fn undo_a_restore_and_lose_the_writer(stage: &Stage, is_heard_again: bool) -> bool {
+    let meta = stage.named("meta");
+    let old_image = meta.drive().image();
+    let epoch = stage.epoch();
+    stage.restart(&[stage.writer().unwrap()]);
+    stage.until("there is a failover", || stage.epoch() > epoch && stage.is_serving()).await;
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let (writer, replica) = (stage.writer().unwrap(), stage.replicas().remove(0));
+    stage.power_off(&[&stage.replicas()[1..], std::slice::from_ref(&meta)].concat());
+
+    // A replica looks at the store only while it misses the writer.
+    let feed = [writer.id(), replica.id()];
+    stage.lose(move |sent| [sent.from, sent.to] == feed);
+    let current_image = meta.drive().image();
+    stage.referee().metadata_is_old = true;
+    meta.drive().restore(&old_image);
+    stage.boot(&meta);
+    let finds_it_old = || replica.status().unwrap().old_metadata.is_some();
+    stage.until("it sees the restore", finds_it_old).await;
+    meta.power_off();
+    if is_heard_again {
+        stage.stop_steering();
+        stage.wait(2 * SECOND).await;
+    }
+    stage.power_off(&[stage.nodes(STAYED), vec![writer]].concat());
+    stage.stop_steering();
+    meta.drive().restore(&current_image);
+    stage.boot(&meta);
+    stage.add(Kind::Storage, 0);
+
+    let opens = stage.within(120 * SECOND, || stage.writer().is_some()).await;
+    if !opens {
+        assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        for node in stage.nodes(REPLACED) {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+    }
+    stage.commit().await;
+    assert_eq!(stage.last_cut(), kept);
+    opens
+}
+
+#[test]
+fn three_copies_suffice_for_a_replica_that_has_heard_the_writer_since_it_found_the_store_old() {
+    play(six_nodes, async |stage| assert!(undo_a_restore_and_lose_the_writer(stage, true).await));
+}
+
+#[test]
+fn no_commit_is_lost_if_a_restore_is_undone_as_the_writer_is_lost() {
+    play(six_nodes, async |stage| _ = undo_a_restore_and_lose_the_writer(stage, false).await);
+}
+
+/// A known limit: the replica gave its watch up when it found the store old (W730).
+#[test]
+#[should_panic(expected = "recovery waits for an operator")]
+fn three_copies_suffice_for_a_replica_that_has_seen_a_restore_undone() {
+    play(six_nodes, async |stage| {
+        let opens = undo_a_restore_and_lose_the_writer(stage, false).await;
+        assert!(opens, "recovery waits for an operator");
     });
 }
