@@ -437,6 +437,25 @@ impl Logical {
         is_volatile
     }
 
+    /// Whether it has a `LIMIT` and reads no outer column, yet could give other rows if run again.
+    /// One that locks rows passes over those that the statement has written meanwhile.
+    pub fn is_varying_batch(&self) -> bool {
+        let mut top = self;
+        while let Logical::Compute { input, .. } = top {
+            top = input;
+        }
+        if !matches!(top, Logical::Limit { .. }) {
+            return false;
+        }
+        let (mut varies, mut pending) = (false, vec![self]);
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            varies |= matches!(node, Logical::Lock { .. });
+            node.for_each_expr(|expr| varies |= expr.is_volatile());
+        }
+        varies && self.free().is_empty()
+    }
+
     /// Every column that is made here or beneath, whether or not it is passed on.
     pub fn made(&self) -> ColumnSet {
         self.made_and_read().0

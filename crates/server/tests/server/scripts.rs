@@ -55,3 +55,4 @@ scripts!(routine_counts);
 scripts!(counted_calls);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);
+scripts!(claimed_batches);

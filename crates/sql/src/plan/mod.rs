@@ -63,6 +63,8 @@ pub struct Planner<'c> {
     nodes: usize,
     /// How many subqueries, which may be run many times, enclose what is being planned.
     depth: usize,
+    /// Whether what is being planned runs again for each outer row of an `EXISTS`.
+    in_exists: bool,
     /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
     subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
     /// By the same key, one for each list of outer values that the subquery has been given.
@@ -142,7 +144,18 @@ impl<'c> Planner<'c> {
     /// `next_id` is above all the ids that the binder gave out.
     pub fn new(cx: &'c Context, next_id: usize) -> Planner<'c> {
         let (subplans, inlined, ctes, system) = Default::default();
-        Planner { cx, next_id, effort: 0, nodes: 0, depth: 0, subplans, inlined, ctes, system }
+        Planner {
+            cx,
+            next_id,
+            effort: 0,
+            nodes: 0,
+            depth: 0,
+            in_exists: false,
+            subplans,
+            inlined,
+            ctes,
+            system,
+        }
     }
 
     fn count_nodes(&mut self, count: usize) -> Result<()> {
@@ -228,6 +241,10 @@ impl<'c> Planner<'c> {
 
     fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<Node> {
         let (node, filters) = match query {
+            _ if self.in_exists && query.is_varying_batch() => {
+                let above = need.hold_back(|_| false);
+                (self.plan_batch(query, need.columns)?, above)
+            }
             Logical::Scan(table) => return self.plan_table(table, &need),
             Logical::Join { kind, left, right, on } => {
                 return self.plan_join(*kind, left, right, on, need);
@@ -337,7 +354,10 @@ impl<'c> Planner<'c> {
             Logical::Recursive { id, branches, distinct, columns } => {
                 let first = Box::new(self.plan_branch(&branches[0])?);
                 self.depth += 1;
+                // Each round has other rows to choose from, though it reads no outer column.
+                let in_exists = std::mem::take(&mut self.in_exists);
                 let repeated = Box::new(self.plan_branch(&branches[1])?);
+                self.in_exists = in_exists;
                 self.depth -= 1;
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
@@ -348,6 +368,18 @@ impl<'c> Planner<'c> {
             }
         };
         self.filter(node, &filters)
+    }
+
+    /// PostgreSQL joins or hashes an `EXISTS`, and so picks a batch of rows inside it once. A new
+    /// batch for each outer row would let a write go far beyond the batch's limit.
+    fn plan_batch(&mut self, query: &Logical, columns: ColumnSet) -> Result<Node> {
+        self.in_exists = false;
+        let node = self.plan(query, Need::columns(columns))?;
+        self.in_exists = true;
+        let (id, name) = (self.fresh_id(), "batch".to_owned());
+        let (layout, rows) = (node.layout.clone(), node.rows);
+        let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };
+        Ok(Node::leaf(Op::Cte(Arc::new(query)), &layout, rows))
     }
 
     /// Inside a subquery, its rows are computed only once for the statement.
