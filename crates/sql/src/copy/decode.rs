@@ -18,6 +18,8 @@ pub struct Decoder {
     past_signature: bool,
     /// The end-of-data marker has been read.
     ended: bool,
+    /// Whether lines end in a carriage return and a newline. The first decides for all.
+    is_crlf: Option<bool>,
     /// The last row's fields, unescaped, end to end.
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
@@ -33,6 +35,7 @@ impl Decoder {
             in_quotes: false,
             past_signature: false,
             ended: false,
+            is_crlf: None,
             bytes: Vec::new(),
             fields: Vec::new(),
         }
@@ -52,6 +55,11 @@ impl Decoder {
             _ => self.text_row(last)?,
         };
         if !found {
+            // As of two files that were joined, whose second would be lost.
+            if self.ended && self.options.format == Format::Binary && self.start < self.input.len()
+            {
+                bail!(BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
+            }
             let used = if self.ended { self.input.len() } else { self.start };
             self.input.drain(..used);
             (self.start, self.scanned) = (0, self.scanned.saturating_sub(used));
@@ -85,10 +93,18 @@ impl Decoder {
             let backslashes = before.iter().rev().take_while(|&&byte| byte == b'\\');
             self.options.format == Format::Text && backslashes.count() % 2 == 1
         };
-        let line = line.strip_suffix(b"\r").filter(|before| !is_escaped(before)).unwrap_or(line);
+        let stripped = line.strip_suffix(b"\r").filter(|before| !is_escaped(before));
+        let (line, has_newline) = (stripped.unwrap_or(line), end < input.len());
+        let is_crlf = stripped.is_some();
+        if (has_newline || is_crlf) && *self.is_crlf.get_or_insert(is_crlf) != is_crlf {
+            let how = if self.options.format == Format::Csv { "unquoted" } else { "literal" };
+            let what = if is_crlf { "carriage return" } else { "newline" };
+            bail!(BAD_COPY_FILE_FORMAT, "{how} {what} found in data");
+        }
         self.start = input.len().min(end + 1);
         self.scanned = self.start;
-        self.ended = line == b"\\.";
+        // In CSV these two characters are a value, unless the line is ended.
+        self.ended = line == b"\\." && (has_newline || self.options.format != Format::Csv);
         let split = match self.options.format {
             _ if self.ended => Ok(()),
             Format::Csv => self.split_csv(line),
@@ -290,6 +306,34 @@ mod tests {
         assert_eq!(field(Format::Text, b"a\\\r\r\n"), b"a\r");
         assert_eq!(field(Format::Text, b"a\\\\\r\n"), b"a\\");
         assert_eq!(field(Format::Csv, b"a\\\r\n"), b"a\\");
+    }
+
+    #[test]
+    fn binary_data_after_the_trailer_is_an_error() {
+        let file = [BINARY_SIGNATURE, &[0; 8], &[0, 1], &[0xff; 4], &[0xff; 2]].concat();
+        for piece in [1, file.len(), 1000] {
+            assert_eq!(decode(Format::Binary, &file, piece).unwrap(), [[None]]);
+            assert!(decode(Format::Binary, &file.repeat(2), piece).is_err());
+        }
+    }
+
+    #[test]
+    fn all_lines_must_end_as_the_first_does() {
+        for (format, piece) in [(Format::Text, 1), (Format::Csv, 1), (Format::Csv, 100)] {
+            let count = |data: &[u8]| decode(format, data, piece).ok().map(|rows| rows.len());
+            assert_eq!(count(b"a\r\nb\r\nc"), Some(3));
+            assert_eq!(count(b"a\r\n\\.\r\nb\n"), Some(1));
+            assert_eq!(count(b"a\nb\r\n"), None);
+            assert_eq!(count(b"a\nb\r"), None);
+            assert_eq!(count(b"a\r\nb\n"), None);
+            assert_eq!(count(b"a\r\n\\.\nb\r\n"), None);
+        }
+        assert_eq!(decode(Format::Csv, b"\"a\r\nb\"\nc\n", 1).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_last_csv_value_that_looks_like_the_end_marker_is_data() {
+        assert_eq!(decode(Format::Csv, b"a\n\\.", 1).unwrap()[1], [Some(b"\\.".to_vec())]);
     }
 
     fn formats() -> impl Strategy<Value = Format> {
