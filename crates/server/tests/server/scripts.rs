@@ -56,3 +56,4 @@ scripts!(counted_calls);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);
 scripts!(claimed_batches);
+scripts!(interval_defaults);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_value::builtin::{quote_ident, quote_literal};
-use ledgerline_value::{Coercion, Result, SqlError, Type, Volatility, bail, error, wire};
+use ledgerline_value::{
+    Coercion, Result, SqlError, Type, Volatility, apply_typmod, bail, error, wire,
+};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, a_const};
 
@@ -186,7 +188,11 @@ pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Opti
         // A string is read now, as in PostgreSQL, since its meaning may depend on the time zone
         // and the clock.
         Some(a_const::Val::Sval(string)) => {
-            let value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
+            let mut value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
+            // Only an interval is fitted as it is read, which shows once the column's type changes.
+            if column.ty == Type::Interval {
+                value = apply_typmod(value, &column.ty, column.typmod, false)?;
+            }
             let ty = type_for_cast(&cx.namer(), &column.ty);
             let text = wire::to_text(&cx.env, &value);
             crate::catalog::check_object_bytes(text.len())?;
