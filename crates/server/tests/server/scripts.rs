@@ -57,3 +57,4 @@ scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);
 scripts!(claimed_batches);
 scripts!(interval_defaults);
+scripts!(repeated_keys);

@@ -29,8 +29,7 @@ pub(super) async fn add_all(
     use ConstrType::*;
     // A foreign key may refer to a key that is declared after it.
     constraints.sort_by_key(|constraint| constraint.contype());
-    let mut keys: Vec<(Vec<&str>, bool)> = Vec::new();
-    for constraint in &constraints {
+    for constraint in &merge_like_keys(constraints) {
         let name = &constraint.conname;
         if matches!(constraint.contype(), ConstrPrimary | ConstrUnique)
             && constraint.indexname.is_empty()
@@ -46,15 +45,7 @@ pub(super) async fn add_all(
         }
         match constraint.contype() {
             ConstrCheck => add_check(cx, table, constraint, contents).await?,
-            ConstrPrimary | ConstrUnique => {
-                // PostgreSQL makes one index for a key that one statement declares twice.
-                let key = (strings(&constraint.keys), constraint.nulls_not_distinct);
-                if constraint.contype() == ConstrPrimary || !name.is_empty() || !keys.contains(&key)
-                {
-                    add_key(cx, table, constraint, contents).await?;
-                }
-                keys.push(key);
-            }
+            ConstrPrimary | ConstrUnique => add_key(cx, table, constraint, contents).await?,
             ConstrForeign => add_foreign_key(cx, table, constraint, contents).await?,
             ConstrExclusion => return Err(SqlError::unsupported("an exclusion constraint")),
             _ => return Err(SqlError::unsupported("this kind of table constraint")),
@@ -62,6 +53,30 @@ pub(super) async fn add_all(
         cx.save(table.clone()).await?;
     }
     Ok(())
+}
+
+/// PostgreSQL makes one index for a key that one definition declares twice, under the first name that
+/// it is given. The primary key must come before the others.
+fn merge_like_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
+    use ConstrType::*;
+    let is_key = |it: &Constraint| matches!(it.contype(), ConstrPrimary | ConstrUnique);
+    let traits = |it: &Constraint| (it.nulls_not_distinct, it.deferrable, it.without_overlaps);
+    let mut merged: Vec<Constraint> = Vec::new();
+    for constraint in constraints {
+        let is_repeated = |earlier: &&mut Constraint| {
+            constraint.contype() == ConstrUnique
+                && is_key(earlier)
+                && strings(&earlier.keys) == strings(&constraint.keys)
+                && strings(&earlier.including) == strings(&constraint.including)
+                && traits(earlier) == traits(&constraint)
+        };
+        match merged.iter_mut().find(is_repeated) {
+            Some(earlier) if earlier.conname.is_empty() => earlier.conname = constraint.conname,
+            Some(_) => {}
+            None => merged.push(constraint),
+        }
+    }
+    merged
 }
 
 fn name_or(
