@@ -58,3 +58,4 @@ scripts!(routine_labels routine_writes routine_errors);
 scripts!(claimed_batches);
 scripts!(interval_defaults);
 scripts!(repeated_keys);
+scripts!(removed_parents);

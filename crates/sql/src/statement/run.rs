@@ -205,6 +205,16 @@ impl Plan {
         Ok(count)
     }
 
+    fn keys_losing_parents(&self) -> Vec<crate::catalog::Oid> {
+        let main = if let Body::Write(write) = &self.body { Some(&**write) } else { None };
+        if self.writes.len() + usize::from(main.is_some()) < 2 {
+            return Vec::new();
+        }
+        let writes = self.writes.iter().map(|(_, write)| &**write).chain(main);
+        let targets = writes.flat_map(|it| [&it.target].into_iter().chain(it.other_targets()));
+        targets.flat_map(|target| &target.children).map(|key| key.oid).collect()
+    }
+
     async fn write_all(
         &self,
         run: &mut Run<'_>,
@@ -213,6 +223,7 @@ impl Plan {
     ) -> Result<u64> {
         run.state.after = Some(Box::new(std::mem::take(after)));
         run.open_writes(&self.writes);
+        run.state.keys_losing_parents = self.keys_losing_parents();
         let (mut count, mut main) = (0, None);
         match &self.body {
             Body::Write(write) => {

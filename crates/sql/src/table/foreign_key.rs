@@ -117,17 +117,19 @@ pub fn reference(
 }
 
 /// Locks a new child row's parent, if it is there and free. If not, the check is left to the
-/// statement's end, where PostgreSQL makes it.
+/// statement's end, where PostgreSQL makes it. So it is if the parent `may_go` before then, since the
+/// key's action would take the new child with it, unchecked.
 pub async fn find_parent(
     cx: &mut Context,
     key: &ForeignKey,
     row: &[Value],
+    may_go: bool,
 ) -> Result<Option<Obligation>> {
     if is_exempt(key, row) {
         return Ok(None);
     }
     let values = pick(row, &key.columns);
-    let waits = cx.exec.deferred.defers_key(key) || values.iter().any(Value::is_null);
+    let waits = may_go || cx.exec.deferred.defers_key(key) || values.iter().any(Value::is_null);
     if !waits && lock_parent(cx, key, &values, Wait::No).await? {
         return Ok(None);
     }

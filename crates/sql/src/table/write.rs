@@ -348,7 +348,8 @@ impl Target {
         }
         if let Some(new) = new {
             for key in self.parents.iter().filter(|key| changed(&key.columns)) {
-                after.push_key(foreign_key::find_parent(run.cx, key, new).await?);
+                let may_go = run.state.keys_losing_parents.contains(&key.oid);
+                after.push_key(foreign_key::find_parent(run.cx, key, new, may_go).await?);
             }
         }
         for rule in &self.after_row {

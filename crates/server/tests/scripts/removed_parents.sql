@@ -1,0 +1,14 @@
+-- W655: a child is checked before the action for a parent that a later part of its statement removes.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE ON UPDATE SET NULL);
+INSERT INTO accounts VALUES (1), (2), (3);
+WITH closing AS (INSERT INTO entries VALUES (1, 1) RETURNING account) DELETE FROM accounts WHERE id IN (SELECT account FROM closing);
+WITH closing AS (INSERT INTO entries VALUES (2, 2) RETURNING account) UPDATE accounts SET id = 20 WHERE id IN (SELECT account FROM closing);
+SELECT * FROM accounts ORDER BY id;
+
+-- The other way round, the action comes first.
+WITH closed AS (DELETE FROM accounts WHERE id = 3 RETURNING id) INSERT INTO entries SELECT 3, id FROM closed;
+WITH opened AS (INSERT INTO accounts VALUES (4) RETURNING id) INSERT INTO entries SELECT 4, id FROM opened;
+WITH moved AS (UPDATE entries SET account = 1 RETURNING id) DELETE FROM accounts WHERE id IN (SELECT id FROM moved);
+WITH stray AS (INSERT INTO entries VALUES (5, 5)) SELECT 1;
+SELECT * FROM entries ORDER BY id;
