@@ -1,5 +1,5 @@
-//! Known bugs W592 and W593: a function is called more or less often, or in another order, than
-//! PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
+//! Known bugs W592, W593 and W656: a function is called more or less often, or in another order,
+//! than PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
 
 use crate::node::Node;
 
@@ -82,4 +82,12 @@ async fn a_default_is_drawn_before_a_later_value_is_converted() {
     let sql = "DO 'BEGIN INSERT INTO chain (previous) SELECT 99999 + nextval(''s'');
         EXCEPTION WHEN numeric_value_out_of_range THEN NULL; END'; SELECT currval('s')";
     assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn a_volatile_subquery_inside_exists_runs_once() {
+    let sql = "SELECT count(*) FROM t WHERE EXISTS (
+        SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)";
+    assert_answer(sql, "T, (1), SELECT 1").await;
 }
