@@ -12,5 +12,7 @@ written, so each run gave the next three.
 Within an `EXISTS`, a query with a `LIMIT` that reads no outer column, and has a lock or a volatile call, is stored like a `WITH` query. That is not done in the repeated part
 of a recursion. A correlated `IN` or scalar subquery still runs for each row, as it does in PostgreSQL. PostgreSQL can repeat the batch of an `EXISTS` too, if it chooses a nested loop.
 
+The first form of this fix also stored the plain outputs that a query computed from the batch, so `10 / n` failed although the `WHERE` had `n <> 0`. Those are now left outside it.
+
 ## Test
 `crates/server/tests/scripts/claimed_batches.sql` has PostgreSQL 15's output, which the old code does not give.

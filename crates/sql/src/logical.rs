@@ -440,6 +440,12 @@ impl Logical {
     /// Whether it has a `LIMIT` and reads no outer column, yet could give other rows if run again.
     /// One that locks rows passes over those that the statement has written meanwhile.
     pub fn is_varying_batch(&self) -> bool {
+        // Plain outputs are no part of the batch, since a condition may have to guard them.
+        if let Logical::Compute { exprs, .. } = self
+            && !exprs.iter().any(|(_, expr)| expr.is_volatile())
+        {
+            return false;
+        }
         let mut top = self;
         while let Logical::Compute { input, .. } = top {
             top = input;

@@ -23,3 +23,6 @@ SELECT count(*) FROM outbox WHERE NOT EXISTS (SELECT FROM (SELECT id FROM outbox
 -- These depend on the outer row or on the round, and must run again.
 SELECT id FROM outbox o WHERE EXISTS (SELECT FROM (SELECT id FROM outbox WHERE tenant = o.tenant ORDER BY id LIMIT 1 FOR UPDATE) head WHERE head.id = o.id) ORDER BY id;
 SELECT id FROM outbox WHERE EXISTS (WITH RECURSIVE r (n) AS (SELECT 10 UNION SELECT * FROM (SELECT n + 1 FROM r WHERE n < 13 ORDER BY random() LIMIT 1) step) SELECT FROM r WHERE n = id) ORDER BY id;
+
+-- A condition still guards what is computed from a batch.
+SELECT id FROM outbox WHERE EXISTS (SELECT FROM (SELECT id, 10 / (id - 10) AS share FROM (SELECT id FROM outbox ORDER BY id LIMIT 3 FOR UPDATE) picked) batch WHERE batch.id = outbox.id AND batch.id > 10 AND share > 0) ORDER BY id;
