@@ -12,3 +12,8 @@ WITH opened AS (INSERT INTO accounts VALUES (4) RETURNING id) INSERT INTO entrie
 WITH moved AS (UPDATE entries SET account = 1 RETURNING id) DELETE FROM accounts WHERE id IN (SELECT id FROM moved);
 WITH stray AS (INSERT INTO entries VALUES (5, 5)) SELECT 1;
 SELECT * FROM entries ORDER BY id;
+
+-- The parent may be removed by another key's action.
+CREATE TABLE notes (entry int REFERENCES entries ON DELETE CASCADE);
+WITH closed AS (DELETE FROM accounts WHERE id = 1 RETURNING id) INSERT INTO notes SELECT 4 FROM closed;
+SELECT * FROM entries ORDER BY id;

@@ -90,7 +90,7 @@ pub struct RunState {
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
-    /// If the statement has several writes, the foreign keys whose parents one of them may remove.
+    /// If the statement has several writes, the foreign keys whose actions one of them may set off.
     pub keys_losing_parents: Vec<crate::catalog::Oid>,
     /// Whether the rows that a write returns before an error are wanted.
     pub fails_late: bool,

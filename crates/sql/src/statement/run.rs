@@ -10,6 +10,7 @@ use ledgerline_engine::{LockMode, LockName, Snapshot, Wait};
 use ledgerline_value::{Result, SqlError, Value, bail};
 
 use super::{Body, Expectations, Plan};
+use crate::catalog::{Catalog, Oid, ReferentialAction};
 use crate::exec::{self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader};
 use crate::plan::{Node, Op, WritePlan};
 use crate::table::AfterQueue;
@@ -205,14 +206,24 @@ impl Plan {
         Ok(count)
     }
 
-    fn keys_losing_parents(&self) -> Vec<crate::catalog::Oid> {
+    fn keys_losing_parents(&self, catalog: &Catalog) -> Vec<Oid> {
         let main = if let Body::Write(write) = &self.body { Some(&**write) } else { None };
         if self.writes.len() + usize::from(main.is_some()) < 2 {
             return Vec::new();
         }
         let writes = self.writes.iter().map(|(_, write)| &**write).chain(main);
         let targets = writes.flat_map(|it| [&it.target].into_iter().chain(it.other_targets()));
-        targets.flat_map(|target| &target.children).map(|key| key.oid).collect()
+        let mut pending: Vec<_> = targets.flat_map(|target| &target.children).collect();
+        let acts = |it| !matches!(it, ReferentialAction::NoAction | ReferentialAction::Restrict);
+        let mut keys = Vec::new();
+        while let Some(key) = pending.pop() {
+            // An action changes the key's children, which may be parents in turn.
+            if [key.on_delete, key.on_update].into_iter().any(acts) && !keys.contains(&key.oid) {
+                keys.push(key.oid);
+                pending.extend(catalog.references_to(key.child));
+            }
+        }
+        keys
     }
 
     async fn write_all(
@@ -223,7 +234,7 @@ impl Plan {
     ) -> Result<u64> {
         run.state.after = Some(Box::new(std::mem::take(after)));
         run.open_writes(&self.writes);
-        run.state.keys_losing_parents = self.keys_losing_parents();
+        run.state.keys_losing_parents = self.keys_losing_parents(&run.cx.catalog);
         let (mut count, mut main) = (0, None);
         match &self.body {
             Body::Write(write) => {
