@@ -437,8 +437,7 @@ impl Logical {
         is_volatile
     }
 
-    /// Whether it has a `LIMIT` and reads no outer column, yet could give other rows if run again.
-    /// One that locks rows passes over those that the statement has written meanwhile.
+    /// Whether it picks some rows and reads no outer column, yet could pick others if run again.
     pub fn is_varying_batch(&self) -> bool {
         // Plain outputs are no part of the batch, since a condition may have to guard them.
         if let Logical::Compute { exprs, .. } = self
@@ -450,16 +449,42 @@ impl Logical {
         while let Logical::Compute { input, .. } = top {
             top = input;
         }
-        if !matches!(top, Logical::Limit { .. }) {
+        if !top.picks_rows() {
             return false;
         }
-        let (mut varies, mut pending) = (false, vec![self]);
+        let (mut is_volatile, mut pending) = (false, vec![self]);
         while let Some(node) = pending.pop() {
             pending.extend(node.inputs());
-            varies |= matches!(node, Logical::Lock { .. });
-            node.for_each_expr(|expr| varies |= expr.is_volatile());
+            node.for_each_expr(|expr| is_volatile |= expr.is_volatile());
         }
-        varies && self.free().is_empty()
+        let is_sample = is_volatile && matches!(top, Logical::Limit { .. });
+        (is_sample || self.claims_rows()) && self.free().is_empty()
+    }
+
+    /// Whether it picks among rows that it locks. A lock passes over the rows that its statement has
+    /// written, so a second run would pick the next ones.
+    pub fn claims_rows(&self) -> bool {
+        let mut pending = vec![(self, false)];
+        while let Some((node, is_picked)) = pending.pop() {
+            let mut inputs = node.inputs();
+            match node {
+                Logical::Lock { .. } if is_picked => return true,
+                Logical::Cte { cte, .. }
+                    if !cte.params.is_empty() && cte.mentions.load(Ordering::Relaxed) <= 1 =>
+                {
+                    inputs.extend(cte.body.as_ref().map(|body| &body.query));
+                }
+                _ => {}
+            }
+            pending.extend(inputs.into_iter().map(|input| (input, is_picked || node.picks_rows())));
+        }
+        false
+    }
+
+    /// Whether what this operator gives for a row depends on the other rows.
+    fn picks_rows(&self) -> bool {
+        use Logical::*;
+        matches!(self, Limit { .. } | FirstOfRun { .. } | Window { .. } | Aggregate { .. })
     }
 
     /// Every column that is made here or beneath, whether or not it is passed on.

@@ -59,3 +59,4 @@ scripts!(claimed_batches);
 scripts!(interval_defaults);
 scripts!(repeated_keys);
 scripts!(removed_parents);
+scripts!(lateral_batches);

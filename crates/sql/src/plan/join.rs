@@ -21,11 +21,14 @@ struct Side<'q> {
     free: ColumnSet,
     /// The conditions on it alone.
     filters: Vec<Expr>,
+    /// Whether it reads a neighbour in a write, and may give other rows each time that it is run.
+    is_lateral_batch: bool,
 }
 
 impl<'q> Side<'q> {
     fn new(query: &'q Logical) -> Side<'q> {
-        Side { query, made: query.made(), free: query.free(), filters: Vec::new() }
+        let (made, free) = (query.made(), query.free());
+        Side { query, made, free, filters: Vec::new(), is_lateral_batch: false }
     }
 
     fn need(&self, columns: &ColumnSet) -> Need {
@@ -78,6 +81,28 @@ fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Ex
         }
         _ => sides.push(Side::new(query)),
     }
+}
+
+/// Whether `side` is to be found through a lateral batch that is among the `unjoined`. If it were
+/// joined first, each of its rows would pick a new batch, and a write would go far beyond the limit.
+fn awaits_batch(side: &Side<'_>, unjoined: &[Side<'_>], terms: &[Expr], written: ColId) -> bool {
+    unjoined.iter().any(|batch| {
+        let finds = |other: &Side<'_>| {
+            let joins = |term: &Expr| {
+                let read = term.columns();
+                // A function that is merely compared with a side should run only for that side's rows.
+                read.intersects(&batch.made)
+                    && read.intersects(&other.made)
+                    && (as_keys(term, &batch.made, &other.made).is_some()
+                        || batch.query.claims_rows())
+            };
+            !batch.free.intersects(&other.made)
+                && !batch.made.intersects(&other.made)
+                && terms.iter().any(joins)
+        };
+        batch.is_lateral_batch
+            && (finds(side) || side.made.contains(written) && unjoined.iter().any(finds))
+    })
 }
 
 fn add_trees(node: &Node, trees: &mut Vec<TreeId>) {
@@ -152,6 +177,9 @@ impl Planner<'_> {
             side.filters = take_if(&mut terms, |read| {
                 read.intersects(&side.made) && !read.intersects(&others)
             });
+            side.is_lateral_batch = self.written.is_some()
+                && side.free.intersects(&others)
+                && (side.query.claims_rows() || side.query.has_volatile_columns());
         }
         for side in &sides {
             terms.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
@@ -170,6 +198,20 @@ impl Planner<'_> {
             let candidates = 0..sides.len().min(MAX_CANDIDATES);
             let mut ready: Vec<_> =
                 candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
+            if let Some(written) = self.written {
+                let mut free = Vec::new();
+                for &at in &ready {
+                    // A single row makes nothing run again.
+                    if !awaits_batch(&sides[at], &sides, &terms, written)
+                        || self.score(&sides[at], Vec::new(), Some(&Need::default()))? <= 1.0
+                    {
+                        free.push(at);
+                    }
+                }
+                if !free.is_empty() {
+                    ready = free;
+                }
+            }
             if !steps.is_empty() && ready.iter().any(|&at| !on(&sides[at]).is_empty()) {
                 ready.retain(|&at| !on(&sides[at]).is_empty());
             }
@@ -279,11 +321,21 @@ impl Planner<'_> {
         let mut part = None;
         let may_look_up = *kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT;
         // Each look-up runs the right side again, and must find the same row as the last one did.
-        if must_look_up || may_look_up && !right.query.has_volatile_columns() {
+        let claims = self.written.is_some() && right.query.claims_rows();
+        if must_look_up || may_look_up && !claims && !right.query.has_volatile_columns() {
             let mut need = right.need(&columns);
             need.filters.extend(on.iter().cloned());
             self.depth += usize::from(must_look_up);
+            let stores_batches = self.stores_batches;
+            if right.free.intersects(left_made) {
+                let meets_outer_row =
+                    right.filters.iter().any(|it| !it.columns().without(&right.made).is_empty());
+                self.repeats_batch |=
+                    stores_batches && (claims || right.is_lateral_batch && meets_outer_row);
+                self.stores_batches |= claims;
+            }
             part = Some(self.plan(right.query, need)?);
+            self.stores_batches = stores_batches;
             self.depth -= usize::from(must_look_up);
             part =
                 part.filter(|part| whole.as_ref().is_none_or(|whole| part.cost * 4.0 < whole.cost));

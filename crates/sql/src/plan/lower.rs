@@ -150,9 +150,9 @@ impl Planner<'_> {
         }
         self.depth += 1;
         let is_exists = matches!(query.test, SubqueryTest::Exists);
-        let in_exists = std::mem::replace(&mut self.in_exists, is_exists);
+        let stores_batches = std::mem::replace(&mut self.stores_batches, is_exists);
         let node = self.plan_branch(&query.body)?;
-        self.in_exists = in_exists;
+        self.stores_batches = stores_batches;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
         let subplan = Subplan { id, node, test, params, volatile: query.volatile };

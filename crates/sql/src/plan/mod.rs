@@ -63,8 +63,13 @@ pub struct Planner<'c> {
     nodes: usize,
     /// How many subqueries, which may be run many times, enclose what is being planned.
     depth: usize,
-    /// Whether what is being planned runs again for each outer row of an `EXISTS`.
-    in_exists: bool,
+    /// Whether what is being planned runs again for each outer row, where PostgreSQL would join it:
+    /// an `EXISTS`, or a lateral subquery in a write.
+    stores_batches: bool,
+    /// The key of the table whose rows are being found for a write.
+    written: Option<ColId>,
+    /// Whether they are found through a lateral batch that cannot be stored, yet is picked again and again.
+    repeats_batch: bool,
     /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
     subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
     /// By the same key, one for each list of outer values that the subquery has been given.
@@ -150,7 +155,9 @@ impl<'c> Planner<'c> {
             effort: 0,
             nodes: 0,
             depth: 0,
-            in_exists: false,
+            stores_batches: false,
+            written: None,
+            repeats_batch: false,
             subplans,
             inlined,
             ctes,
@@ -241,7 +248,7 @@ impl<'c> Planner<'c> {
 
     fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<Node> {
         let (node, filters) = match query {
-            _ if self.in_exists && query.is_varying_batch() => {
+            _ if self.stores_batches && query.is_varying_batch() => {
                 let above = need.hold_back(|_| false);
                 (self.plan_batch(query, need.columns)?, above)
             }
@@ -355,9 +362,9 @@ impl<'c> Planner<'c> {
                 let first = Box::new(self.plan_branch(&branches[0])?);
                 self.depth += 1;
                 // Each round has other rows to choose from, though it reads no outer column.
-                let in_exists = std::mem::take(&mut self.in_exists);
+                let stores_batches = std::mem::take(&mut self.stores_batches);
                 let repeated = Box::new(self.plan_branch(&branches[1])?);
-                self.in_exists = in_exists;
+                self.stores_batches = stores_batches;
                 self.depth -= 1;
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
@@ -373,9 +380,9 @@ impl<'c> Planner<'c> {
     /// PostgreSQL joins or hashes an `EXISTS`, and so picks a batch of rows inside it once. A new
     /// batch for each outer row would let a write go far beyond the batch's limit.
     fn plan_batch(&mut self, query: &Logical, columns: ColumnSet) -> Result<Node> {
-        self.in_exists = false;
+        self.stores_batches = false;
         let node = self.plan(query, Need::columns(columns))?;
-        self.in_exists = true;
+        self.stores_batches = true;
         let (id, name) = (self.fresh_id(), "batch".to_owned());
         let (layout, rows) = (node.layout.clone(), node.rows);
         let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };

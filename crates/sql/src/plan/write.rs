@@ -1,9 +1,10 @@
 //! Planning `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
 use ledgerline_engine::TreeId;
+use ledgerline_value::key::Order;
 use ledgerline_value::{Result, Volatility};
 
-use super::{Increments, KeyRange, KeyTerm, Need, Node, Planner, late, passed_on};
+use super::{Increments, KeyRange, KeyTerm, Need, Node, Op, Planner, late, passed_on};
 use crate::catalog::{ColumnId, FIRST_USER_OID, Relation};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
@@ -270,8 +271,15 @@ impl Planner<'_> {
             .chain(others.iter())
             .collect();
         layout.extend(others.iter());
+        self.written = Some(table.key);
         let node = self.plan(source, Need::columns(columns.iter().copied().collect()))?;
-        let source = self.project(node, columns.into_iter().map(passed_on).collect())?;
+        self.written = None;
+        let mut source = self.project(node, columns.into_iter().map(passed_on).collect())?;
+        if std::mem::take(&mut self.repeats_batch) {
+            // A sort finds all the rows before any is written, so each run picks the same batch.
+            let keys = source.slot_orders(&[(table.key, Order::ASC)]);
+            source = source.wrap(|input| Op::Sort { input, keys, bound: None });
+        }
         Ok(Found { source, tested })
     }
 }
