@@ -437,6 +437,28 @@ impl Logical {
         is_volatile
     }
 
+    /// Whether it is volatile, but only in the outputs of subqueries that read no outer column and are
+    /// no batches. A join computes those once, as in PostgreSQL.
+    pub fn has_volatile_tables(&self) -> bool {
+        let mut pending = vec![self];
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            let mut is_volatile = false;
+            node.for_each_expr(|expr| is_volatile |= expr.is_volatile());
+            let is_output = match node {
+                // The planner stores a batch, so that a recheck finds the same rows in it.
+                Logical::Limit { .. } | Logical::Lock { .. } => return false,
+                Logical::Filter { .. } | Logical::Join { .. } => false,
+                Logical::Expand { calls, .. } => calls.iter().all(|call| call.on_demand),
+                _ => true,
+            };
+            if is_volatile && !(is_output && node.free().is_empty()) {
+                return false;
+            }
+        }
+        self.has_volatile_columns() && self.free().is_empty()
+    }
+
     /// Whether it picks some rows and reads no outer column, yet could pick others if run again.
     pub fn is_varying_batch(&self) -> bool {
         // Plain outputs are no part of the batch, since a condition may have to guard them.

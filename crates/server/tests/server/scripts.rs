@@ -60,3 +60,4 @@ scripts!(interval_defaults);
 scripts!(repeated_keys);
 scripts!(removed_parents);
 scripts!(lateral_batches);
+scripts!(volatile_exists);

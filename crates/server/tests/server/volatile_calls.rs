@@ -86,8 +86,8 @@ async fn a_default_is_drawn_before_a_later_value_is_converted() {
 
 #[tokio::test]
 #[should_panic(expected = "T, (2), SELECT 1")]
-async fn a_volatile_subquery_inside_exists_runs_once() {
-    let sql = "SELECT count(*) FROM t WHERE EXISTS (
+async fn a_volatile_subquery_inside_exists_under_or_runs_once() {
+    let sql = "SELECT count(*) FROM t WHERE id < 0 OR EXISTS (
         SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)";
     assert_answer(sql, "T, (1), SELECT 1").await;
 }

@@ -129,7 +129,7 @@ impl Binder<'_> {
 }
 
 /// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
-/// needs no index to be quick.
+/// needs no index to be quick, and computes a volatile subquery in its `FROM` once.
 pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
     /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
     const MAX_JOINS: usize = 100;
@@ -141,7 +141,7 @@ pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
         };
         match &test.kind {
             _ if joins.len() == MAX_JOINS => plain.push(term.clone()),
-            Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) && !sub.volatile => {
+            Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) => {
                 let mut body = &sub.body.query;
                 // Some ORMs write `EXISTS (… LIMIT 1)`.
                 if let Logical::Limit { input, count: Some(count), offset: None, .. } = body
@@ -153,7 +153,12 @@ pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
                     body = input;
                 }
                 match body {
-                    Logical::Filter { input, terms } if test.columns().intersects(&made) => {
+                    Logical::Filter { input, terms }
+                        if test.columns().intersects(&made)
+                            && (!sub.volatile
+                                || input.has_volatile_tables()
+                                    && !terms.iter().any(Expr::is_volatile)) =>
+                    {
                         joins.push((kind, (**input).clone(), terms.clone()));
                     }
                     _ => plain.push(term.clone()),
