@@ -1,4 +1,4 @@
-//! Known bugs W592 and W593: a function is called more or less often, or in another order, than
+//! Known bugs W592, W593 and W640: a function is called more or less often, or in another order, than
 //! PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
 
 use crate::node::Node;
@@ -82,4 +82,28 @@ async fn a_default_is_drawn_before_a_later_value_is_converted() {
     let sql = "DO 'BEGIN INSERT INTO chain (previous) SELECT 99999 + nextval(''s'');
         EXCEPTION WHEN numeric_value_out_of_range THEN NULL; END'; SELECT currval('s')";
     assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn two_like_sets_are_one_call_beside_a_set_that_is_no_whole_output() {
+    let sql =
+        "CREATE TABLE u AS SELECT unnest(ARRAY[nextval('s')]) a, unnest(ARRAY[nextval('s')]) b,
+        -generate_series(1, 1) c; SELECT currval('s')";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn two_like_sets_are_one_call_beside_a_collate() {
+    let sql =
+        "CREATE TABLE u AS SELECT -unnest(ARRAY[nextval('s')]) a, -unnest(ARRAY[nextval('s')]) b,
+        'a' COLLATE \"C\" < 'b' c; SELECT currval('s')";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (true), SELECT 1")]
+async fn between_refuses_a_set() {
+    assert_answer("SELECT (generate_series(1, 1) BETWEEN 1 AND 2)::text", "42804").await;
 }

@@ -461,6 +461,7 @@ impl Binder<'_> {
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", arg.ty);
         }
+        self.dropped_collate = true;
         match strings(&clause.collname).last().copied().unwrap_or_default() {
             "C" | "POSIX" | "default" | "ucs_basic" => Ok(arg),
             other => Err(SqlError::unsupported(format!("collation \"{other}\""))),

@@ -88,6 +88,8 @@ pub struct Binder<'a> {
     stored_uses: Option<Vec<Oid>>,
     /// Leaves in the casts that change no value, for an expression that is to be written back.
     keeps_casts: bool,
+    /// Whether a `COLLATE` has been dropped, so that two expressions may only seem to be alike.
+    dropped_collate: bool,
     hoisting: Hoisting<'a>,
     /// How many expressions enclose this point, and the divisions in them that cannot succeed.
     expression_depth: usize,
@@ -182,6 +184,7 @@ impl<'a> Binder<'a> {
             in_stored_sql: false,
             stored_uses: None,
             keeps_casts: false,
+            dropped_collate: false,
             hoisting: Hoisting::default(),
             expression_depth: 0,
             failing: Vec::new(),

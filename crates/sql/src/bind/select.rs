@@ -9,7 +9,7 @@ use pg_query::protobuf::{
     SortByDir, SortByNulls, a_const,
 };
 
-use super::group::distinct;
+use super::group::{distinct, is_subquery};
 use super::limits::{check_depth, check_width};
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
@@ -378,11 +378,17 @@ impl Binder<'_> {
         exprs: &mut [Expr],
     ) -> Result<Logical> {
         loop {
-            let mut found = Vec::new();
-            self.extract(exprs, &mut found, |expr| {
+            let is_innermost = |expr: &Expr| {
                 expr.returns_set()
                     && expr.args.iter().all(|arg| arg.find(&Expr::returns_set).is_none())
-            })?;
+            };
+            let mut found = Vec::new();
+            if exprs.iter().flat_map(|expr| &expr.args).any(|arg| arg.find(&is_innermost).is_some())
+            {
+                found = self.extract_shared_sets(exprs, is_innermost)?;
+            } else {
+                self.extract(exprs, &mut found, is_innermost)?;
+            }
             if found.is_empty() {
                 return Ok(query);
             }
@@ -398,6 +404,44 @@ impl Binder<'_> {
                 ordinality: None,
             };
         }
+    }
+
+    /// Unless each set is a whole output, PostgreSQL makes like calls once, even if they are volatile.
+    /// So all the fields of `(f()).*` are of one row.
+    fn extract_shared_sets(
+        &mut self,
+        exprs: &mut [Expr],
+        test: fn(&Expr) -> bool,
+    ) -> Result<Vec<(ColId, Expr)>> {
+        let (mut found, mut outputs) = (Vec::<(ColId, Expr)>::new(), Vec::new());
+        for expr in exprs.iter_mut().filter(|expr| expr.find(&test).is_some()) {
+            // Two whole outputs may be two keys, which PostgreSQL keeps apart.
+            let is_whole = test(expr);
+            *expr = expr.rewrite::<SqlError>(&mut |node| {
+                Ok(test(node).then(|| {
+                    let mut free =
+                        found.iter().filter(|(id, _)| !is_whole || !outputs.contains(id));
+                    let id = free.find(|(_, call)| self.is_same_call(call, node)).map(|it| it.0);
+                    node.stored_in(id.unwrap_or_else(|| self.intern(&mut found, node)))
+                }))
+            })?;
+            outputs.extend(expr.as_column().filter(|_| is_whole));
+        }
+        let is_hoisted = |it: &Expr| matches!(it.kind, Kind::Param(at) if self.is_hoisted(at));
+        let may_match = |call: &Expr| call.is_volatile() && call.find(&is_hoisted).is_some();
+        if found.len() > 1 && found.iter().any(|(_, call)| may_match(call)) {
+            return Err(SqlError::internal("a volatile set is matched by its literals"));
+        }
+        Ok(found)
+    }
+
+    /// PostgreSQL plans each copy of a subquery apart, and tells calls apart by their collations, which
+    /// a `COLLATE` or a default argument can change.
+    fn is_same_call(&self, one: &Expr, other: &Expr) -> bool {
+        one.is_written_like(other)
+            && one.find(&is_subquery).is_none()
+            && one.args.iter().zip(&other.args).all(|(a, b)| (a.location < 0) == (b.location < 0))
+            && (!self.dropped_collate || one.location == other.location)
     }
 
     /// If each set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so

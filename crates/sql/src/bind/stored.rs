@@ -60,7 +60,8 @@ impl Binder<'_> {
         self.default_depth += 1;
         let bound = self.stored_expr(stored, Vec::new());
         self.default_depth -= 1;
-        bound
+        // It is nowhere in the statement's text.
+        bound.map(|it| it.at(-1))
     }
 
     pub(super) fn view(

@@ -1,0 +1,24 @@
+# W640: the fields of `(f()).*` came from several calls of a volatile set-returning function
+
+## How it showed
+It was found by comparing calls of `nextval` with PostgreSQL 15 in a review of W592. With a `pop()` that deletes one job and returns it as a set, `SELECT (pop()).*`
+deleted one job for each column, and showed a row that mixed them. PostgreSQL calls it once. A user's function is volatile unless it is declared otherwise.
+
+## Cause
+The star becomes one copy of the call for each field, and only calls that are not volatile were merged. PostgreSQL's planner merges like set-returning calls
+whatever their volatility, unless each is a whole output.
+
+## Fix
+The binder does the same (`extract_shared_sets`, in `sql/src/bind/select.rs`). It leaves two calls apart wherever PostgreSQL might: if they have a subquery, if one has a default
+where the other has an argument, if both are whole outputs, or if a `COLLATE` has been bound and they are not copies of one piece of text.
+A first attempt lacked the second and third conditions, and changed 14 right answers among 713 generated queries. With them, two more runs of that size changed none, and mended 309.
+
+## What remains
+The last two conditions are wider than PostgreSQL's, so such calls are still made twice. Binding drops a `COLLATE`, and does not know by then which outputs are keys, and to merge too much is worse.
+The comparison also showed an older difference, for which no fix was tried: `BETWEEN` accepts a set-returning call, which PostgreSQL refuses with `42804`.
+
+## Cost
+A statement that has several such calls, and a literal in a volatile one, is planned anew for each value of its literals.
+
+## Test
+`crates/server/tests/scripts/shared_sets.sql` fails on the old code, and its expected output is PostgreSQL's. What remains has tests in `crates/server/tests/server/volatile_calls.rs`, which are expected to fail.
