@@ -52,6 +52,6 @@ scripts!(altering_tables);
 scripts!(literal_moments);
 scripts!(value_order);
 scripts!(routine_counts);
-scripts!(counted_calls shared_sets);
+scripts!(counted_calls shared_sets grouped_sets);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);

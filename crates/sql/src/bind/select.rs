@@ -138,7 +138,7 @@ impl Binder<'_> {
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
             distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
         }
-        let groups = self.group_by(select, &mut targets)?;
+        let mut groups = self.group_by(select, &mut targets)?;
         if let [only] = distinct_on[..] {
             self.check_distinct_on(&groups, &targets.exprs[only])?;
         }
@@ -174,16 +174,17 @@ impl Binder<'_> {
             || select.limit_count.is_some()
             || select.limit_offset.is_some()
             || select.with_clause.is_some();
+        let groups_sets = groups.values_mut().any(|key| key.find(&Expr::returns_set).is_some());
         if is_grouped {
             query = self.group_through_joins(query, groups, &mut exprs)?;
         }
         query = query.filter(exprs.split_off(count));
         query = self.extract_windows(query, &mut exprs)?;
-        // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless those need them.
+        // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless any key has one.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
         let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
         let sorts_sets = sorted_by.any(|&at| exprs[at].find(&Expr::returns_set).is_some());
-        if is_distinct || sorts_sets || order.is_empty() {
+        if is_distinct || sorts_sets || groups_sets || order.is_empty() {
             let is_last = is_distinct || order.is_empty() && distinct_on.is_empty();
             query = match is_last {
                 true => self.extract_last_sets(query, &mut exprs)?,
