@@ -16,8 +16,13 @@ apart from the rest (`storage/src/holdings.rs`). A damaged disk thus waits for t
 **The durable point has a second copy.** A disk that had lost its manifest and the end of its journal had nothing left that showed a flushed commit.
 So each flush that replaces the manifest then writes the durable point to `ID-manifest-durable` (`storage/src/background/flush.rs`). It is read only for a condemned disk
 whose manifest cannot be read. What was once durable stays so, and thus a stale copy can miss a loss but cannot invent one. One that fails its checksum is ignored.
-It is only a lower bound, so it never allows anything to be erased. It is not written while the reserve is used up, and an error in writing it does not fail the flush. A failed fsync halts the node, as any does (R1).
+It is only a lower bound, so it never allows anything to be erased. It is written even while the reserve is used up, as its draft fits in the room that the old manifest has just left. An error in writing it does not fail the flush. A failed fsync halts the node, as any does (R1).
 The name begins as the manifest's does, so an older build, which ignores the file, still removes it with its disk.
+
+**The orders have an outline.** A disk without its newest `orders` could not tell its epoch from another with the same number, or name the groups of its newest segments.
+So a flush also writes the history and each segment's group to `ID-manifest-outline`, if they or the orders' generation have changed since this boot last did.
+A condemned disk reads it if it is newer than any whole `orders`. It only adds to what the volume must have before the disk is given up, and never allows anything to be erased.
+A history only grows, so a stale outline raises no alarm that whole orders would not.
 
 **Erasing needs proof.** The files go only once the epoch has a cut, the volume's history annuls none of the disk's slices, and another voter
 of each of its groups has the last of them. Otherwise they are set aside, with the disk's identity, and `status` says so in the node's line. So
@@ -37,7 +42,8 @@ The writer that made them durable has then seated the successor, and only a late
 ## What remains
 - A disk that cannot show how far its layers go, or whose epochs they are of, raises only `DiskSetAside`, and not `CommitsLost`, if they have the last copy of a commit.
   With no loss its readable bytes can be the same, so the stronger alarm would be false at times. For the first, it must have lost the manifest and the end of the journal,
-  and the copy of the durable point must be lost too, or be from before the commit. That copy says nothing of epochs, so it does not replace lost `orders`.
+  and the copy of the durable point must be lost too, or be from before the commit. For the second, it must have lost its newest `orders`, and the outline must be lost too, or be from before them.
+  No further copy can end this. Whatever is stored can be lost with the rest, and the disk then reads just as one does that never had the commit. Two files that are written at different times must now fail together.
 - [Such layers stay](W365-last-copy-erased-for-room.md). On a disk that was over half full repair then waits until someone moves or deletes them.
   Only the manifest says where in a file a layer's directory is, and the blocks' checksums need that, so the layers cannot be asked how far they go.
 - A disk that passes its check is not condemned, and drops a batch that a cut annuls, as after any failover. If it was never told that the batch was durable, that is V9's silent case.
@@ -45,6 +51,8 @@ The writer that made them durable has then seated the successor, and only a late
 ## Cost
 A condemned disk's whole journal file is read twice, and not only the part in use. A disk that is set aside takes `journal_mb` at least until an operator deletes it, and its alert lasts as long.
 The copy of the durable point takes one block of the disk, and two more fsyncs for each flush, after the journal has been freed.
+The outline takes about as much as one `orders` file holds, twice that while it is replaced, and two fsyncs at the first flush after a start or new orders.
+A disk without its newest `orders` now waits for the other copies of the groups that the outline names.
 A damaged disk now also waits until one of the three other copies has what it knew to be durable.
 
 ## Test
@@ -55,7 +63,10 @@ In `crates/sim/tests/scenarios/disks.rs`: `a_damaged_disk_is_kept_while_no_other
 `the_copy_of_the_durable_point_reports_a_loss_that_manifest_and_journal_cannot` fails without that copy, and `a_copy_of_the_durable_point_raises_no_false_alarm_whether_fresh_stale_or_torn` bounds it.
 So do `a_loss_that_the_copy_of_the_durable_point_showed_is_not_reported_again_once_acknowledged` and `a_power_cut_while_the_durable_point_is_copied_condemns_nothing`.
 The other tests that damage the manifest damage the copy with it.
-Three there are expected to fail: `a_disk_without_its_manifest_makes_room_after_a_failover`, `a_disk_without_its_manifest_and_journal_makes_room_after_a_failover` and
+`the_durable_point_is_copied_while_the_reserve_is_used_up` failed while the copy spared the reserve. `a_disk_without_its_orders_reports_the_loss_of_an_epoch_whose_number_was_used_again` and
+`a_newcomer_without_its_newer_orders_reports_the_loss_once_the_volume_opens` fail without the outline, and `an_outline_of_lost_orders_raises_no_false_alarm_after_failovers` bounds it.
+The two tests of keeping such a disk's layers now damage the outline too, so that they still reach the case which they were written for.
+Four there are expected to fail: `a_disk_without_its_orders_and_their_outline_reports_the_only_copy`, `a_disk_without_its_manifest_makes_room_after_a_failover`, `a_disk_without_its_manifest_and_journal_makes_room_after_a_failover` and
 `a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy`.
 `status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy` is in `crates/ledgerline/tests/cluster/bad_disks.rs`, and the alert's test is in `deploy/tests/alerts.yml`.
 

@@ -763,33 +763,87 @@ fn a_repair_that_waits_for_the_room_of_kept_layers_shows_until_they_are_removed(
     });
 }
 
-/// Only the orders tell two uses of an epoch's number apart.
+/// The volume opens on copies from before a failover, and so uses that epoch's number again. The right
+/// disk of a1 then returns with `harm` done. Gives its id.
+async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
+    let (right, old) = (stage.named("a1"), stage.all());
+    let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
+    stage.wait(2 * SECOND).await;
+    let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+    stage.writer().unwrap().kill();
+    let lost = stage.commit().await;
+    stage.wait(15 * SECOND).await;
+
+    stage.power_off(&old);
+    let newest = right.drive().image();
+    old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_last_cut();
+    stage.referee().log.forget_batches_after(kept);
+    stage.restart(&old);
+    assert_eq!(stage.commit().await, lost);
+    right.power_off();
+    right.drive().restore(&newest);
+    harm(&right);
+    stage.boot(&right);
+    stage.wait(20 * SECOND).await;
+    disk
+}
+
+/// Only the orders and their outline tell two uses of an epoch's number apart.
+fn lose_orders_and_outline(node: &Node) {
+    damage(node, "orders");
+    damage(node, "manifest-outline");
+}
+
 #[test]
 fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
     play(six_nodes, async |stage| {
-        let (right, old) = (stage.named("a1"), stage.all());
-        let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
-        stage.wait(2 * SECOND).await;
-        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
-        stage.writer().unwrap().kill();
-        let lost = stage.commit().await;
-        stage.wait(15 * SECOND).await;
-
-        stage.power_off(&old);
-        let newest = right.drive().image();
-        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
-        stage.referee().lose_commits_after(kept);
-        stage.referee().log.forget_last_cut();
-        stage.referee().log.forget_batches_after(kept);
-        stage.restart(&old);
-        assert_eq!(stage.commit().await, lost);
-        right.power_off();
-        right.drive().restore(&newest);
-        damage(&right, "orders");
-        stage.boot(&right);
-        stage.wait(20 * SECOND).await;
-        assert!(!makes_room(stage, &right, disk).await, "the only copy of a commit was given up");
+        let disk = return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
+        let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
+        assert!(!is_erased, "the only copy of a commit was given up");
     });
+}
+
+#[test]
+fn a_disk_without_its_orders_reports_the_loss_of_an_epoch_whose_number_was_used_again() {
+    play(six_nodes, async |stage| {
+        let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
+        let entry = registration_of_a1(stage).await;
+        assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
+    });
+}
+
+/// A known limit: nothing that can be read tells the lost epoch from the volume's.
+#[test]
+#[should_panic(expected = "there is no alarm")]
+fn a_disk_without_its_orders_and_their_outline_reports_the_only_copy() {
+    play(six_nodes, async |stage| {
+        return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
+        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
+    });
+}
+
+#[test]
+fn an_outline_of_lost_orders_raises_no_false_alarm_after_failovers() {
+    for kind in ["orders", "orders-0", "orders-1"] {
+        play(six_nodes, async |stage| {
+            let node = stage.named("a1");
+            for is_last in [false, true] {
+                stage.commit_many(20).await;
+                stage.wait(15 * SECOND).await;
+                if is_last {
+                    node.power_off();
+                    damage(&node, kind);
+                }
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+            }
+            stage.commit().await;
+            stage.heal_and_audit().await;
+            assert!(registration_of_a1(stage).await.lost_commits.is_none(), "{kind}");
+        });
+    }
 }
 
 /// Flips a bit near the start of each file with `kind` in its name.
@@ -855,6 +909,27 @@ fn the_copy_of_the_durable_point_reports_a_loss_that_manifest_and_journal_cannot
             assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
         });
     }
+}
+
+#[test]
+fn the_durable_point_is_copied_while_the_reserve_is_used_up() {
+    play(six_nodes, async |stage| {
+        let drive = stage.named("a1").drive().clone();
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        // There is room for a flush, but not for a merge.
+        let used: u64 = drive.files().iter().map(|it| it.1).sum();
+        let reserve = stage.gauge("storage_reserve_bytes") as u64 / 6;
+        let capacity = used + (reserve - stage.plan.limits.journal_bytes) / 2;
+        drive.change_conditions(|disk| disk.capacity = Some(capacity));
+        let harm = |node: &Node| {
+            node.drive().change_conditions(|disk| disk.capacity = None);
+            damage_manifest_alone(node);
+            damage_journal_from(node, 0);
+        };
+        return_the_only_copy(stage, 15 * SECOND, harm).await;
+        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
+    });
 }
 
 #[test]
@@ -1271,41 +1346,69 @@ fn two_damaged_disks_of_six_are_given_up_when_recovery_needs_one_of_their_nodes(
     });
 }
 
+/// Only a1, a newcomer, keeps the last commits. It has `harm` done, and starts with three old disks.
+/// Gives its id.
+async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
+    let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+    stage.wipe(std::slice::from_ref(&right));
+    stage.boot(&right);
+    stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
+    old[0].power_off();
+    stage.commit_many(50).await;
+    stage.wait(15 * SECOND).await;
+    assert!(!stage.newcomers().is_empty());
+
+    let disk = stage.disk_of(&right);
+    stage.power_off(&stage.all());
+    old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+    harm(&right);
+    stage.referee().forget_metadata();
+    stage.referee().lose_commits_after(kept);
+    stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
+    stage.wait(5 * SECOND).await;
+    for node in &old[1..4] {
+        admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+    }
+    disk
+}
+
 /// Only its last orders said which groups its segments are of.
 #[test]
 fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_old() {
     for kind in ["orders-0", "orders-1"] {
         play_times(3, six_nodes, async |stage| {
-            let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
-            let kept = stage.commit().await;
-            stage.wait(2 * SECOND).await;
-            let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
-            stage.wipe(std::slice::from_ref(&right));
-            stage.boot(&right);
-            stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
-            old[0].power_off();
-            stage.commit_many(50).await;
-            stage.wait(15 * SECOND).await;
-            assert!(!stage.newcomers().is_empty());
-
-            let disk = stage.disk_of(&right);
-            let layers = format!("{:016x}-layers", disk.0);
+            let harm = |node: &Node| {
+                damage(node, kind);
+                damage(node, "manifest-outline");
+            };
+            let disk = return_a_newcomer_to_old_copies(stage, harm).await;
+            let (right, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
             let has_layers = || right.drive().files().iter().any(|it| it.0.starts_with(&layers));
-            stage.power_off(&stage.all());
-            old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
-            damage(&right, kind);
-            stage.referee().forget_metadata();
-            stage.referee().lose_commits_after(kept);
-            stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
-            stage.wait(5 * SECOND).await;
-            for node in &old[1..4] {
-                admin::vouch(&*stage.bystander, node.name()).await.unwrap();
-            }
             let used: u64 = right.drive().files().iter().map(|it| it.1).sum();
             let room = stage.plan.limits.journal_bytes;
             right.drive().change_conditions(|disk| disk.capacity = Some(used + room));
             stage.restart(&stage.of_kind(Kind::Database));
             stage.always("the only copy of a commit is kept", 30 * SECOND, has_layers).await;
+        });
+    }
+}
+
+/// The outline of its orders names its groups, so it waits for the others as a whole disk would.
+#[test]
+fn a_newcomer_without_its_newer_orders_reports_the_loss_once_the_volume_opens() {
+    for kind in ["orders-0", "orders-1"] {
+        play_times(3, six_nodes, async |stage| {
+            let disk = return_a_newcomer_to_old_copies(stage, |node| damage(node, kind)).await;
+            stage.restart(&[stage.nodes("c1 c2"), stage.of_kind(Kind::Database)].concat());
+            stage.await_writer().await;
+            stage.wait(20 * SECOND).await;
+            let entry = registration_of_a1(stage).await;
+            // With only its older orders damaged the disk is sound, and refuses the metadata.
+            let has_lost = entry.lost_commits.is_some_and(|it| it.disk == disk);
+            assert!(has_lost || entry.old_metadata.is_some(), "there is no alarm: {kind}");
         });
     }
 }
