@@ -811,6 +811,10 @@ fn a_disk_without_its_orders_reports_the_loss_of_an_epoch_whose_number_was_used_
         let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
         let entry = registration_of_a1(stage).await;
         assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
+        let (node, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
+        let has_layers = || node.drive().files().iter().any(|it| it.0.starts_with(&layers));
+        node.drive().change_conditions(|disk| disk.full = true);
+        stage.always("the only copy of a commit is kept", 20 * SECOND, has_layers).await;
     });
 }
 
@@ -844,6 +848,75 @@ fn an_outline_of_lost_orders_raises_no_false_alarm_after_failovers() {
             assert!(registration_of_a1(stage).await.lost_commits.is_none(), "{kind}");
         });
     }
+}
+
+#[test]
+fn a_stale_or_torn_outline_raises_no_false_alarm() {
+    for is_torn in [false, true] {
+        play_times(4, six_nodes, async |stage| {
+            let node = stage.named("a1");
+            let disk = stage.disk_of(&node);
+            let name = format!("{:016x}-manifest-outline", disk.0);
+            stage.commit_many(20).await;
+            stage.wait(15 * SECOND).await;
+            let old = node.drive().image().read(&name).unwrap();
+            for _ in 0..2 {
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+                stage.commit_many(20).await;
+                stage.wait(15 * SECOND).await;
+            }
+
+            node.kill();
+            let file = node.start().disk().open(&name).await.unwrap();
+            match is_torn {
+                true => file.truncate(7).await.unwrap(),
+                false => file.write_at(0, &old).await.unwrap(),
+            }
+            node.kill();
+            damage(&node, "orders");
+            stage.heal_and_audit().await;
+            let entry = registration_of_a1(stage).await;
+            assert!(entry.id != disk && entry.lost_commits.is_none());
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_or_a_full_disk_while_the_outline_is_written_condemns_nothing() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let disk = stage.disk_of(&node);
+        let is_writing = || node.drive().files().iter().any(|it| it.0.ends_with("-outline.new"));
+        node.drive().change_conditions(|disk| disk.latency = 2 * MILLISECOND..3 * MILLISECOND);
+        for delay in 0..8 {
+            for is_full in [false, true] {
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+                let interrupt = async {
+                    let end = stage.sim.now() + 60 * SECOND;
+                    while !is_writing() {
+                        assert!(stage.sim.now() < end, "no outline is written");
+                        stage.wait(MILLISECOND).await;
+                    }
+                    stage.wait(delay * MILLISECOND).await;
+                    if is_full {
+                        node.drive().change_conditions(|disk| disk.full = true);
+                        stage.wait(SECOND).await;
+                    }
+                    node.power_off();
+                };
+                futures::join!(stage.commit_many(5), interrupt);
+                node.drive().change_conditions(|disk| disk.full = false);
+                stage.restart(std::slice::from_ref(&node));
+                stage.commit_many(5).await;
+                stage.wait(15 * SECOND).await;
+                assert!(!is_writing(), "a draft stays");
+            }
+        }
+        stage.heal_and_audit().await;
+        assert_eq!(stage.disk_of(&node), disk);
+    });
 }
 
 /// Flips a bit near the start of each file with `kind` in its name.
@@ -1375,14 +1448,18 @@ async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) ->
     disk
 }
 
-/// Only its last orders said which groups its segments are of.
+/// Only its last orders and their outline said which groups its segments are of.
 #[test]
 fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_old() {
-    for kind in ["orders-0", "orders-1"] {
+    for (kind, has_outline) in
+        [("orders-0", true), ("orders-1", true), ("orders-0", false), ("orders-1", false)]
+    {
         play_times(3, six_nodes, async |stage| {
             let harm = |node: &Node| {
                 damage(node, kind);
-                damage(node, "manifest-outline");
+                if !has_outline {
+                    damage(node, "manifest-outline");
+                }
             };
             let disk = return_a_newcomer_to_old_copies(stage, harm).await;
             let (right, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
