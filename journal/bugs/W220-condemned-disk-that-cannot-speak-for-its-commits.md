@@ -74,3 +74,14 @@ Four there are expected to fail: `a_disk_without_its_orders_and_their_outline_re
 Someone who did not write it found no fault. The copy is never above the manifest that was written before it, so it raises no alarm that a whole manifest would not.
 A temporary probe checked that, and that no cut annuls the copy, at 5,300 starts of sound disks in the scenarios of rollbacks, rebuilds, snapshots, full disks and the first 200 seeds.
 A higher durable point only makes erasing wait for more. The scripts and cluster tests that pick files by the word `manifest` damage all that match; they were read, and not run.
+
+## Review of the outline
+Someone who did not write it found no fault. Orders are synced before their generation can reach the outline, so it is used only after they have been damaged.
+A temporary probe found it neither ahead of the orders nor at odds with the volume's history at 7,600 starts of sound disks in all the scenarios.
+`a_stale_or_torn_outline_raises_no_false_alarm` and `a_power_cut_or_a_full_disk_while_the_outline_is_written_condemns_nothing` were added, and its format was pinned.
+A real volume went from the build before it to this one and back, twice. The older build ignored the file, and removed it with a condemned disk.
+
+Of the two older tests, the one of a reused epoch fails if it leaves the outline whole, as it expects a disk that is set aside, and the disk now raises the alarm instead.
+With the outline damaged, each still fails once the guards against erasing are taken out. Neither checked any longer that the layers stay if only the orders are damaged, so both of those cases were put back.
+
+An outline whose write is refused leaves its draft until a later flush succeeds. It is about 140 bytes for 8 groups, and grows with the groups and the history.
