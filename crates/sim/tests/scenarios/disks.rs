@@ -763,32 +763,159 @@ fn a_repair_that_waits_for_the_room_of_kept_layers_shows_until_they_are_removed(
     });
 }
 
-/// Only the orders tell two uses of an epoch's number apart.
+/// The volume opens on copies from before a failover, and so uses that epoch's number again. The right
+/// disk of a1 then returns with `harm` done. Gives its id.
+async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
+    let (right, old) = (stage.named("a1"), stage.all());
+    let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
+    stage.wait(2 * SECOND).await;
+    let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+    stage.writer().unwrap().kill();
+    let lost = stage.commit().await;
+    stage.wait(15 * SECOND).await;
+
+    stage.power_off(&old);
+    let newest = right.drive().image();
+    old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_last_cut();
+    stage.referee().log.forget_batches_after(kept);
+    stage.restart(&old);
+    assert_eq!(stage.commit().await, lost);
+    right.power_off();
+    right.drive().restore(&newest);
+    harm(&right);
+    stage.boot(&right);
+    stage.wait(20 * SECOND).await;
+    disk
+}
+
+/// Only the orders and their outline tell two uses of an epoch's number apart.
+fn lose_orders_and_outline(node: &Node) {
+    damage(node, "orders");
+    damage(node, "manifest-outline");
+}
+
 #[test]
 fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
     play(six_nodes, async |stage| {
-        let (right, old) = (stage.named("a1"), stage.all());
-        let (disk, kept) = (stage.disk_of(&right), stage.commit().await);
-        stage.wait(2 * SECOND).await;
-        let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
-        stage.writer().unwrap().kill();
-        let lost = stage.commit().await;
-        stage.wait(15 * SECOND).await;
+        let disk = return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
+        let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
+        assert!(!is_erased, "the only copy of a commit was given up");
+    });
+}
 
-        stage.power_off(&old);
-        let newest = right.drive().image();
-        old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
-        stage.referee().lose_commits_after(kept);
-        stage.referee().log.forget_last_cut();
-        stage.referee().log.forget_batches_after(kept);
-        stage.restart(&old);
-        assert_eq!(stage.commit().await, lost);
-        right.power_off();
-        right.drive().restore(&newest);
-        damage(&right, "orders");
-        stage.boot(&right);
-        stage.wait(20 * SECOND).await;
-        assert!(!makes_room(stage, &right, disk).await, "the only copy of a commit was given up");
+#[test]
+fn a_disk_without_its_orders_reports_the_loss_of_an_epoch_whose_number_was_used_again() {
+    play(six_nodes, async |stage| {
+        let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
+        let entry = registration_of_a1(stage).await;
+        assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
+        let (node, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
+        let has_layers = || node.drive().files().iter().any(|it| it.0.starts_with(&layers));
+        node.drive().change_conditions(|disk| disk.full = true);
+        stage.always("the only copy of a commit is kept", 20 * SECOND, has_layers).await;
+    });
+}
+
+/// A known limit: nothing that can be read tells the lost epoch from the volume's.
+#[test]
+#[should_panic(expected = "there is no alarm")]
+fn a_disk_without_its_orders_and_their_outline_reports_the_only_copy() {
+    play(six_nodes, async |stage| {
+        return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
+        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
+    });
+}
+
+#[test]
+fn an_outline_of_lost_orders_raises_no_false_alarm_after_failovers() {
+    for kind in ["orders", "orders-0", "orders-1"] {
+        play(six_nodes, async |stage| {
+            let node = stage.named("a1");
+            for is_last in [false, true] {
+                stage.commit_many(20).await;
+                stage.wait(15 * SECOND).await;
+                if is_last {
+                    node.power_off();
+                    damage(&node, kind);
+                }
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+            }
+            stage.commit().await;
+            stage.heal_and_audit().await;
+            assert!(registration_of_a1(stage).await.lost_commits.is_none(), "{kind}");
+        });
+    }
+}
+
+#[test]
+fn a_stale_or_torn_outline_raises_no_false_alarm() {
+    for is_torn in [false, true] {
+        play_times(4, six_nodes, async |stage| {
+            let node = stage.named("a1");
+            let disk = stage.disk_of(&node);
+            let name = format!("{:016x}-manifest-outline", disk.0);
+            stage.commit_many(20).await;
+            stage.wait(15 * SECOND).await;
+            let old = node.drive().image().read(&name).unwrap();
+            for _ in 0..2 {
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+                stage.commit_many(20).await;
+                stage.wait(15 * SECOND).await;
+            }
+
+            node.kill();
+            let file = node.start().disk().open(&name).await.unwrap();
+            match is_torn {
+                true => file.truncate(7).await.unwrap(),
+                false => file.write_at(0, &old).await.unwrap(),
+            }
+            node.kill();
+            damage(&node, "orders");
+            stage.heal_and_audit().await;
+            let entry = registration_of_a1(stage).await;
+            assert!(entry.id != disk && entry.lost_commits.is_none());
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_or_a_full_disk_while_the_outline_is_written_condemns_nothing() {
+    play(six_nodes, async |stage| {
+        let node = stage.named("a1");
+        let disk = stage.disk_of(&node);
+        let is_writing = || node.drive().files().iter().any(|it| it.0.ends_with("-outline.new"));
+        node.drive().change_conditions(|disk| disk.latency = 2 * MILLISECOND..3 * MILLISECOND);
+        for delay in 0..8 {
+            for is_full in [false, true] {
+                stage.writer().unwrap().kill();
+                stage.restart(&stage.of_kind(Kind::Database));
+                let interrupt = async {
+                    let end = stage.sim.now() + 60 * SECOND;
+                    while !is_writing() {
+                        assert!(stage.sim.now() < end, "no outline is written");
+                        stage.wait(MILLISECOND).await;
+                    }
+                    stage.wait(delay * MILLISECOND).await;
+                    if is_full {
+                        node.drive().change_conditions(|disk| disk.full = true);
+                        stage.wait(SECOND).await;
+                    }
+                    node.power_off();
+                };
+                futures::join!(stage.commit_many(5), interrupt);
+                node.drive().change_conditions(|disk| disk.full = false);
+                stage.restart(std::slice::from_ref(&node));
+                stage.commit_many(5).await;
+                stage.wait(15 * SECOND).await;
+                assert!(!is_writing(), "a draft stays");
+            }
+        }
+        stage.heal_and_audit().await;
+        assert_eq!(stage.disk_of(&node), disk);
     });
 }
 
@@ -855,6 +982,27 @@ fn the_copy_of_the_durable_point_reports_a_loss_that_manifest_and_journal_cannot
             assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
         });
     }
+}
+
+#[test]
+fn the_durable_point_is_copied_while_the_reserve_is_used_up() {
+    play(six_nodes, async |stage| {
+        let drive = stage.named("a1").drive().clone();
+        stage.commit_many(50).await;
+        stage.wait(15 * SECOND).await;
+        // There is room for a flush, but not for a merge.
+        let used: u64 = drive.files().iter().map(|it| it.1).sum();
+        let reserve = stage.gauge("storage_reserve_bytes") as u64 / 6;
+        let capacity = used + (reserve - stage.plan.limits.journal_bytes) / 2;
+        drive.change_conditions(|disk| disk.capacity = Some(capacity));
+        let harm = |node: &Node| {
+            node.drive().change_conditions(|disk| disk.capacity = None);
+            damage_manifest_alone(node);
+            damage_journal_from(node, 0);
+        };
+        return_the_only_copy(stage, 15 * SECOND, harm).await;
+        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
+    });
 }
 
 #[test]
@@ -1271,41 +1419,73 @@ fn two_damaged_disks_of_six_are_given_up_when_recovery_needs_one_of_their_nodes(
     });
 }
 
-/// Only its last orders said which groups its segments are of.
+/// Only a1, a newcomer, keeps the last commits. It has `harm` done, and starts with three old disks.
+/// Gives its id.
+async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
+    let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
+    let kept = stage.commit().await;
+    stage.wait(2 * SECOND).await;
+    let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
+    stage.wipe(std::slice::from_ref(&right));
+    stage.boot(&right);
+    stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
+    old[0].power_off();
+    stage.commit_many(50).await;
+    stage.wait(15 * SECOND).await;
+    assert!(!stage.newcomers().is_empty());
+
+    let disk = stage.disk_of(&right);
+    stage.power_off(&stage.all());
+    old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
+    harm(&right);
+    stage.referee().forget_metadata();
+    stage.referee().lose_commits_after(kept);
+    stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
+    stage.wait(5 * SECOND).await;
+    for node in &old[1..4] {
+        admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+    }
+    disk
+}
+
+/// Only its last orders and their outline said which groups its segments are of.
 #[test]
 fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_old() {
-    for kind in ["orders-0", "orders-1"] {
+    for (kind, has_outline) in
+        [("orders-0", true), ("orders-1", true), ("orders-0", false), ("orders-1", false)]
+    {
         play_times(3, six_nodes, async |stage| {
-            let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
-            let kept = stage.commit().await;
-            stage.wait(2 * SECOND).await;
-            let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
-            stage.wipe(std::slice::from_ref(&right));
-            stage.boot(&right);
-            stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
-            old[0].power_off();
-            stage.commit_many(50).await;
-            stage.wait(15 * SECOND).await;
-            assert!(!stage.newcomers().is_empty());
-
-            let disk = stage.disk_of(&right);
-            let layers = format!("{:016x}-layers", disk.0);
+            let harm = |node: &Node| {
+                damage(node, kind);
+                if !has_outline {
+                    damage(node, "manifest-outline");
+                }
+            };
+            let disk = return_a_newcomer_to_old_copies(stage, harm).await;
+            let (right, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
             let has_layers = || right.drive().files().iter().any(|it| it.0.starts_with(&layers));
-            stage.power_off(&stage.all());
-            old.iter().zip(&copies).for_each(|(node, image)| node.drive().restore(image));
-            damage(&right, kind);
-            stage.referee().forget_metadata();
-            stage.referee().lose_commits_after(kept);
-            stage.restart(&[&old[..4], std::slice::from_ref(&right)].concat());
-            stage.wait(5 * SECOND).await;
-            for node in &old[1..4] {
-                admin::vouch(&*stage.bystander, node.name()).await.unwrap();
-            }
             let used: u64 = right.drive().files().iter().map(|it| it.1).sum();
             let room = stage.plan.limits.journal_bytes;
             right.drive().change_conditions(|disk| disk.capacity = Some(used + room));
             stage.restart(&stage.of_kind(Kind::Database));
             stage.always("the only copy of a commit is kept", 30 * SECOND, has_layers).await;
+        });
+    }
+}
+
+/// The outline of its orders names its groups, so it waits for the others as a whole disk would.
+#[test]
+fn a_newcomer_without_its_newer_orders_reports_the_loss_once_the_volume_opens() {
+    for kind in ["orders-0", "orders-1"] {
+        play_times(3, six_nodes, async |stage| {
+            let disk = return_a_newcomer_to_old_copies(stage, |node| damage(node, kind)).await;
+            stage.restart(&[stage.nodes("c1 c2"), stage.of_kind(Kind::Database)].concat());
+            stage.await_writer().await;
+            stage.wait(20 * SECOND).await;
+            let entry = registration_of_a1(stage).await;
+            // With only its older orders damaged the disk is sound, and refuses the metadata.
+            let has_lost = entry.lost_commits.is_some_and(|it| it.disk == disk);
+            assert!(has_lost || entry.old_metadata.is_some(), "there is no alarm: {kind}");
         });
     }
 }
