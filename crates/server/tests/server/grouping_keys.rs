@@ -411,23 +411,17 @@ async fn volatile_keys_that_differ_in_an_alias_or_a_collation_are_computed_apart
     }
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_subquery_that_is_an_output_and_a_sort_key_runs_once() {
     assert_draws("SELECT (SELECT nextval('q')) FROM t ORDER BY (SELECT nextval('q'))", 1).await;
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_subquery_that_is_an_output_and_a_grouping_key_runs_once() {
     assert_draws("SELECT (SELECT nextval('q')) FROM t GROUP BY (SELECT nextval('q'))", 1).await;
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_string_that_orders_a_window_is_computed_once() {
     let query =
         "SELECT rank() OVER w, count(*) OVER w FROM t WINDOW w AS (ORDER BY nextval('q')::text)";

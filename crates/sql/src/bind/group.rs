@@ -118,7 +118,7 @@ impl Binder<'_> {
     ) -> Result<Groups> {
         let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
         for node in &select.group_clause {
-            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
+            let sets = self.grouping_item(select, node, &mut groups.keys, targets)?;
             groups.sets = product(&groups.sets, &sets)?;
         }
         if select.group_distinct {
@@ -130,12 +130,13 @@ impl Binder<'_> {
 
     fn grouping_item(
         &mut self,
+        select: &SelectStmt,
         node: &Node,
         keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
-            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
+            nodes.iter().map(|node| self.grouping_item(select, node, keys, targets)).collect()
         };
         match inner(node)? {
             NodeEnum::RowExpr(row)
@@ -146,7 +147,7 @@ impl Binder<'_> {
             NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
                 let mut sets = Vec::new();
                 for node in &set.content {
-                    sets.extend(self.grouping_item(node, keys, targets)?);
+                    sets.extend(self.grouping_item(select, node, keys, targets)?);
                     check_set_count(sets.len())?;
                 }
                 Ok(sets)
@@ -175,8 +176,7 @@ impl Binder<'_> {
                     }
                     None => {
                         let key = self.expr_in(Place::plain("GROUP BY"), node)?;
-                        self.require_unhoisted(&key)?;
-                        key
+                        self.shared_key(select, targets, key)?
                     }
                 };
                 match key.find(&|expr| {

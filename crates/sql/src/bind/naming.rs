@@ -7,10 +7,14 @@ use super::{each, strings};
 
 /// A byte offset into the statement, or -1.
 pub(super) fn location(node: &Node) -> i32 {
+    node.node.as_ref().map_or(-1, location_of)
+}
+
+pub(super) fn location_of(node: &NodeEnum) -> i32 {
     macro_rules! located {
         ($($kind:ident),*) => {
-            match &node.node {
-                $(Some(NodeEnum::$kind(node)) => node.location,)*
+            match node {
+                $(NodeEnum::$kind(node) => node.location,)*
                 _ => -1,
             }
         };

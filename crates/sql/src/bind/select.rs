@@ -11,6 +11,7 @@ use pg_query::protobuf::{
 
 use super::group::distinct;
 use super::limits::{check_depth, check_width};
+use super::volatile_keys::varies;
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
@@ -25,6 +26,8 @@ pub struct Query {
 pub(super) struct Targets {
     pub names: Vec<String>,
     pub exprs: Vec<Expr>,
+    /// The volatile keys of any clause that are written like no earlier target or key.
+    pub volatile_keys: Vec<Expr>,
 }
 
 /// Expressions that an operator needs as columns.
@@ -48,6 +51,11 @@ pub(super) struct Locking {
     pub targets: Vec<LockTarget>,
     /// The items that a request has applied to.
     pub applied: Vec<String>,
+}
+
+/// `key` is from [`Binder::shared_key`], and so has its target's location if it is volatile.
+fn is_target(target: &Expr, key: &Expr) -> bool {
+    target == key && (target.location == key.location || !varies(key))
 }
 
 pub(super) fn order_of(key: &SortBy) -> Result<Order> {
@@ -118,11 +126,11 @@ impl Binder<'_> {
             self.filtered_outputs(select)?
         };
         let (names, exprs) = outputs.into_iter().unzip();
-        let mut targets = Targets { names, exprs };
+        let mut targets = Targets { names, exprs, volatile_keys: Vec::new() };
 
         let mut order = Vec::new();
         for key in each!(select.sort_clause, SortBy) {
-            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            let at = self.target(select, required(&key.node)?, Clause::OrderBy, &mut targets)?;
             if !order.iter().any(|(other, _)| *other == at) {
                 order.push((at, order_of(key)?));
             }
@@ -136,7 +144,7 @@ impl Binder<'_> {
         }
         let mut distinct_on = Vec::new();
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
+            distinct_on.push(self.target(select, node, Clause::DistinctOn, &mut targets)?);
         }
         let groups = self.group_by(select, &mut targets)?;
         if let [only] = distinct_on[..] {
@@ -146,7 +154,8 @@ impl Binder<'_> {
         for output in targets.exprs.iter().filter(|_| select.having_clause.is_none()) {
             self.check_negation(&groups, output)?;
         }
-        let Targets { names, mut exprs } = targets;
+        self.share_window_keys(select, &mut targets)?;
+        let Targets { names, mut exprs, .. } = targets;
         let having = Place { aggregates: true, ..Place::plain("HAVING") };
         let count = exprs.len();
         exprs.extend(self.condition(having, select.having_clause.as_deref())?);
@@ -178,7 +187,7 @@ impl Binder<'_> {
             query = self.group_through_joins(query, groups, &mut exprs)?;
         }
         query = query.filter(exprs.split_off(count));
-        query = self.extract_windows(query, &mut exprs)?;
+        query = self.extract_windows(select, query, &mut exprs)?;
         // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless those need them.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
         let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
@@ -315,16 +324,24 @@ impl Binder<'_> {
     }
 
     /// Finds a sort key among the targets, or adds it.
-    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
+    fn target(
+        &mut self,
+        select: &SelectStmt,
+        node: &Node,
+        clause: Clause,
+        targets: &mut Targets,
+    ) -> Result<usize> {
         let at = match self.output_position(node, clause, targets)? {
             Some(at) => at,
             None => {
                 let expr = self.expr_in(Place::OUTPUT, node)?;
-                self.require_unhoisted(&expr)?;
-                targets.exprs.iter().position(|other| *other == expr).unwrap_or_else(|| {
-                    targets.exprs.push(expr);
-                    targets.exprs.len() - 1
-                })
+                let expr = self.shared_key(select, targets, expr)?;
+                targets.exprs.iter().position(|other| is_target(other, &expr)).unwrap_or_else(
+                    || {
+                        targets.exprs.push(expr);
+                        targets.exprs.len() - 1
+                    },
+                )
             }
         };
         check_width("target lists", targets.exprs.len())?;

@@ -6,12 +6,11 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{
     Category, Coercion, Result, Signature, SqlError, Type, bail, error, resolve_function,
 };
-use pg_query::protobuf::{Node, WindowDef};
+use pg_query::protobuf::{Node, SelectStmt, WindowDef};
 use prost::Message;
 
-use super::group::is_subquery;
 use super::limits::check_width;
-use super::select::{Staged, order_of};
+use super::select::{Staged, Targets, order_of};
 use super::volatile_keys::varies;
 use super::{Binder, Place, each};
 use crate::expr::{ColId, Expr, Kind};
@@ -224,23 +223,44 @@ impl Binder<'_> {
         Ok(FrameBound::Offset { preceding, distance, edge: Some(Box::new((edge, key))) })
     }
 
+    /// Applies [`Binder::shared_key`] to the keys of the targets' windows.
+    pub(super) fn share_window_keys(
+        &self,
+        select: &SelectStmt,
+        targets: &mut Targets,
+    ) -> Result<()> {
+        let is_volatile_window = |it: &Expr| matches!(it.kind, Kind::Window(_)) && varies(it);
+        for at in 0..targets.exprs.len() {
+            if targets.exprs[at].find(&is_volatile_window).is_none() {
+                continue;
+            }
+            targets.exprs[at] = targets.exprs[at].clone().rewrite::<SqlError>(&mut |node| {
+                let Kind::Window(call) = &node.kind else { return Ok(None) };
+                let mut args = node.args.clone();
+                for key in &mut args[call.arguments..] {
+                    *key = self.shared_key(select, targets, key.clone())?;
+                }
+                Ok(Some(node.with_kind(node.kind.clone(), args)))
+            })?;
+        }
+        Ok(())
+    }
+
     /// As in PostgreSQL, volatile keys that are written alike have one value in all windows.
     fn stage_key(
         &mut self,
+        select: &SelectStmt,
         staged: &mut Staged,
         volatile: &mut Vec<(ColId, Expr)>,
         key: &Expr,
     ) -> Result<ColId> {
-        if let Some((id, _)) = volatile.iter().find(|(_, other)| other.is_written_like(key)) {
-            return Ok(*id);
+        for (id, other) in &*volatile {
+            if self.is_same_key(select, other, key)? {
+                return Ok(*id);
+            }
         }
-        self.require_unhoisted(key)?;
         let id = self.stage(staged, key);
-        // Binding drops an alias and a `COLLATE`, by which PostgreSQL tells two keys apart (W558).
-        let may_differ = |it: &Expr| {
-            is_subquery(it) || it.ty.element().unwrap_or(&it.ty).category() == Category::String
-        };
-        if varies(key) && key.find(&may_differ).is_none() {
+        if varies(key) {
             volatile.push((id, key.clone()));
         }
         Ok(id)
@@ -249,6 +269,7 @@ impl Binder<'_> {
     /// Moves the window calls out of `exprs`, into one operator for each distinct window.
     pub(super) fn extract_windows(
         &mut self,
+        select: &SelectStmt,
         mut query: Logical,
         exprs: &mut [Expr],
     ) -> Result<Logical> {
@@ -259,7 +280,8 @@ impl Binder<'_> {
         for (id, mut expr) in calls {
             let Kind::Window(call) = expr.kind.clone() else { continue };
             let keys = expr.args.split_off(call.arguments);
-            let keys = keys.iter().map(|key| self.stage_key(&mut staged, &mut volatile, key));
+            let keys =
+                keys.iter().map(|key| self.stage_key(select, &mut staged, &mut volatile, key));
             let keys = keys.collect::<Result<Vec<_>>>()?;
             let (partition, sorted) = keys.split_at(call.partition);
             let window = (
@@ -271,13 +293,10 @@ impl Binder<'_> {
                 None => windows.push((window, vec![(id, expr)])),
             }
         }
-        for (id, key) in &volatile {
-            // PostgreSQL reads any other copy from the key too.
+        for key in &volatile {
             let calls = windows.iter_mut().flat_map(|(_, calls)| calls).map(|(_, call)| call);
             for expr in exprs.iter_mut().chain(calls) {
-                *expr = expr.rewrite::<SqlError>(&mut |node| {
-                    Ok(node.is_written_like(key).then(|| node.stored_in(*id)))
-                })?;
+                self.read_key(select, expr, key)?;
             }
         }
         query = query.compute(staged.0);
