@@ -107,6 +107,8 @@ pub enum Logical {
     Lock {
         input: Box<Logical>,
         targets: Vec<LockTarget>,
+        /// The volatile sort keys beneath, which are computed again for a row that has changed.
+        volatile_keys: Vec<(ColId, Expr)>,
         /// Whether only an enclosing query asks for it, which may then take the locks itself.
         is_inherited: bool,
     },
@@ -399,7 +401,8 @@ impl Logical {
                 }
                 Compute { input, exprs }
                 | Aggregate { input, calls: exprs, .. }
-                | Window { input, calls: exprs, .. } => {
+                | Window { input, calls: exprs, .. }
+                | Lock { input, volatile_keys: exprs, .. } => {
                     exprs.iter_mut().map(|(_, expr)| expr).for_each(replace);
                     pending.push(input);
                 }
@@ -411,10 +414,9 @@ impl Logical {
                     count.iter_mut().chain(offset).for_each(replace);
                     pending.push(input);
                 }
-                Sort { input, .. }
-                | FirstOfRun { input, .. }
-                | Barrier { input }
-                | Lock { input, .. } => pending.push(input),
+                Sort { input, .. } | FirstOfRun { input, .. } | Barrier { input } => {
+                    pending.push(input)
+                }
                 Append { branches, .. } => {
                     pending.extend(branches.iter_mut().map(|branch| &mut branch.query))
                 }

@@ -104,24 +104,26 @@ impl Fixed {
 
     /// Whether the key was written since the snapshot. `None` if that is forgotten.
     fn was_written(&self, row: RowKey<'_>, source: Source) -> Option<bool> {
-        self.later_write(row, source).map(|commit| commit.is_some())
+        self.snapshot.later_write(row, source).map(|commit| commit.is_some())
     }
+}
 
-    /// The same, but gives the number of a commit that wrote it.
+impl Snapshot {
+    /// A commit since this one that wrote the key, if any did. `None` if that is forgotten.
     fn later_write(&self, row: RowKey<'_>, source: Source) -> Option<Option<u64>> {
-        let last_commit = self.snapshot.overlay().last_commit();
+        let last_commit = self.overlay().last_commit();
         match source {
             Source::Own => Some(None),
             Source::Commit(commit) => Some((commit > last_commit).then_some(commit)),
-            Source::Pages(lsn) if lsn <= self.snapshot.view.base.lsn() => Some(None),
+            Source::Pages(lsn) if lsn <= self.view.base.lsn() => Some(None),
             Source::Pages(_) => self.find_in_later_commits(row),
         }
     }
 
     /// Searches the commits since the snapshot for a write of the key. `None` if some are forgotten.
     fn find_in_later_commits(&self, row: RowKey<'_>) -> Option<Option<u64>> {
-        let last_commit = self.snapshot.overlay().last_commit();
-        let mut chunk = self.snapshot.view.chunks.last()?.clone();
+        let last_commit = self.overlay().last_commit();
+        let mut chunk = self.view.chunks.last()?.clone();
         loop {
             let commit = chunk.find(row, chunk.len()).map(|written| written.commit);
             if commit.is_some_and(|commit| commit > last_commit) {
@@ -219,10 +221,26 @@ impl Transaction {
         Ok(self.learn_if_written(row, source) == Some(true))
     }
 
+    /// Whether another transaction has written a locked row since a statement's snapshot, even with the
+    /// value that it had. True if that is forgotten.
+    pub async fn may_be_rewritten(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<bool> {
+        if self.owns(tree) {
+            return Ok(false);
+        }
+        let row = RowKey::new(tree, key);
+        let Newest { source, .. } = self.read_newest(row, Need::Value).await?;
+        Ok(snapshot.later_write(row, source) != Some(None))
+    }
+
     /// [`Fixed::was_written`] for a row that may not be locked. The commit that is found can then be
     /// newer than `source`, so the reply must wait for it too (R2).
     fn learn_if_written(&mut self, row: RowKey<'_>, source: Source) -> Option<bool> {
-        let commit = self.fixed.as_ref()?.later_write(row, source)?;
+        let commit = self.fixed.as_ref()?.snapshot.later_write(row, source)?;
         if let Some(commit) = commit {
             self.depend_on_commit(row, commit);
         }

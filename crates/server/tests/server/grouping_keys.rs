@@ -428,16 +428,12 @@ async fn a_volatile_string_that_orders_a_window_is_computed_once() {
     assert_draws(query, 1).await;
 }
 
-/// Known bug W556.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_key_of_a_locked_query_is_computed_once() {
     assert_draws("SELECT nextval('q') FROM t ORDER BY 1 FOR UPDATE", 1).await;
 }
 
-/// Known bug W556. It is computed again once the row is locked, in case the row has changed.
 #[tokio::test]
-#[should_panic(expected = "T, (3), SELECT 1")]
 async fn a_volatile_key_that_reads_a_locked_row_is_computed_once() {
     let sql = "CREATE SEQUENCE q; SELECT nextval('q') + n FROM t ORDER BY 1 FOR UPDATE";
     assert_answer(sql, "T, (2), SELECT 1").await;

@@ -127,7 +127,7 @@ impl Binder<'_> {
             Logical::Compute { input, exprs } if !exprs.iter().any(|(_, it)| it.is_volatile()) => {
                 self.lift_locks(*input).compute(exprs)
             }
-            Logical::Lock { input, targets, is_inherited: true }
+            Logical::Lock { input, targets, is_inherited: true, .. }
                 if !matches!(*input, Logical::Sort { .. }) =>
             {
                 self.level().locking.targets.extend(targets);

@@ -209,17 +209,17 @@ impl Binder<'_> {
             query = self.deduplicate(query, &mut exprs)?;
         }
 
-        // Locked rows may change, so their outputs are computed after the sort, and afresh.
         let mut sorted = exprs.clone();
         let (mut query, keys) = self.sort(query, &mut sorted, order, &distinct_on)?;
         if locks {
-            for (expr, sorted) in exprs.iter_mut().zip(sorted) {
-                // Any other value could show that it was computed before a wait for the lock.
-                if matches!(expr.kind, Kind::Call(function) if function.name == "random") {
-                    *expr = sorted;
-                }
+            // Locked rows may change, so their outputs are computed after the sort, and afresh. A
+            // volatile one must show what it was sorted by, unless its row did change.
+            let mut volatile_keys = Vec::new();
+            for (expr, sorted) in exprs.iter_mut().zip(sorted).filter(|(it, _)| it.is_volatile()) {
+                volatile_keys.extend(sorted.as_column().map(|id| (id, expr.clone())));
+                *expr = sorted;
             }
-            query = self.lock(query, select.locking_clause.is_empty())?;
+            query = self.lock(query, volatile_keys, select.locking_clause.is_empty())?;
         } else {
             exprs = sorted;
         }
@@ -493,7 +493,12 @@ impl Binder<'_> {
         Ok((query, ids))
     }
 
-    fn lock(&mut self, query: Logical, is_inherited: bool) -> Result<Logical> {
+    fn lock(
+        &mut self,
+        query: Logical,
+        volatile_keys: Vec<(ColId, Expr)>,
+        is_inherited: bool,
+    ) -> Result<Logical> {
         let Locking { requests, targets, applied } = std::mem::take(&mut self.level().locking);
         let mut names = requests.iter().filter_map(|(name, _)| name.as_ref());
         if let Some(name) = names.find(|name| !applied.contains(name)) {
@@ -508,7 +513,7 @@ impl Binder<'_> {
         Ok(if targets.is_empty() {
             query
         } else {
-            Logical::Lock { input: Box::new(query), targets, is_inherited }
+            Logical::Lock { input: Box::new(query), targets, volatile_keys, is_inherited }
         })
     }
 

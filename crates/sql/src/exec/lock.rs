@@ -79,6 +79,14 @@ impl Locker<'_> {
                     continue;
                 }
             }
+            if target.notices_any_write
+                && run.cx.txn.isolation() == Isolation::ReadCommitted
+                && Box::pin(run.cx.txn.may_be_rewritten(run.state.snapshot(), tree, key))
+                    .await
+                    .sql()?
+            {
+                earlier.get_or_insert_with(|| row.to_vec());
+            }
             for &(column, at) in &target.columns {
                 if !identical(&row[at], &newest[column]) {
                     earlier.get_or_insert_with(|| row.to_vec());

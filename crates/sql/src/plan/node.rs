@@ -227,6 +227,8 @@ pub struct RowLocks {
     pub columns: Vec<(crate::catalog::ColumnId, usize)>,
     /// For `FOR KEY SHARE`, the columns of the table's other candidate keys than its primary key.
     pub unique_columns: Vec<crate::catalog::ColumnId>,
+    /// Whether a write that changed none of `columns` counts too, as a volatile key may see it.
+    pub notices_any_write: bool,
 }
 
 /// A CTE that is run once and stored, or once for each outer row that gives `params` their values.
