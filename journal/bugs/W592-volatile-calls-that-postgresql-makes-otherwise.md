@@ -12,7 +12,7 @@ The comparison that found W590 also counted calls of `nextval`.
 ## Cause
 The first four are side effects of PostgreSQL's planner and executor, which Ledgerline did not copy. The fifth is because each `ADD COLUMN` rewrites the table by itself.
 
-## Attempts
+## First attempts
 The first form's attempt failed, and was not kept. It made each output that is written like a volatile sort key read that key. But the binder has by then dropped
 `COLLATE` (see W521), so `SELECT f()::text COLLATE "C", f()::text … ORDER BY 1` showed one value twice where PostgreSQL and the old code make two calls.
 PostgreSQL does not share the call under a bare `DISTINCT ON` either. To make two independent values equal is worse than the bug.
@@ -33,9 +33,23 @@ The fifth form's attempt failed, and was undone. It declared all of one statemen
 - A rewrite tested an old check of the whole row against all of the new columns, and so gave a `23514` that PostgreSQL does not give.
 - A new column's primary key was made before an earlier column's unique key, and could take its name.
 
+## Later fixes
+- The first form is fixed, now that copies are compared as they are written (W558). Calls before a sort are made in the order of the select list, and a bare `DISTINCT ON` makes its calls for every row.
+- The second is fixed beneath `LIMIT`, a sort, an aggregate, a window and a set, and in a `VALUES` of one row.
+- The third is fixed for nested sets, and for sets that are sorted by.
+- The fourth is fixed in a select list, where the null is an output of a plain subquery or view.
+- The fifth is refused with `0A000` if both defaults name one sequence and the table has two rows.
+
+These cost what PostgreSQL pays: beside a sort key that has effects, and with no `LIMIT`, stable calls are made before the sort.
+
 ## What is still open
-The first and fifth forms are open, and so is the rest of each other form, as described above. No fix has been tried for those rests.
+- An unread outer column in a subquery's `WITH`. Dropping the unread outputs of a query with one mention was built, and had no effect: a mention within a subquery is counted as several, so that the query is stored.
+- A null that is a parameter, a `WITH` query's output, or read in another clause. No fix was built for a parameter. PostgreSQL makes the call under a generic plan and not under a custom one,
+  so matching it needs its choice between the two, and a refusal would catch `$1 + random()`.
+- Two defaults that draw through a user's function. The one rewrite failed as described above, and a refusal would catch two columns that take random ids from one function, which are right.
+- The order of several calls beside `FOR UPDATE`, `OFFSET` or `GROUP BY`. Of 20,000 generated queries that mix calls which draw from and read one sequence, about 29% differed from PostgreSQL
+  before these fixes, and about 11% do now. Some of those differ only in an order of rows that SQL leaves open. No fix was built for the rest.
 
 ## Test
-`crates/server/tests/server/volatile_calls.rs` has one for each form that still differs, which is expected to fail.
-`crates/server/tests/scripts/counted_calls.sql` shows the fixes and what the undone attempt broke, and its expected output is PostgreSQL's.
+`crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail.
+`counted_calls.sql` and `sorted_calls.sql` in `crates/server/tests/scripts` show the fixes and what the undone attempt broke, and their expected output is PostgreSQL's.

@@ -1,7 +1,7 @@
 # W593: a few of a written row's values are computed in another order (open)
 
 ## How it showed
-The review of W590 compared some 600 writes with PostgreSQL 15. These differed, and all but the fourth still do. Only a sequence or another side effect can show it.
+The review of W590 compared some 600 writes with PostgreSQL 15. These differed. Only a sequence or another side effect can show it.
 
 1. In `INSERT … SELECT * FROM (SELECT g()) q`, where `g` is not volatile but reads `lastval()`, PostgreSQL calls `g` after the defaults of earlier columns. Ledgerline calls it before them.
 2. If an insert's query is sorted by a call, PostgreSQL computes the other outputs that are not volatile before the sort, and Ledgerline after it.
@@ -18,10 +18,19 @@ The fourth was the order of that expression's operands.
 The operands are now in PostgreSQL's order: the subscripts, with a slice's upper bound before its lower one, and then the value. That holds for arrays and for `jsonb`.
 A null subscript still fails only after the value has been computed, so if both fail the error is the value's, where PostgreSQL gives `22004`.
 
-## Why it is open
-W590's two fixes did not reach the other four, and no fix of their own has been tried. None has a cure of a few lines: the first two need the planner to move an output,
-and the third and fifth need an insert to compute a value that is no column of its row. The next to try is to keep a query's row apart from the table's row in the insert's plan.
+## Fixes of the others
+- The first is fixed where PostgreSQL merges the query into the insert. If the row has a call with effects, the outputs of plain subqueries, views and `WITH` queries that call a user's function
+  are put in the places that read them (`bind/pulled_up.rs`).
+- The second is fixed with W592: stable outputs are computed beside the sort keys.
+- The third and fifth are fixed for a query. Its calls are now computed as its own row, and converted afterwards in the table's order. This costs one more operator in such an insert.
+  A discarded call in a list of several rows, or in a subquery that reads no outer column, is refused with `0A000`.
+
+## What is still open
+The first form is left if the inserted query is not merged. Moving the calls up in every select list that has a call with effects was built, and undone: in 15,000 generated queries it made some ten
+wrong that had been right, beside `OFFSET`, a window or `FOR UPDATE`, where Ledgerline computes a plain output later than PostgreSQL does.
+It is also left for an insert in `WITH` that reads another `WITH` query. Whether that query runs in place is not known until the rest of the statement is bound.
+Neither is refused, since a view with a stable function is an ordinary source for an insert, and nothing shows whether the function reads a sequence.
 
 ## Test
-`crates/server/tests/server/volatile_calls.rs` has one for each open form, which is expected to fail. The fourth is at the end of
-`crates/server/tests/scripts/value_order.sql`, whose expected output is PostgreSQL's, and which failed before the fix.
+`crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail. `inserted_calls.sql` and the end of
+`value_order.sql` in `crates/server/tests/scripts` have PostgreSQL's output, and failed before the fixes.

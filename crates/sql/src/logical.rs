@@ -107,8 +107,8 @@ pub enum Logical {
     Lock {
         input: Box<Logical>,
         targets: Vec<LockTarget>,
-        /// The volatile sort keys beneath, which are computed again for a row that has changed.
-        volatile_keys: Vec<(ColId, Expr)>,
+        /// The computed sort keys beneath, if any is volatile. They are computed again for a changed row.
+        sort_keys: Vec<(ColId, Expr)>,
         /// Whether only an enclosing query asks for it, which may then take the locks itself.
         is_inherited: bool,
     },
@@ -402,7 +402,7 @@ impl Logical {
                 Compute { input, exprs }
                 | Aggregate { input, calls: exprs, .. }
                 | Window { input, calls: exprs, .. }
-                | Lock { input, volatile_keys: exprs, .. } => {
+                | Lock { input, sort_keys: exprs, .. } => {
                     exprs.iter_mut().map(|(_, expr)| expr).for_each(replace);
                     pending.push(input);
                 }

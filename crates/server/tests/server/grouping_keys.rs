@@ -429,6 +429,14 @@ async fn a_volatile_string_that_orders_a_window_is_computed_once() {
 }
 
 #[tokio::test]
+async fn a_volatile_key_that_may_or_may_not_be_another_is_refused() {
+    let (a, b) = (r#"md5(random()::text COLLATE "C")"#, "md5(random()::text)");
+    for rest in [format!("FROM t ORDER BY {b}"), format!(", rank() OVER (ORDER BY {b}) FROM t")] {
+        assert_answer(&format!("SELECT {a} {rest}"), "ERROR 0A000").await;
+    }
+}
+
+#[tokio::test]
 async fn a_volatile_key_of_a_locked_query_is_computed_once() {
     assert_draws("SELECT nextval('q') FROM t ORDER BY 1 FOR UPDATE", 1).await;
 }

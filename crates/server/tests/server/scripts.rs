@@ -52,6 +52,6 @@ scripts!(altering_tables);
 scripts!(literal_moments);
 scripts!(value_order);
 scripts!(routine_counts);
-scripts!(counted_calls);
+scripts!(counted_calls shared_keys sorted_calls inserted_calls);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);

@@ -1,5 +1,5 @@
-//! Known bugs W592 and W593: a function is called more or less often, or in another order, than
-//! PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
+//! How often a function is called, and in what order. Each test expects PostgreSQL 15's answer or a
+//! refusal. Those that are expected to fail show the known bugs W592 and W593.
 
 use crate::node::Node;
 
@@ -15,7 +15,6 @@ async fn assert_answer(sql: &str, answer: &str) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (false), (false), SELECT 2")]
 async fn an_output_that_is_written_like_a_sort_key_reads_that() {
     let sql =
         "SELECT (a = b)::text FROM (SELECT nextval('s') a, nextval('s') b FROM t ORDER BY 1) q";
@@ -23,14 +22,12 @@ async fn an_output_that_is_written_like_a_sort_key_reads_that() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (1), (2), SELECT 2")]
 async fn an_unread_outer_column_does_not_make_a_limited_subquery_run_again() {
     let sql = "SELECT (SELECT nextval('s') FROM (SELECT t.id) unread LIMIT 1) FROM t ORDER BY id";
     assert_answer(sql, "T, (1), (1), SELECT 2").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (3), SELECT 1")]
 async fn a_call_beside_nested_sets_is_made_once_more_at_each_end() {
     let sql = "CREATE TABLE u AS SELECT nextval('s'), generate_series(1, generate_series(1, 2));
         SELECT currval('s')";
@@ -38,22 +35,22 @@ async fn a_call_beside_nested_sets_is_made_once_more_at_each_end() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (2), SELECT 1")]
 async fn a_call_that_is_added_to_a_null_column_is_not_made() {
     let sql = "SELECT coalesce(n + nextval('s'), nextval('s')) FROM (SELECT NULL::int n) q";
     assert_answer(sql, "T, (1), SELECT 1").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (3), (4), SELECT 2")]
-async fn two_new_columns_are_filled_row_by_row() {
+async fn two_new_columns_are_not_filled_from_one_sequence() {
     let sql = "ALTER TABLE t ADD a int DEFAULT nextval('s'), ADD b int DEFAULT nextval('s');
-        SELECT b FROM t ORDER BY id";
-    assert_answer(sql, "T, (2), (4), SELECT 2").await;
+        SELECT b FROM t";
+    assert_answer(sql, "ERROR 0A000").await;
+    assert_answer(&format!("DELETE FROM t WHERE id = 1; {sql}"), "T, (2), SELECT 1").await;
+    let sql = "ALTER TABLE t ADD a serial, ADD b serial; SELECT b FROM t ORDER BY id";
+    assert_answer(sql, "T, (1), (2), SELECT 2").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (1), INSERT 0 1")]
 async fn a_stable_output_of_a_subquery_is_computed_after_the_default() {
     let sql = "SELECT nextval('s');
         INSERT INTO chain (previous) SELECT * FROM (SELECT newest()) q RETURNING previous";
@@ -61,7 +58,6 @@ async fn a_stable_output_of_a_subquery_is_computed_after_the_default() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (2), (2), INSERT 0 2")]
 async fn a_stable_output_is_computed_before_the_sort() {
     let sql =
         "INSERT INTO chain SELECT nextval('s'), newest() FROM t ORDER BY 1 RETURNING previous";
@@ -69,7 +65,6 @@ async fn a_stable_output_is_computed_before_the_sort() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (1), SELECT 1")]
 async fn an_overridden_value_is_computed() {
     let sql = "CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY);
         INSERT INTO u OVERRIDING USER VALUE SELECT nextval('s'); SELECT nextval('s')";
@@ -77,9 +72,70 @@ async fn an_overridden_value_is_computed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (1), SELECT 1")]
 async fn a_default_is_drawn_before_a_later_value_is_converted() {
     let sql = "DO 'BEGIN INSERT INTO chain (previous) SELECT 99999 + nextval(''s'');
         EXCEPTION WHEN numeric_value_out_of_range THEN NULL; END'; SELECT currval('s')";
     assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+#[tokio::test]
+async fn an_overridden_call_in_a_list_of_rows_is_refused() {
+    let insert = "CREATE TABLE u (id int GENERATED ALWAYS AS IDENTITY);
+        INSERT INTO u OVERRIDING USER VALUE VALUES (nextval('s'))";
+    assert_answer(&format!("{insert}, (0)"), "ERROR 0A000").await;
+    assert_answer(&insert.replace("VALUES (", "SELECT (SELECT "), "ERROR 0A000").await;
+    assert_answer(&format!("{insert}; SELECT nextval('s')"), "T, (1), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), (2), SELECT 2")]
+async fn an_unread_outer_column_in_with_does_not_make_a_subquery_run_again() {
+    let sql = "SELECT (WITH u AS (SELECT t.id) SELECT nextval('s') FROM u) FROM t ORDER BY id";
+    assert_answer(sql, "T, (1), (1), SELECT 2").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn a_call_that_is_added_to_a_null_parameter_is_not_made() {
+    let sql =
+        "PREPARE p (int) AS SELECT coalesce($1 + nextval('s'), nextval('s')); EXECUTE p (NULL)";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (3), (4), SELECT 2")]
+async fn two_new_columns_are_filled_row_by_row() {
+    let sql =
+        "CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN nextval(''s''); END';
+        ALTER TABLE t ADD a int DEFAULT f(), ADD b int DEFAULT f(); SELECT b FROM t ORDER BY id";
+    assert_answer(sql, "T, (2), (4), SELECT 2").await;
+}
+
+/// Known bug W593.
+#[tokio::test]
+#[should_panic(expected = "T, (1), SELECT 1")]
+async fn a_stable_output_of_with_is_computed_after_the_default_of_an_insert_in_with() {
+    let sql = "DO 'BEGIN PERFORM nextval(''s''); END'; WITH q AS (SELECT newest()),
+        w AS (INSERT INTO chain (previous) SELECT * FROM q RETURNING previous) SELECT * FROM w";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W593.
+#[tokio::test]
+#[should_panic(expected = "T, (1), INSERT 0 1")]
+async fn a_stable_output_of_a_subquery_is_computed_after_an_earlier_call() {
+    let sql = "SELECT nextval('s');
+        INSERT INTO chain SELECT nextval('s'), z FROM (SELECT newest() z) q RETURNING previous";
+    assert_answer(sql, "T, (2), INSERT 0 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (2), (2), SELECT 2")]
+async fn a_locked_query_computes_a_stable_output_before_its_sort() {
+    let sql = "SELECT z FROM (SELECT nextval('s'), newest() z FROM t ORDER BY 1 FOR UPDATE) q";
+    assert_answer(sql, "T, (1), (2), SELECT 2").await;
 }

@@ -91,10 +91,11 @@ impl Binder<'_> {
                     bail!(SYNTAX_ERROR, "subquery in FROM must have an alias");
                 };
                 let lock = self.lock_request(&alias.aliasname);
-                let bind = |binder: &mut Self| binder.select_node(required(&sub.subquery)?, lock);
-                let query =
+                let bind =
+                    |binder: &mut Self| binder.staged_select_node(required(&sub.subquery)?, lock);
+                let (query, is_staged) =
                     if sub.lateral { bind(self)? } else { self.seeing(&mut Vec::new(), bind)? };
-                let (branch, columns) = self.table_branch(query)?;
+                let (branch, columns) = self.pulled_up_branch(query, is_staged)?;
                 (self.lift_locks(branch.query), Item::new("", columns), &sub.alias)
             }
             NodeEnum::RangeFunction(function) => {

@@ -1,6 +1,7 @@
 //! From a parse tree to a [`Logical`](crate::logical::Logical) query: names are resolved, types are
 //! chosen, and privileges are checked. Every clause is either bound or refused.
 
+mod before_sort;
 mod call;
 mod choices;
 mod coerce;
@@ -15,6 +16,7 @@ mod merge;
 mod merged_keys;
 mod naming;
 mod operator;
+mod pulled_up;
 mod scope;
 mod select;
 mod set_op;
@@ -80,6 +82,8 @@ pub struct Binder<'a> {
     volatile_calls: usize,
     /// How many of those are no calls, but tables whose rows are locked.
     locked_tables: usize,
+    /// The computed outputs of the subqueries and views that PostgreSQL pulls up into their readers.
+    pulled_up: ColumnSet,
     /// The value of each `tableoid` that has been named, which is bound as a constant.
     table_oids: Vec<Value>,
     /// Inside a view or a stored expression, whose dependencies are its own.
@@ -178,6 +182,7 @@ impl<'a> Binder<'a> {
             default_depth: 0,
             volatile_calls: 0,
             locked_tables: 0,
+            pulled_up: ColumnSet::default(),
             table_oids: Vec::new(),
             in_stored_sql: false,
             stored_uses: None,

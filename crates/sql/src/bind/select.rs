@@ -11,6 +11,7 @@ use pg_query::protobuf::{
 
 use super::group::distinct;
 use super::limits::{check_depth, check_width};
+use super::pulled_up::Moved;
 use super::volatile_keys::varies;
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
@@ -56,6 +57,15 @@ pub(super) struct Locking {
 /// `key` is from [`Binder::shared_key`], and so has its target's location if it is volatile.
 fn is_target(target: &Expr, key: &Expr) -> bool {
     target == key && (target.location == key.location || !varies(key))
+}
+
+pub(super) fn has_set(expr: &Expr) -> bool {
+    expr.find(&Expr::returns_set).is_some()
+}
+
+/// Whether another call could tell when it is computed, as none could of `random()`.
+pub(super) fn has_effects(expr: &Expr) -> bool {
+    expr.waits && expr.is_volatile()
 }
 
 pub(super) fn order_of(key: &SortBy) -> Result<Order> {
@@ -187,17 +197,20 @@ impl Binder<'_> {
             query = self.group_through_joins(query, groups, &mut exprs)?;
         }
         query = query.filter(exprs.split_off(count));
+        // A view that is being made depends on the columns that it names.
+        if exprs.iter().any(has_effects) && self.found.references.is_none() {
+            self.pull_up(&query, &mut exprs, Moved::Nulls)?;
+        }
         query = self.extract_windows(select, query, &mut exprs)?;
         // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless those need them.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
-        let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
-        let sorts_sets = sorted_by.any(|&at| exprs[at].find(&Expr::returns_set).is_some());
-        if is_distinct || sorts_sets || order.is_empty() {
-            let is_last = is_distinct || order.is_empty() && distinct_on.is_empty();
-            query = match is_last {
-                true => self.extract_last_sets(query, &mut exprs)?,
-                false => self.extract_sets(query, &mut exprs)?,
-            };
+        let sorted_by: Vec<_> =
+            order.iter().map(|(at, _)| *at).chain(distinct_on.clone()).collect();
+        let mut sort_keys = Vec::new();
+        if is_distinct || sorted_by.is_empty() {
+            query = self.extract_last_sets(query, &mut exprs)?;
+        } else {
+            (query, sort_keys) = self.before_sort(select, query, &mut exprs, &sorted_by)?;
         }
         if is_distinct {
             if exprs.len() > names.len() {
@@ -209,17 +222,11 @@ impl Binder<'_> {
             query = self.deduplicate(query, &mut exprs)?;
         }
 
+        // Locked rows may change, so their other outputs are computed after the sort, and afresh.
         let mut sorted = exprs.clone();
         let (mut query, keys) = self.sort(query, &mut sorted, order, &distinct_on)?;
         if locks {
-            // Locked rows may change, so their outputs are computed after the sort, and afresh. A
-            // volatile one must show what it was sorted by, unless its row did change.
-            let mut volatile_keys = Vec::new();
-            for (expr, sorted) in exprs.iter_mut().zip(sorted).filter(|(it, _)| it.is_volatile()) {
-                volatile_keys.extend(sorted.as_column().map(|id| (id, expr.clone())));
-                *expr = sorted;
-            }
-            query = self.lock(query, volatile_keys, select.locking_clause.is_empty())?;
+            query = self.lock(query, sort_keys, select.locking_clause.is_empty())?;
         } else {
             exprs = sorted;
         }
@@ -394,36 +401,34 @@ impl Binder<'_> {
         mut query: Logical,
         exprs: &mut [Expr],
     ) -> Result<Logical> {
-        loop {
-            let mut found = Vec::new();
-            self.extract(exprs, &mut found, |expr| {
-                expr.returns_set()
-                    && expr.args.iter().all(|arg| arg.find(&Expr::returns_set).is_none())
-            })?;
-            if found.is_empty() {
-                return Ok(query);
-            }
-            let calls = found.into_iter().map(|(id, call)| SetCall {
-                call,
-                columns: vec![id],
-                fields: None,
-                on_demand: true,
-            });
-            query = Logical::Expand {
-                input: Box::new(query),
-                calls: calls.collect(),
-                ordinality: None,
-            };
+        while exprs.iter().any(has_set) {
+            query = self.extract_innermost_sets(query, exprs)?;
         }
+        Ok(query)
     }
 
-    /// If each set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
+    fn extract_innermost_sets(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {
+        let mut found = Vec::new();
+        self.extract(exprs, &mut found, |it| it.returns_set() && !it.args.iter().any(has_set))?;
+        let call = |(id, call)| SetCall { call, columns: vec![id], fields: None, on_demand: true };
+        let calls = found.into_iter().map(call).collect();
+        Ok(Logical::Expand { input: Box::new(query), calls, ordinality: None })
+    }
+
+    /// If each outermost set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
     /// once more when those end. Only a call that has effects can tell, and `random()` is none.
-    fn extract_last_sets(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {
-        let has_set = |expr: &Expr| expr.find(&Expr::returns_set).is_some();
+    pub(super) fn extract_last_sets(
+        &mut self,
+        mut query: Logical,
+        exprs: &mut [Expr],
+    ) -> Result<Logical> {
+        let is_nested = |expr: &Expr| expr.returns_set() && expr.args.iter().any(has_set);
+        while exprs.iter().any(|expr| expr.find(&is_nested).is_some()) {
+            query = self.extract_innermost_sets(query, exprs)?;
+        }
         let in_step = exprs.iter().any(Expr::returns_set)
             && !exprs.iter().flat_map(|expr| &expr.args).any(has_set)
-            && exprs.iter().any(|expr| !expr.returns_set() && expr.waits && expr.is_volatile());
+            && exprs.iter().any(|expr| !expr.returns_set() && has_effects(expr));
         if !in_step {
             return self.extract_sets(query, exprs);
         }
@@ -496,7 +501,7 @@ impl Binder<'_> {
     fn lock(
         &mut self,
         query: Logical,
-        volatile_keys: Vec<(ColId, Expr)>,
+        sort_keys: Vec<(ColId, Expr)>,
         is_inherited: bool,
     ) -> Result<Logical> {
         let Locking { requests, targets, applied } = std::mem::take(&mut self.level().locking);
@@ -513,7 +518,7 @@ impl Binder<'_> {
         Ok(if targets.is_empty() {
             query
         } else {
-            Logical::Lock { input: Box::new(query), targets, volatile_keys, is_inherited }
+            Logical::Lock { input: Box::new(query), targets, sort_keys, is_inherited }
         })
     }
 

@@ -74,7 +74,8 @@ impl Binder<'_> {
         self.reader = reader.and(Some(role));
         let branch = self.apart(&view.query, |binder| {
             let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
-            let mut query = binder.select_node(&Node { node: Some(node) }, lock)?;
+            let (mut query, is_staged) =
+                binder.staged_select_node(&Node { node: Some(node) }, lock)?;
             if query.outputs.len() < relation.columns.len() {
                 return Err(SqlError::internal(format!(
                     "view \"{}\" has lost columns",
@@ -84,7 +85,7 @@ impl Binder<'_> {
             for ((_, output), column) in query.outputs.iter_mut().zip(&relation.columns) {
                 *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
             }
-            Ok(binder.table_branch(query)?.0)
+            Ok(binder.pulled_up_branch(query, is_staged)?.0)
         });
         self.reader = reader;
         let mut branch = branch?;

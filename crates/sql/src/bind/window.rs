@@ -299,6 +299,12 @@ impl Binder<'_> {
                 self.read_key(select, expr, key)?;
             }
         }
+        // An output that is a key is computed with it, before any later call could change its value.
+        for (id, key) in staged.0.iter().filter(|(_, key)| key.waits && !varies(key)) {
+            for expr in exprs.iter_mut().filter(|expr| **expr == *key && expr.ty == key.ty) {
+                *expr = expr.stored_in(*id);
+            }
+        }
         query = query.compute(staged.0);
         for ((partition, order), calls) in windows {
             self.count_from_item()?;

@@ -108,12 +108,14 @@ impl Binder<'_> {
         let (id, calls, locks) = (self.new_id(&name), self.volatile_calls, self.found.modifies);
         let (body, columns) = match inner(required(&definition.ctequery)?)? {
             NodeEnum::SelectStmt(select) => {
-                let query = if recursive {
-                    self.recursive(definition, select)?
+                let (query, is_staged) = if recursive {
+                    (self.recursive(definition, select)?, true)
                 } else {
-                    self.select(select)?
+                    self.staged_select_node(required(&definition.ctequery)?, None)?
                 };
+                let first = self.found.names.len();
                 let (body, columns) = self.branch(query)?;
+                self.note_pulled_up(first, is_staged);
                 (Some(body), columns)
             }
             NodeEnum::MergeStmt(_) => return Err(SqlError::unsupported("MERGE in WITH")),

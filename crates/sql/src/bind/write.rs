@@ -12,6 +12,9 @@ use pg_query::protobuf::{
 
 use super::from::{aliased, item_of};
 use super::limits::check_width;
+use super::pulled_up::Moved;
+use super::select::has_effects;
+use super::volatile_keys::varies;
 use super::{Binder, Place, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::catalog::{Column, ColumnId, Identity, Privileges, Relation, RelationKind};
@@ -38,10 +41,10 @@ type Returned = Option<Vec<(String, Expr)>>;
 struct Inserted {
     source: Logical,
     given: Vec<Vec<Option<Expr>>>,
-    /// The positions of the values that are computed before any default, so that `lastval()` there is
-    /// not yet the new row's own id. PostgreSQL does so for several rows of `VALUES`, and for a query
-    /// that it cannot merge into the insert. All else goes in the table's order.
-    made_first: Vec<usize>,
+    /// Whether the values are computed before any default, so that `lastval()` there is not yet the new
+    /// row's own id. PostgreSQL does so for several rows of `VALUES`, and for a query that it cannot
+    /// merge into the insert. All else goes in the table's order.
+    is_made_first: bool,
 }
 
 fn is_default(node: &Node) -> bool {
@@ -121,14 +124,47 @@ fn takes_only_default(column: &Column, overriding: OverridingKind) -> bool {
     }
 }
 
+/// PostgreSQL makes the calls whose values `OVERRIDING USER VALUE` discards, which a row has no place for.
+fn refuse_discarded_calls(
+    relation: &Relation,
+    columns: &[ColumnId],
+    given: &[Vec<Option<Expr>>],
+) -> Result<()> {
+    let mut values = given.iter().flat_map(|row| columns.iter().zip(row));
+    // A query computes its volatile outputs, but not an unread subquery that would run only once.
+    let is_call = |it: &Expr| it.waits && varies(it) && (given.len() > 1 || !it.is_volatile());
+    if values.any(|(&id, it)| {
+        relation.columns[id].identity.is_some() && it.as_ref().is_some_and(is_call)
+    }) {
+        let what =
+            "a volatile call that OVERRIDING USER VALUE discards from a subquery or several rows";
+        return Err(SqlError::unsupported(what).with_hint("Leave the identity column out."));
+    }
+    Ok(())
+}
+
 impl Binder<'_> {
     pub fn write(&mut self, statement: &NodeEnum) -> Result<(Write, Returned)> {
         self.in_level(|binder| match statement {
             NodeEnum::InsertStmt(insert) => {
                 binder.with(insert.with_clause.as_ref())?;
                 let table = binder.written_table(required(&insert.relation)?, Command::Insert)?;
-                let action = binder.insert(insert, &table)?;
-                binder.finish_write(table, Command::Insert, action, &insert.returning_clause)
+                let (action, is_merged) = binder.insert(insert, &table)?;
+                let mut bound = binder.finish_write(
+                    table,
+                    Command::Insert,
+                    action,
+                    &insert.returning_clause,
+                )?;
+                if let Action::Insert { source, rows, .. } = &mut bound.0.action
+                    && is_merged
+                    && rows[0].iter().any(has_effects)
+                {
+                    let is_whole = binder.levels.len() == 1;
+                    let which = if is_whole { Moved::CallsInWith } else { Moved::Calls };
+                    binder.pull_up(source, &mut rows[0], which)?;
+                }
+                Ok(bound)
             }
             NodeEnum::UpdateStmt(update) => {
                 binder.with(update.with_clause.as_ref())?;
@@ -395,14 +431,28 @@ impl Binder<'_> {
         Ok(Expr::new(kind, args, column.ty.clone()))
     }
 
-    fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<Action> {
+    /// Also gives whether its values are computed with the defaults, and not before them.
+    fn insert(&mut self, insert: &InsertStmt, table: &Arc<Table>) -> Result<(Action, bool)> {
         let (relation, overriding) = (&table.relation, insert.r#override());
-        let Inserted { source, given, made_first } =
+        let Inserted { mut source, mut given, is_made_first } =
             self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
         let columns = given_columns(relation, &insert.cols)?;
-        let mut order: Vec<_> =
-            made_first.iter().filter_map(|&at| columns.get(at).copied()).collect();
-        order.retain(|&id| !takes_only_default(&relation.columns[id], overriding));
+        if is_made_first && overriding == OverridingKind::OverridingUserValue {
+            refuse_discarded_calls(relation, &columns, &given)?;
+        }
+        let mut order = Vec::new();
+        if given.len() > 1 {
+            order.extend(columns.iter().take(given[0].len()));
+            order.retain(|&id| !takes_only_default(&relation.columns[id], overriding));
+        } else if is_made_first {
+            // The other values cannot see a sequence. All are converted later, in the table's order.
+            let mut computed = Vec::new();
+            for value in given[0].iter_mut().flatten().filter(|it| it.waits) {
+                let id = self.new_column("?column?");
+                computed.push((id, std::mem::replace(value, value.stored_in(id))));
+            }
+            source = source.compute(computed);
+        }
         let later: Vec<_> = (0..relation.columns.len()).filter(|id| !order.contains(id)).collect();
         order.extend(later);
 
@@ -410,7 +460,7 @@ impl Binder<'_> {
         let on_conflict =
             insert.on_conflict_clause.as_ref().map(|clause| self.on_conflict(clause, table));
         let on_conflict = on_conflict.transpose()?.map(Box::new);
-        Ok(Action::Insert { source, rows, order, on_conflict })
+        Ok((Action::Insert { source, rows, order, on_conflict }, !is_made_first))
     }
 
     /// Puts the values `given` for the `named` columns in their places, and defaults in the others.
@@ -451,9 +501,10 @@ impl Binder<'_> {
 
     /// Each row of a plain `VALUES` is converted by itself.
     fn inserted(&mut self, source: &Option<Box<Node>>) -> Result<Inserted> {
-        let listed = |given: Vec<Vec<_>>| {
-            let made_first = (0..if given.len() > 1 { given[0].len() } else { 0 }).collect();
-            Inserted { source: Logical::unit(), given, made_first }
+        let listed = |given: Vec<Vec<_>>| Inserted {
+            source: Logical::unit(),
+            is_made_first: given.len() > 1,
+            given,
         };
         let Some(source) = source else { return Ok(listed(vec![Vec::new()])) };
         if let Some(lists) = plain_values(source) {
@@ -461,12 +512,9 @@ impl Binder<'_> {
                 .map(|list| self.written_values(Place::hoisting("VALUES"), &list.items));
             return Ok(listed(rows.collect::<Result<_>>()?));
         }
-        let (query, is_staged) = self.staged_select_node(source, None)?;
-        // The other values cannot see a sequence, and their conversions must fail in the table's order.
-        let made_first =
-            (0..query.outputs.len()).filter(|&at| is_staged && query.outputs[at].1.waits).collect();
+        let (query, is_made_first) = self.staged_select_node(source, None)?;
         let given = vec![query.outputs.into_iter().map(|(_, value)| Some(value)).collect()];
-        Ok(Inserted { source: query.logical, given, made_first })
+        Ok(Inserted { source: query.logical, given, is_made_first })
     }
 
     /// `None` if the column takes its default after all.

@@ -8,6 +8,7 @@ use pg_query::protobuf::{
 };
 
 use super::access::{plain_table_of, table_mut, table_of};
+use super::column::NewColumns;
 use super::constraint::{self, Contents};
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
@@ -35,16 +36,22 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     retype::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
     let before = cx.catalog.clone();
     let (early, late) = commands.split_at(commands.partition_point(|it| pass(it) < Pass::Rules));
-    let mut of_new_columns = Vec::new();
+    let mut of_new_columns = NewColumns::default();
     for together in early.chunk_by(|a, b| [pass(a), pass(b)] == [Pass::Types; 2]) {
         Box::pin(apply(cx, oid, together, &mut of_new_columns)).await?;
     }
-    if !of_new_columns.is_empty() {
+    if !of_new_columns.constraints.is_empty() {
         let mut table = cx.draft(oid)?;
-        Box::pin(constraint::add_all(cx, &mut table, of_new_columns, Contents::Unknown)).await?;
+        Box::pin(constraint::add_all(
+            cx,
+            &mut table,
+            of_new_columns.constraints,
+            Contents::Unknown,
+        ))
+        .await?;
     }
     for command in late {
-        Box::pin(apply(cx, oid, &[command], &mut Vec::new())).await?;
+        Box::pin(apply(cx, oid, &[command], &mut NewColumns::default())).await?;
     }
     stored::follow_changes(cx, &before).await
 }
@@ -112,12 +119,12 @@ fn pass(command: &AlterTableCmd) -> Pass {
     }
 }
 
-/// Only changes of type come several at a time. `later` gets the constraints that must wait for keys.
+/// Only changes of type come several at a time.
 async fn apply(
     cx: &mut Context,
     oid: Oid,
     commands: &[&AlterTableCmd],
-    later: &mut Vec<Constraint>,
+    new_columns: &mut NewColumns,
 ) -> Result<()> {
     use AlterTableType::*;
     let command = commands[0];
@@ -142,7 +149,7 @@ async fn apply(
     }
     table_of(&table)?;
     match command.subtype() {
-        AtAddColumn => column::add(cx, &mut table, command, later).await?,
+        AtAddColumn => column::add(cx, &mut table, command, new_columns).await?,
         AtDropColumn | AtDropConstraint => {
             let found = match command.subtype() {
                 AtDropColumn => target::column(&table, name),

@@ -12,8 +12,8 @@ use super::syntax::{integer_option, options, refuse, required, text_option};
 use super::table::{complete_column, declare_column, identity_kind};
 use super::{drop, index, sequence, stored};
 use crate::bind::bind_default;
-use crate::catalog::{Column, ColumnId, Identity, Relation, View};
-use crate::{Context, Scalar};
+use crate::catalog::{Column, ColumnId, Identity, Oid, Relation, RelationKind, View};
+use crate::{Context, Rows, Scalar, TableReader};
 
 pub(super) fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
     match &required(&command.def)?.node {
@@ -26,12 +26,20 @@ fn described(table: &Relation, name: &str) -> String {
     format!("column \"{name}\" of relation \"{}\"", table.name)
 }
 
-/// Leaves its checks and foreign keys to `later`, as they may rest on what the statement has yet to add.
+/// What one statement's new columns leave for the rest of it.
+#[derive(Default)]
+pub(super) struct NewColumns {
+    /// Their checks and foreign keys, which may rest on what the statement has yet to add.
+    pub constraints: Vec<Constraint>,
+    /// Those that their defaults name.
+    sequences: Vec<Oid>,
+}
+
 pub(super) async fn add(
     cx: &mut Context,
     table: &mut Relation,
     command: &AlterTableCmd,
-    later: &mut Vec<Constraint>,
+    new: &mut NewColumns,
 ) -> Result<()> {
     let definition = definition_of(command)?;
     let name = &definition.colname;
@@ -44,12 +52,20 @@ pub(super) async fn add(
     let id = declare_column(cx, table, definition)?;
     let mut constraints = complete_column(cx, table, id, definition).await?;
     cx.save(table.clone()).await?;
+    let mut sequences = table.columns[id].default.as_ref().map_or(Vec::new(), |it| it.uses.clone());
+    sequences.retain(|&oid| {
+        cx.catalog.relation(oid).is_some_and(|it| matches!(it.kind, RelationKind::Sequence(_)))
+    });
+    if sequences.iter().any(|oid| new.sequences.contains(oid)) {
+        refuse_shared_sequence(cx, &old).await?;
+    }
+    new.sequences.extend(sequences);
     fill_new_column(cx, &old, table, id).await?;
     cx.save(table.clone()).await?;
     let waits = |it: &mut Constraint| {
         matches!(it.contype(), ConstrType::ConstrCheck | ConstrType::ConstrForeign)
     };
-    later.extend(constraints.extract_if(.., waits));
+    new.constraints.extend(constraints.extract_if(.., waits));
     constraint::add_all(cx, table, constraints, Contents::Unknown).await
 }
 
@@ -74,6 +90,20 @@ async fn fill_new_column(
         value => row::encode(table.columns[id].missing.insert(Vec::new()), &value),
     }
     Ok(())
+}
+
+/// PostgreSQL fills one statement's new columns row by row, and [`add`] column by column. That shows if
+/// two of them use one sequence, and there are two rows.
+async fn refuse_shared_sequence(cx: &mut Context, table: &Relation) -> Result<()> {
+    let (mut reader, mut rows, mut count) = (TableReader::new(cx, table)?, Rows::default(), 0);
+    while count < 2 && reader.next(cx, &mut rows).await? {
+        count += rows.len();
+    }
+    if count < 2 {
+        return Ok(());
+    }
+    Err(SqlError::unsupported("filling two new columns from one sequence")
+        .with_hint("Add each column by a statement of its own."))
 }
 
 async fn verify_not_null(cx: &mut Context, table: &Relation, id: ColumnId) -> Result<()> {

@@ -105,6 +105,32 @@ fn drop_unread(query: &mut Logical, read: ColumnSet) {
             drop_unread(right, read.clone());
             drop_unread(left, read.union(&right.free()));
         }
+        Logical::Limit { input, ties: keys, .. } | Logical::FirstOfRun { input, keys } => {
+            drop_unread(input, read.union(&keys.iter().copied().collect()));
+        }
+        Logical::Sort { input, keys } => {
+            drop_unread(input, read.union(&keys.iter().map(|(id, _)| *id).collect()));
+        }
+        Logical::Aggregate { input, keys, calls, .. } => {
+            let keys: ColumnSet = keys.iter().copied().collect();
+            drop_unread(input, keys.and_read_by(calls.iter().map(|(_, call)| call)));
+        }
+        Logical::Window { input, partition, order, calls } => {
+            let keys = partition.iter().chain(order.iter().map(|(id, _)| id)).copied().collect();
+            drop_unread(input, read.union(&keys).and_read_by(calls.iter().map(|(_, call)| call)));
+        }
+        Logical::Expand { input, calls, .. } => {
+            drop_unread(input, read.and_read_by(calls.iter().map(|it| &it.call)));
+        }
+        // PostgreSQL keeps all of a longer list, and of a volatile one.
+        Logical::Values { rows, columns }
+            if rows.len() == 1 && !rows[0].iter().any(Expr::is_volatile) =>
+        {
+            for (value, _) in rows[0].iter_mut().zip(columns).filter(|(_, id)| !read.contains(**id))
+            {
+                *value = Expr::null(value.ty.clone());
+            }
+        }
         _ => {}
     })
 }

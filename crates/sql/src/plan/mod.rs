@@ -342,10 +342,10 @@ impl<'c> Planner<'c> {
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
-            Logical::Lock { input, targets, volatile_keys, .. } => {
-                let keys = volatile_keys.iter().map(|(id, _)| *id).collect();
+            Logical::Lock { input, targets, sort_keys, .. } => {
+                let keys = sort_keys.iter().map(|(id, _)| *id).collect();
                 let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
-                (self.plan_lock(input, targets, volatile_keys, need)?, above)
+                (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
         };
         self.filter(node, &filters)
@@ -498,14 +498,14 @@ impl<'c> Planner<'c> {
         &mut self,
         input: &Logical,
         targets: &[LockTarget],
-        volatile_keys: &[(ColId, Expr)],
+        sort_keys: &[(ColId, Expr)],
         mut need: Need,
     ) -> Result<Node> {
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
         recheck::test_early(&mut recheck);
-        let read_keys = volatile_keys.iter().filter(|(id, _)| need.columns.contains(*id));
+        let read_keys = sort_keys.iter().filter(|(id, _)| need.columns.contains(*id));
         let notices_any_write = read_keys.clone().next().is_some();
         recheck.extend(read_keys.map(|(id, key)| Recheck::Compute(*id, key.clone())));
         recheck::keep_needed(&mut recheck, &mut need.columns);
