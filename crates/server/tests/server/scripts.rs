@@ -53,5 +53,6 @@ scripts!(literal_moments);
 scripts!(value_order);
 scripts!(routine_counts);
 scripts!(counted_calls shared_keys sorted_calls inserted_calls);
+scripts!(shared_sets grouped_sets);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);

@@ -1,5 +1,5 @@
 //! How often a function is called, and in what order. Each test expects PostgreSQL 15's answer or a
-//! refusal. Those that are expected to fail show the known bugs W592 and W593.
+//! refusal. Those that are expected to fail show the known bugs W592, W593 and W640.
 
 use crate::node::Node;
 
@@ -138,4 +138,31 @@ async fn a_stable_output_of_a_subquery_is_computed_after_an_earlier_call() {
 async fn a_locked_query_computes_a_stable_output_before_its_sort() {
     let sql = "SELECT z FROM (SELECT nextval('s'), newest() z FROM t ORDER BY 1 FOR UPDATE) q";
     assert_answer(sql, "T, (1), (2), SELECT 2").await;
+}
+
+/// Known bug W640.
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn two_like_sets_are_one_call_beside_a_set_that_is_no_whole_output() {
+    let sql =
+        "CREATE TABLE u AS SELECT unnest(ARRAY[nextval('s')]) a, unnest(ARRAY[nextval('s')]) b,
+        -generate_series(1, 1) c; SELECT currval('s')";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+/// Known bug W640.
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn two_like_sets_are_one_call_beside_a_collate() {
+    let sql =
+        "CREATE TABLE u AS SELECT -unnest(ARRAY[nextval('s')]) a, -unnest(ARRAY[nextval('s')]) b,
+        'a' COLLATE \"C\" < 'b' c; SELECT currval('s')";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+/// Known bug W640.
+#[tokio::test]
+#[should_panic(expected = "T, (true), SELECT 1")]
+async fn between_refuses_a_set() {
+    assert_answer("SELECT (generate_series(1, 1) BETWEEN 1 AND 2)::text", "42804").await;
 }

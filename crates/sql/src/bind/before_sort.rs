@@ -29,15 +29,16 @@ fn is_costly(expr: &Expr) -> bool {
 
 impl Binder<'_> {
     /// `keys` are positions in `exprs`. If any is volatile, this gives all those that are computed, which
-    /// `exprs` now read as columns.
+    /// `exprs` now read as columns. `groups_sets` is whether a key of `GROUP BY` has a set.
     pub(super) fn before_sort(
         &mut self,
         select: &SelectStmt,
         mut query: Logical,
         exprs: &mut [Expr],
         keys: &[usize],
+        groups_sets: bool,
     ) -> Result<(Logical, Vec<(ColId, Expr)>)> {
-        let sorts_sets = keys.iter().any(|&at| has_set(&exprs[at]));
+        let sorts_sets = groups_sets || keys.iter().any(|&at| has_set(&exprs[at]));
         let locks = !self.level().locking.requests.is_empty();
         let is_put_off =
             |expr: &Expr| if has_set(expr) { !sorts_sets } else { calls_volatile(expr) };
