@@ -505,6 +505,9 @@ impl<'c> Planner<'c> {
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
         recheck::test_early(&mut recheck);
+        // PostgreSQL makes a key's calls again even if no output shows it.
+        let with_effects = sort_keys.iter().filter(|(_, key)| key.waits && key.is_volatile());
+        need.columns.extend(with_effects.map(|(id, _)| *id));
         let read_keys = sort_keys.iter().filter(|(id, _)| need.columns.contains(*id));
         let notices_any_write = read_keys.clone().next().is_some();
         recheck.extend(read_keys.map(|(id, key)| Recheck::Compute(*id, key.clone())));
