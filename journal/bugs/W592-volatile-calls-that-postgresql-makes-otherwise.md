@@ -39,16 +39,23 @@ The fifth form's attempt failed, and was undone. It declared all of one statemen
 - The third is fixed for nested sets, and for sets that are sorted by.
 - The fourth is fixed in a select list, where the null is an output of a plain subquery or view.
 - The fifth is refused with `0A000` if both defaults name one sequence and the table has two rows.
+- Beside `FOR UPDATE`, stable outputs are computed with a sort key that has effects. Beside `OFFSET`, all calls are made in the order of the select list, and so are the keys of `GROUP BY`.
+  Of some 1,100 to 1,400 generated queries with each clause, those that differed fell from about 200, 280 and 150 to about 90, 80 and 40.
 
 These cost what PostgreSQL pays: beside a sort key that has effects, and with no `LIMIT`, stable calls are made before the sort.
 
 ## What is still open
 - An unread outer column in a subquery's `WITH`. Dropping the unread outputs of a query with one mention was built, and had no effect: a mention within a subquery is counted as several, so that the query is stored.
-- A null that is a parameter, a `WITH` query's output, or read in another clause. No fix was built for a parameter. PostgreSQL makes the call under a generic plan and not under a custom one,
-  so matching it needs its choice between the two, and a refusal would catch `$1 + random()`.
+- A null that is a parameter, a `WITH` query's output, or read in another clause. For a parameter, a test for null was put around each strict operation that also has a volatile operand, and undone.
+  It mended the first `EXECUTE`, but broke the sixth, and functions in SQL and PL/pgSQL, which were right: PostgreSQL skips the call only under a custom plan, and chooses that by its costs.
+  A refusal would catch `$1 + random()`. Nothing was built for the other two.
 - Two defaults that draw through a user's function. The one rewrite failed as described above, and a refusal would catch two columns that take random ids from one function, which are right.
-- The order of several calls beside `FOR UPDATE`, `OFFSET` or `GROUP BY`. Of 20,000 generated queries that mix calls which draw from and read one sequence, about 29% differed from PostgreSQL
-  before these fixes, and about 11% do now. Some of those differ only in an order of rows that SQL leaves open. No fix was built for the rest.
+- A volatile output of a query that locks rows. PostgreSQL computes it before the lock, so also for a row that is then skipped, and again for a row that changed. Ledgerline computes it once, after the lock.
+  Doing as PostgreSQL does was built, and undone. In 3,000 schedules of two sessions it mended about 80 counts of calls, but 8 right answers became wrong: beneath an outer `FOR UPDATE`, a subquery showed a value
+  from before the wait beside the new row. That could probably be mended too, but a mistake there shows an old balance, which is worse than a gap in a sequence.
+- A volatile subquery in a sorted query's select list, which PostgreSQL runs before the sort, and a sort key that reads no column, which it does not sort by. These are most of the 3% to 8% of
+  generated queries that still differ, with or without `FOR UPDATE`, `OFFSET` and `GROUP BY`. Nothing was built for them.
+  About one in a thousand that was right before the later fixes now differs, by its subqueries, or by a set beside a window or a group.
 
 ## Test
 `crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail.

@@ -107,7 +107,8 @@ pub enum Logical {
     Lock {
         input: Box<Logical>,
         targets: Vec<LockTarget>,
-        /// The computed sort keys beneath, if any is volatile. They are computed again for a changed row.
+        /// The computed sort keys beneath, if any is volatile, and the outputs that are computed with
+        /// them. They are computed again for a changed row.
         sort_keys: Vec<(ColId, Expr)>,
         /// Whether only an enclosing query asks for it, which may then take the locks itself.
         is_inherited: bool,

@@ -132,11 +132,67 @@ async fn a_stable_output_of_a_subquery_is_computed_after_an_earlier_call() {
     assert_answer(sql, "T, (2), INSERT 0 1").await;
 }
 
-/// Known bug W592.
 #[tokio::test]
-#[should_panic(expected = "T, (2), (2), SELECT 2")]
 async fn a_locked_query_computes_a_stable_output_before_its_sort() {
     let sql = "SELECT z FROM (SELECT nextval('s'), newest() z FROM t ORDER BY 1 FOR UPDATE) q";
+    assert_answer(sql, "T, (1), (2), SELECT 2").await;
+}
+
+#[tokio::test]
+async fn offset_keeps_the_calls_in_the_order_of_the_select_list() {
+    let sql = "SELECT nextval('s');
+        SELECT a * 10 + c FROM (SELECT newest() a, nextval('s'), newest() c FROM t OFFSET 1) q";
+    assert_answer(sql, "T, (23), SELECT 1").await;
+}
+
+#[tokio::test]
+async fn grouping_keys_are_computed_in_the_order_of_the_select_list() {
+    let sql = "SELECT a FROM (SELECT nextval('s') a, -nextval('s') GROUP BY 2, 1) q";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+/// PostgreSQL's plan is generic by then, and a function's always is.
+#[tokio::test]
+async fn a_call_that_is_added_to_a_null_is_made_by_a_generic_plan() {
+    let value = "coalesce($1 + nextval('s'), nextval('s'))";
+    let runs = "EXECUTE p (1);".repeat(5);
+    let sql = format!("PREPARE p (int) AS SELECT {value}; {runs} EXECUTE p (NULL)");
+    assert_answer(&sql, "T, (7), SELECT 1").await;
+    let sql = format!(
+        "CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN {value}; END$$;
+        SELECT f(NULL)"
+    );
+    assert_answer(&sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), SELECT 1")]
+async fn a_volatile_output_is_computed_for_a_row_that_is_skipped_as_locked() {
+    let node = Node::writer();
+    let holder = node.client().await;
+    let schema = "CREATE SEQUENCE s; CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2)";
+    holder.batch_execute(schema).await.unwrap();
+    holder.batch_execute("BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE").await.unwrap();
+    let sql = "SELECT nextval('s') FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
+    let replies = node.raw().await.query(sql).await;
+    assert!(replies.contains("T, (2), SELECT 1"), "{replies}");
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (3), (3), SELECT 2")]
+async fn a_volatile_subquery_is_run_before_the_sort() {
+    let sql = "SELECT (SELECT nextval('s') + id) FROM t ORDER BY -id";
+    assert_answer(sql, "T, (4), (2), SELECT 2").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), (1), SELECT 2")]
+async fn a_sort_key_that_reads_no_column_is_computed_with_the_outputs() {
+    let sql = "SELECT nextval('s');
+        SELECT z FROM (SELECT newest() z, nextval('s') FROM t ORDER BY 1) q";
     assert_answer(sql, "T, (1), (2), SELECT 2").await;
 }
 

@@ -29,7 +29,8 @@ fn is_costly(expr: &Expr) -> bool {
 
 impl Binder<'_> {
     /// `keys` are positions in `exprs`. If any is volatile, this gives all those that are computed, which
-    /// `exprs` now read as columns. `groups_sets` is whether a key of `GROUP BY` has a set.
+    /// `exprs` now read as columns, and under a lock the stable outputs that are computed with them.
+    /// `groups_sets` is whether a key of `GROUP BY` has a set.
     pub(super) fn before_sort(
         &mut self,
         select: &SelectStmt,
@@ -44,16 +45,19 @@ impl Binder<'_> {
             |expr: &Expr| if has_set(expr) { !sorts_sets } else { calls_volatile(expr) };
         let puts_off_costly = select.limit_count.is_some()
             || (0..exprs.len()).any(|at| !keys.contains(&at) && is_put_off(&exprs[at]));
+        let key_has_effects = keys.iter().any(|&at| exprs[at].waits && varies(&exprs[at]));
         let is_early = |at: &usize| match &exprs[*at] {
             _ if keys.contains(at) || select.sort_clause.is_empty() => true,
-            expr if locks || is_put_off(expr) => false,
+            // Only a stable call that could see a key's effects is made before its row is locked.
+            expr if locks && (!key_has_effects || expr.is_volatile()) => false,
+            expr if is_put_off(expr) => false,
             expr => has_set(expr) || !(puts_off_costly && is_costly(expr)),
         };
         let (early, late): (Vec<_>, Vec<_>) = (0..exprs.len()).partition(is_early);
         let mut values: Vec<_> = early.iter().map(|&at| exprs[at].clone()).collect();
         let has_volatile_key = keys.iter().any(|&at| exprs[at].is_volatile());
-        let order_shows = keys.iter().any(|&at| exprs[at].waits && varies(&exprs[at]))
-            || select.sort_clause.is_empty() && values.iter().any(has_effects);
+        let order_shows =
+            key_has_effects || select.sort_clause.is_empty() && values.iter().any(has_effects);
         query = self.extract_last_sets(query, &mut values)?;
 
         let (mut staged, mut sort_keys) = (Vec::new(), Vec::new());
@@ -66,7 +70,7 @@ impl Binder<'_> {
                     id
                 });
                 value = value.stored_in(id);
-                sort_keys.extend(is_key.then(|| (id, exprs[at].clone())));
+                sort_keys.extend((is_key || locks).then(|| (id, exprs[at].clone())));
             }
             exprs[at] = value;
         }

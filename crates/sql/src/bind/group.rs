@@ -9,7 +9,7 @@ use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
 use super::coerce::uncast;
 use super::limits::check_width;
-use super::select::{Clause, Staged, Targets};
+use super::select::{Clause, Staged, Targets, has_effects, is_target};
 use super::{Binder, Place, folded_keys, inner};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{JoinKind, Logical};
@@ -231,6 +231,16 @@ impl Binder<'_> {
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
             values.iter().map(|value| self.stage(&mut staged, value)).collect();
+        if values.iter().any(has_effects) {
+            // PostgreSQL computes the keys in the order of the select list, and any others last.
+            let output = |key: &Key| {
+                key.output.or_else(|| exprs.iter().position(|it| is_target(it, &key.value)))
+            };
+            staged.0.sort_by_cached_key(|(id, _)| {
+                let at = keys.iter().position(|key| key == id);
+                at.and_then(|at| output(&written[at])).unwrap_or(usize::MAX)
+            });
+        }
         query = query.compute(staged.0);
 
         let mut number = None;

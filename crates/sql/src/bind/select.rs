@@ -55,7 +55,7 @@ pub(super) struct Locking {
 }
 
 /// `key` is from [`Binder::shared_key`], and so has its target's location if it is volatile.
-fn is_target(target: &Expr, key: &Expr) -> bool {
+pub(super) fn is_target(target: &Expr, key: &Expr) -> bool {
     target == key && (target.location == key.location || !varies(key))
 }
 
@@ -233,13 +233,15 @@ impl Binder<'_> {
             exprs = sorted;
         }
         query = self.extract_last_sets(query, &mut exprs)?;
-        // The rows that OFFSET skips have their effects too.
-        let mut staged = Staged::default();
-        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && it.is_volatile())
-        {
-            *expr = expr.stored_in(self.stage(&mut staged, expr));
+        // The rows that OFFSET skips have their effects too, and a stable call sees only the earlier ones.
+        let mut staged = Vec::new();
+        let order_shows = exprs.iter().any(|it| it.waits && varies(it));
+        let is_early = |it: &Expr| it.is_volatile() || order_shows && it.waits;
+        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && is_early(it)) {
+            let id = self.new_column("?column?");
+            staged.push((id, std::mem::replace(expr, expr.stored_in(id))));
         }
-        let logical = self.limit(query.compute(staged.0), select, &keys)?;
+        let logical = self.limit(query.compute(staged), select, &keys)?;
         Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
     }
 
