@@ -107,6 +107,9 @@ pub enum Logical {
     Lock {
         input: Box<Logical>,
         targets: Vec<LockTarget>,
+        /// The computed sort keys beneath, if any is volatile, and the outputs that are computed with
+        /// them. They are computed again for a changed row.
+        sort_keys: Vec<(ColId, Expr)>,
         /// Whether only an enclosing query asks for it, which may then take the locks itself.
         is_inherited: bool,
     },
@@ -399,7 +402,8 @@ impl Logical {
                 }
                 Compute { input, exprs }
                 | Aggregate { input, calls: exprs, .. }
-                | Window { input, calls: exprs, .. } => {
+                | Window { input, calls: exprs, .. }
+                | Lock { input, sort_keys: exprs, .. } => {
                     exprs.iter_mut().map(|(_, expr)| expr).for_each(replace);
                     pending.push(input);
                 }
@@ -411,10 +415,9 @@ impl Logical {
                     count.iter_mut().chain(offset).for_each(replace);
                     pending.push(input);
                 }
-                Sort { input, .. }
-                | FirstOfRun { input, .. }
-                | Barrier { input }
-                | Lock { input, .. } => pending.push(input),
+                Sort { input, .. } | FirstOfRun { input, .. } | Barrier { input } => {
+                    pending.push(input)
+                }
                 Append { branches, .. } => {
                     pending.extend(branches.iter_mut().map(|branch| &mut branch.query))
                 }

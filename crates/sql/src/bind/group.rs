@@ -9,7 +9,7 @@ use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
 use super::coerce::uncast;
 use super::limits::check_width;
-use super::select::{Clause, Staged, Targets};
+use super::select::{Clause, Staged, Targets, has_effects, is_target};
 use super::{Binder, Place, folded_keys, inner};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{JoinKind, Logical};
@@ -118,7 +118,7 @@ impl Binder<'_> {
     ) -> Result<Groups> {
         let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
         for node in &select.group_clause {
-            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
+            let sets = self.grouping_item(select, node, &mut groups.keys, targets)?;
             groups.sets = product(&groups.sets, &sets)?;
         }
         if select.group_distinct {
@@ -130,12 +130,13 @@ impl Binder<'_> {
 
     fn grouping_item(
         &mut self,
+        select: &SelectStmt,
         node: &Node,
         keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
-            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
+            nodes.iter().map(|node| self.grouping_item(select, node, keys, targets)).collect()
         };
         match inner(node)? {
             NodeEnum::RowExpr(row)
@@ -146,7 +147,7 @@ impl Binder<'_> {
             NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
                 let mut sets = Vec::new();
                 for node in &set.content {
-                    sets.extend(self.grouping_item(node, keys, targets)?);
+                    sets.extend(self.grouping_item(select, node, keys, targets)?);
                     check_set_count(sets.len())?;
                 }
                 Ok(sets)
@@ -175,8 +176,7 @@ impl Binder<'_> {
                     }
                     None => {
                         let key = self.expr_in(Place::plain("GROUP BY"), node)?;
-                        self.require_unhoisted(&key)?;
-                        key
+                        self.shared_key(select, targets, key)?
                     }
                 };
                 match key.find(&|expr| {
@@ -231,6 +231,16 @@ impl Binder<'_> {
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
             values.iter().map(|value| self.stage(&mut staged, value)).collect();
+        if values.iter().any(has_effects) {
+            // PostgreSQL computes the keys in the order of the select list, and any others last.
+            let output = |key: &Key| {
+                key.output.or_else(|| exprs.iter().position(|it| is_target(it, &key.value)))
+            };
+            staged.0.sort_by_cached_key(|(id, _)| {
+                let at = keys.iter().position(|key| key == id);
+                at.and_then(|at| output(&written[at])).unwrap_or(usize::MAX)
+            });
+        }
         query = query.compute(staged.0);
 
         let mut number = None;

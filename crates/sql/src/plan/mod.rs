@@ -369,9 +369,10 @@ impl<'c> Planner<'c> {
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
-            Logical::Lock { input, targets, .. } => {
-                let above = need.hold_back(|_| true);
-                (self.plan_lock(input, targets, need)?, above)
+            Logical::Lock { input, targets, sort_keys, .. } => {
+                let keys = sort_keys.iter().map(|(id, _)| *id).collect();
+                let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
+                (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
         };
         self.filter(node, &filters)
@@ -536,12 +537,19 @@ impl<'c> Planner<'c> {
         &mut self,
         input: &Logical,
         targets: &[LockTarget],
+        sort_keys: &[(ColId, Expr)],
         mut need: Need,
     ) -> Result<Node> {
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
         recheck::test_early(&mut recheck);
+        // PostgreSQL makes a key's calls again even if no output shows it.
+        let with_effects = sort_keys.iter().filter(|(_, key)| key.waits && key.is_volatile());
+        need.columns.extend(with_effects.map(|(id, _)| *id));
+        let read_keys = sort_keys.iter().filter(|(id, _)| need.columns.contains(*id));
+        let notices_any_write = read_keys.clone().next().is_some();
+        recheck.extend(read_keys.map(|(id, key)| Recheck::Compute(*id, key.clone())));
         recheck::keep_needed(&mut recheck, &mut need.columns);
         need.columns.extend(targets.iter().map(|target| target.table.key));
         let node = self.plan(input, need)?;
@@ -557,6 +565,7 @@ impl<'c> Planner<'c> {
             };
             Ok(RowLocks {
                 unique_columns,
+                notices_any_write,
                 table: table.relation.name.clone(),
                 layout: Layout::of(&table.relation)?,
                 mode: *mode,
