@@ -23,6 +23,7 @@ pub mod system;
 mod table;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod writing_calls;
 
 pub use context::{Context, EngineResult, engine_error};
 pub use rows::Rows;

@@ -356,7 +356,7 @@ impl Logical {
     }
 
     /// Visits this operator's own expressions, and not those of its inputs.
-    fn for_each_expr(&self, mut visit: impl FnMut(&Expr)) {
+    pub fn for_each_expr(&self, mut visit: impl FnMut(&Expr)) {
         use Logical::*;
         match self {
             Values { rows, .. } => rows.iter().flatten().for_each(visit),

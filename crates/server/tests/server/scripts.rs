@@ -45,6 +45,7 @@ scripts!(stored_stars);
 scripts!(hidden_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
+scripts!(guards_without_rows);
 scripts!(two_types);
 scripts!(rare_forms);
 scripts!(deferred_order);

@@ -5,7 +5,9 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result};
 
 use super::access::rejects_null;
-use super::{Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, late, passed_on};
+use super::{
+    Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, gate, late, passed_on,
+};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, Logical, SortKey};
 
@@ -111,12 +113,14 @@ impl Planner<'_> {
         if kind == JoinKind::Left && above.iter().any(|filter| rejects_null(filter, &of_right)) {
             kind = JoinKind::Inner;
         }
+        let mut once = Vec::new();
         let (first, steps) = if kind == JoinKind::Inner {
             let (mut sides, mut terms) = (Vec::new(), Vec::new());
             flatten(left, &mut sides, &mut terms);
             flatten(right, &mut sides, &mut terms);
             above.splice(0..0, on);
             terms.extend(take_if(&mut above, |_| true));
+            once = gate::take(&mut terms, &[left, right]);
             self.order_joins(sides, terms, &need)?
         } else {
             if kind != JoinKind::Full {
@@ -133,6 +137,7 @@ impl Planner<'_> {
         };
         need.columns = need.columns.and_read_by(&above);
         let node = self.chain(first, steps, &need)?;
+        let node = self.gated(node, &once)?;
         let node = self.filter(node, &above)?;
         // A condition may have needed some of them sooner.
         late.retain(|(id, _)| !node.layout.contains(id));

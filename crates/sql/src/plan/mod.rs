@@ -12,6 +12,7 @@ mod alternatives;
 mod barrier;
 mod effects;
 mod explain;
+mod gate;
 mod group;
 mod implication;
 mod increments;
@@ -234,8 +235,11 @@ impl<'c> Planner<'c> {
             }
             Logical::Filter { input, terms } => {
                 let above = need.hold_back(|_| true);
-                need.filters.splice(0..0, terms.iter().cloned());
-                (self.plan(input, need)?, above)
+                let mut rest = terms.clone();
+                let once = gate::take(&mut rest, &[input]);
+                need.filters.splice(0..0, rest);
+                let node = self.plan(input, need)?;
+                (self.gated(node, &once)?, above)
             }
             Logical::Compute { input, exprs } => return self.plan_compute(input, exprs, need),
             Logical::System { relation, columns } => (self.system(relation, columns), need.filters),

@@ -245,7 +245,11 @@ impl Planner<'_> {
         if !matches!(**input, Logical::Scan(_)) {
             return Ok(None);
         }
-        let access = self.choose_access(table, &Need { filters: terms.clone(), ..Need::default() });
+        let mut filters = terms.clone();
+        if !super::gate::take(&mut filters, &[input]).is_empty() {
+            return Ok(None);
+        }
+        let access = self.choose_access(table, &Need { filters, ..Need::default() });
         let one = access.index.is_some_and(|index| index.primary)
             && access.range.exact
             && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));

@@ -1,0 +1,37 @@
+//! Conditions that read no row, in a query that may write through a function.
+//!
+//! PostgreSQL tests them once, before it reads anything. Tested on each row instead, the guard in
+//! `WITH paid AS (SELECT pay()) SELECT * FROM paid WHERE NOT EXISTS (…)` would come after the payment,
+//! and `WHERE (SELECT pay())` would pay nothing if no row reached it.
+
+use ledgerline_value::Result;
+
+use super::{Join, Lookup, Need, Node, Op, Planner};
+use crate::expr::{ColumnSet, Expr};
+use crate::logical::{JoinKind, Logical};
+
+/// Takes out the terms that read none of the inputs, if the order of the tests can matter.
+pub(super) fn take(terms: &mut Vec<Expr>, inputs: &[&Logical]) -> Vec<Expr> {
+    if !(terms.iter().any(Expr::may_write) || inputs.iter().any(|input| input.may_write())) {
+        return Vec::new();
+    }
+    let made = inputs.iter().fold(ColumnSet::default(), |all, input| all.union(&input.made()));
+    terms.extract_if(.., |term| !term.is_volatile() && !term.columns().intersects(&made)).collect()
+}
+
+impl Planner<'_> {
+    /// Runs `node` only if the terms hold.
+    pub(super) fn gated(&mut self, node: Node, terms: &[Expr]) -> Result<Node> {
+        if terms.is_empty() {
+            return Ok(node);
+        }
+        let unit = self.plan(&Logical::unit(), Need::default())?;
+        let left = self.filter(unit, terms)?;
+        let (layout, rows, cost, ordered) =
+            (node.layout.clone(), node.rows, node.cost, node.ordered);
+        let lookup = Some(Lookup { right: node, params: Vec::new() });
+        let join =
+            Join { kind: JoinKind::Inner, left, right_width: layout.len(), lookup, bulk: None };
+        Ok(Node::new(Op::Join(Box::new(join)), layout, rows, cost, ordered))
+    }
+}

@@ -1,0 +1,15 @@
+# W700: a guard that reads no row came after the call
+
+## How it showed
+`WITH p AS (SELECT pay(1)) INSERT … SELECT … FROM p WHERE NOT EXISTS (SELECT FROM paid WHERE id = 1)` paid again although the guard was false, and so did any
+other condition that reads no row. Conversely, `UPDATE … WHERE id = 9 AND (SELECT pay(9) > 0)` did not pay if the row was missing. PostgreSQL 15 does neither.
+
+## Cause
+PostgreSQL tests such a condition once, before it reads anything. Ledgerline tested it on each row, after the row had been made, and never if there was none.
+
+## Fix
+If a filter, an inner join or their inputs call a user's volatile function, `plan/gate.rs` takes out the terms that read none of the inputs and runs the rest only if
+they hold. Other queries keep their plans. It costs one search of the input while planning, and such an `UPDATE` or `DELETE` does not take the short way by key.
+
+## Test
+`crates/server/tests/scripts/guards_without_rows.sql`, whose expected output is PostgreSQL's. It fails without the fix.
