@@ -46,6 +46,7 @@ scripts!(hidden_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(guards_without_rows);
+scripts!(guarded_lateral_calls);
 scripts!(two_types);
 scripts!(rare_forms);
 scripts!(deferred_order);

@@ -7,8 +7,9 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{SubLink, SubLinkType};
 
 use super::{Binder, Query, malformed, required, strings};
-use crate::expr::{Expr, Kind};
+use crate::expr::{ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
+use crate::stack::with_stack;
 
 /// How many ids had been given out before a subquery, and how many volatile calls bound.
 struct Start {
@@ -128,13 +129,57 @@ impl Binder<'_> {
     }
 }
 
+/// Whether it joins a lateral item that may write.
+fn joins_writing_call(query: &Logical) -> bool {
+    let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = query else {
+        return false;
+    };
+    (right.may_write() && right.free().intersects(&left.made()))
+        || with_stack(|| joins_writing_call(left) || joins_writing_call(right))
+}
+
+/// Takes the terms that read only what comes before such an item, and applies them there. The planner
+/// does so for most, but it would test an `EXISTS` or a volatile term after the call.
+fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
+    if !(terms.iter().any(|term| term.waits || term.is_volatile()) && joins_writing_call(&query)) {
+        return query;
+    }
+    let Logical::Join { kind, left, right, on } = query else { return query };
+    let (of_left, of_right) = (left.made(), right.made());
+    let mut apply = |side: Logical, own: &ColumnSet, other: &ColumnSet| {
+        let is_own = |read: ColumnSet| read.intersects(own) && !read.intersects(other);
+        let taken: Vec<_> = terms.extract_if(.., |term| is_own(term.columns())).collect();
+        Box::new(with_stack(|| filtered(side, &taken)))
+    };
+    let left = apply(*left, &of_left, &of_right);
+    let right = match kind == JoinKind::Inner && joins_writing_call(&right) {
+        true => apply(*right, &of_right, &of_left),
+        false => right,
+    };
+    Logical::Join { kind, left, right, on }
+}
+
+/// Applies an inner join's `ON`, whose terms guard a lateral call as those of a `WHERE` do.
+pub(super) fn inner_join(left: Logical, right: Logical, mut on: Vec<Expr>) -> Logical {
+    if left.is_unit() {
+        return right.filter(on);
+    }
+    let mut join = guard_calls(left.join(JoinKind::Inner, right, Vec::new()), &mut on);
+    if let Logical::Join { on: rest, .. } = &mut join {
+        *rest = on;
+    }
+    join
+}
+
 /// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
 /// needs no index to be quick.
 pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
     /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
     const MAX_JOINS: usize = 100;
+    let mut terms = terms.to_vec();
+    query = guard_calls(query, &mut terms);
     let (made, mut plain, mut joins) = (query.made(), Vec::new(), Vec::new());
-    for term in terms {
+    for term in &terms {
         let (kind, test) = match term.kind {
             Kind::Not => (JoinKind::Anti, &term.args[0]),
             _ => (JoinKind::Semi, term),
