@@ -48,6 +48,12 @@ impl Expr {
     pub fn may_write(&self) -> bool {
         Search::default().expr(self)
     }
+
+    /// Whether it has such a call that PostgreSQL's planner sees, as it does none in an outer CTE.
+    pub fn visibly_writes(&self) -> bool {
+        let is_volatile = |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.volatile);
+        self.waits && (self.is_volatile() || self.find(&is_volatile).is_some()) && self.may_write()
+    }
 }
 
 impl Logical {

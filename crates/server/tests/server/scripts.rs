@@ -47,6 +47,7 @@ scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(guards_without_rows);
 scripts!(guarded_lateral_calls);
+scripts!(writing_outputs);
 scripts!(two_types);
 scripts!(rare_forms);
 scripts!(deferred_order);

@@ -420,8 +420,21 @@ impl<'c> Planner<'c> {
             expr.waits || expr.is_volatile() || expr.size() >= MAX_COPIED_NODES
         });
         let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
+        // Computing a slow column twice is better than writing for a row that is then dropped. As in
+        // PostgreSQL, that is not done for a filter that has a subquery.
+        let writes = exprs.iter().any(|(_, expr)| expr.visibly_writes());
+        let harmless = exprs.iter().filter(|(_, expr)| {
+            writes
+                && !(expr.is_volatile() || expr.visibly_writes())
+                && expr.size() < MAX_COPIED_NODES
+        });
+        let uncopied = costly.without(&harmless.map(|(id, _)| *id).collect());
         let above = need.hold_back(|filter| {
-            let copies = if filter.size() < MAX_COPIED_NODES { &costly } else { &made };
+            let copies = match filter.find(&|it| matches!(it.kind, Kind::Subquery(_))) {
+                _ if filter.size() >= MAX_COPIED_NODES => &made,
+                Some(_) => &costly,
+                None => &uncopied,
+            };
             !filter.columns().intersects(copies)
         });
         let value_of =
@@ -430,7 +443,9 @@ impl<'c> Planner<'c> {
         let ordered = need.keep_order_without(&made);
 
         let keep = need.columns.clone();
-        let used = exprs.iter().filter(|(id, expr)| keep.contains(*id) || expr.is_volatile());
+        let used = exprs
+            .iter()
+            .filter(|(id, expr)| keep.contains(*id) || expr.is_volatile() || expr.visibly_writes());
         let used: Vec<_> = used.map(|(id, it)| (*id, late::within_branches(it, input))).collect();
         need.columns = keep.and_read_by(used.iter().map(|(_, expr)| expr));
         let mut node = self.plan(input, need)?;
