@@ -48,6 +48,7 @@ scripts!(late_columns);
 scripts!(guards_without_rows);
 scripts!(guarded_lateral_calls);
 scripts!(writing_outputs);
+scripts!(decided_conditions);
 scripts!(two_types);
 scripts!(rare_forms);
 scripts!(deferred_order);

@@ -30,6 +30,9 @@ fn folded(cx: &Context, mut expr: Expr) -> Expr {
     if is_null_without_calls(&expr) {
         return expr.with_kind(Kind::Const(Value::Null), Vec::new());
     }
+    if let Some(decisive) = decided_without_calls(&expr) {
+        return decisive.clone();
+    }
     let foldable = !expr.args.is_empty()
         && !expr.waits
         && expr.args.iter().all(|arg| arg.as_constant().is_some())
@@ -56,6 +59,17 @@ fn is_null_without_calls(expr: &Expr) -> bool {
         && expr.ty.oid() != Type::Record.oid()
         && expr.args.iter().any(|arg| arg.as_constant().is_some_and(Value::is_null))
         && expr.args.iter().any(Expr::is_volatile)
+}
+
+/// The constant that decides an `AND` or an `OR`, whose volatile operands PostgreSQL then skips.
+fn decided_without_calls(expr: &Expr) -> Option<&Expr> {
+    let decisive = match expr.kind {
+        Kind::And => false,
+        Kind::Or => true,
+        _ => return None,
+    };
+    let decides = |arg: &&Expr| arg.as_constant().and_then(Value::as_bool) == Some(decisive);
+    expr.args.iter().find(decides).filter(|_| expr.waits && expr.is_volatile())
 }
 
 /// `IN` or `NOT IN` a long list of constants, as a binary search.
