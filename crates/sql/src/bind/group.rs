@@ -233,16 +233,11 @@ impl Binder<'_> {
             values.iter().map(|value| self.stage(&mut staged, value)).collect();
         query = query.compute(staged.0);
 
-        let mut number = None;
+        let (mut number, mut copies) = (None, None);
         if sets.len() > 1 {
             let id = *number.insert(self.new_column("grouping set"));
             let rows =
                 (1..=sets.len()).map(|at| vec![Expr::constant(at as i64, Type::Int8)]).collect();
-            query = query.join(
-                JoinKind::Inner,
-                Logical::Values { rows, columns: vec![id] },
-                Vec::new(),
-            );
             let mut masked = Vec::new();
             for (at, (key, value)) in keys.iter_mut().zip(&values).enumerate() {
                 let kept = by_set(id, &sets, |set| set.contains(&at).into(), Type::Bool);
@@ -250,7 +245,7 @@ impl Binder<'_> {
                 *key = self.new_column(&self.found.names[key.0].clone());
                 masked.push((*key, value.with_kind(Kind::Case, choice)));
             }
-            query = query.compute(masked);
+            copies = Some((Logical::Values { rows, columns: vec![id] }, masked));
         }
 
         let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
@@ -324,6 +319,10 @@ impl Binder<'_> {
             })?;
         }
         folding?;
+        if let Some((numbers, masked)) = copies {
+            query = self.stage_writing_inputs(query, &mut calls);
+            query = query.join(JoinKind::Inner, numbers, Vec::new()).compute(masked);
+        }
 
         let keys = distinct(keys.into_iter().chain(dependents).chain(number));
         let empty = sets.iter().enumerate().filter(|(_, set)| set.is_empty());
@@ -333,6 +332,33 @@ impl Binder<'_> {
                 .collect()
         });
         Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
+    }
+
+    /// Computes the aggregates' inputs that may write once for each row, before it is copied for each set.
+    fn stage_writing_inputs(&mut self, mut query: Logical, calls: &mut [(ColId, Expr)]) -> Logical {
+        let (mut filters, mut inputs) = (Vec::new(), Vec::new());
+        let writes = |it: &Expr| it.is_volatile() && it.may_write();
+        for (_, call) in calls.iter_mut().filter(|(_, call)| writes(call)) {
+            let mut args = call.args.clone();
+            let mut guard = None;
+            if matches!(&call.kind, Kind::Aggregate(it) if it.filtered)
+                && let Some(filter) = args.last_mut()
+            {
+                let id = self.new_column("filter");
+                let column = filter.stored_in(id);
+                filters.push((id, std::mem::replace(filter, column.clone())));
+                guard = Some(column);
+            }
+            for arg in args.iter_mut().filter(|arg| writes(arg)) {
+                let (id, null) = (self.new_column("input"), Expr::null(arg.ty.clone()));
+                let guarded = |guard| arg.with_kind(Kind::Case, vec![guard, arg.clone(), null]);
+                inputs.push((id, guard.clone().map_or_else(|| arg.clone(), guarded)));
+                *arg = arg.stored_in(id);
+            }
+            *call = call.with_kind(call.kind.clone(), args);
+        }
+        query = query.compute(filters);
+        query.compute(inputs)
     }
 
     /// Whether it reads no row, and PostgreSQL's planner makes something of it that matches no key: a
