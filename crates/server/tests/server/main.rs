@@ -35,6 +35,7 @@ mod starved;
 mod unlike_types;
 mod verify;
 mod volatile_calls;
+mod writing_calls;
 
 use ledgerline_memory::meter::Metered;
 use mimalloc::MiMalloc;
