@@ -11,5 +11,14 @@ The binder made the anti-join over the whole of `FROM`, and the planner leaves a
 If `FROM` has a lateral item that calls a user's volatile function, the binder applies the terms that read only the items before it to those items.
 PostgreSQL always does that for a condition on one table. For `EXISTS` it goes by cost, and for some tables it calls first; Ledgerline now always tests first.
 
+The first form of this fix put one filter over all the items before the call. If those were not joined to each other, as in `FROM a, b, pay(a.id)`, the planner
+had to pair all their rows: it paid once for each pair, and a join of 10,000 rows went from 0.1 s to more than 8 s. Such items now get their terms one by one.
+
+## What it costs
+Where PostgreSQL calls first, the old order happened to agree with it, and now the rows that an `EXISTS` leaves out are not paid. An error in the `EXISTS` can
+also be raised for a row that a later join would have dropped. The fix stays, since the old bug was worse: it paid again the very rows that the guard was written
+to leave out, and PostgreSQL's own order changes with its statistics. An `EXISTS` that reads two items which no equality joins is still tested after the call.
+These differences are listed under W705.
+
 ## Test
 `crates/server/tests/scripts/guarded_lateral_calls.sql`, whose expected output is PostgreSQL's. It fails without the fix.

@@ -22,3 +22,5 @@ select * from due, pay(due.id) p where not exists (select from paid where paid.i
 select made();
 insert into paid select p from due, pay(due.id) p where not exists (select from paid where paid.id = due.id) returning id;
 select made();
+select count(*) from due, paid, pay(due.id) where due.id + random() > 3;
+select made();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Field, Result, Type, bail};
+use ledgerline_value::{Comparison, Field, Result, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{SubLink, SubLinkType};
 
@@ -144,19 +144,41 @@ fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
     if !(terms.iter().any(|term| term.waits || term.is_volatile()) && joins_writing_call(&query)) {
         return query;
     }
+    let all = query.made();
+    guard_sides(query, terms, &all, false)
+}
+
+/// `all` is what the whole of `FROM` makes. `is_inside` says that this is only a part of it.
+fn guard_sides(query: Logical, terms: &mut Vec<Expr>, all: &ColumnSet, is_inside: bool) -> Logical {
     let Logical::Join { kind, left, right, on } = query else { return query };
-    let (of_left, of_right) = (left.made(), right.made());
-    let mut apply = |side: Logical, own: &ColumnSet, other: &ColumnSet| {
-        let is_own = |read: ColumnSet| read.intersects(own) && !read.intersects(other);
+    let mut apply = |side: Logical| {
+        // A filter over unrelated items would make the planner pair all their rows, and call for each pair.
+        if has_cross_join(&side, terms) {
+            return Box::new(with_stack(|| guard_sides(side, terms, all, true)));
+        }
+        let own = side.made();
+        let others = all.without(&own);
+        let is_own = |read: ColumnSet| read.intersects(&own) && !read.intersects(&others);
         let taken: Vec<_> = terms.extract_if(.., |term| is_own(term.columns())).collect();
         Box::new(with_stack(|| filtered(side, &taken)))
     };
-    let left = apply(*left, &of_left, &of_right);
-    let right = match kind == JoinKind::Inner && joins_writing_call(&right) {
-        true => apply(*right, &of_right, &of_left),
-        false => right,
-    };
+    let left = apply(*left);
+    let is_guarded = joins_writing_call(&right) || (is_inside && !right.free().intersects(all));
+    let right = if kind == JoinKind::Inner && is_guarded { apply(*right) } else { right };
     Logical::Join { kind, left, right, on }
+}
+
+/// Whether it joins two sides that neither an equality nor a lateral reference ties together.
+fn has_cross_join(query: &Logical, terms: &[Expr]) -> bool {
+    let Logical::Join { kind: JoinKind::Inner, left, right, on } = query else { return false };
+    let (of_left, of_right) = (left.made(), right.made());
+    let ties = |term: &Expr| {
+        matches!(term.kind, Kind::Compare(Comparison::Eq))
+            && term.columns().intersects(&of_left)
+            && term.columns().intersects(&of_right)
+    };
+    !(right.free().intersects(&of_left) || on.iter().chain(terms).any(ties))
+        || with_stack(|| has_cross_join(left, terms) || has_cross_join(right, terms))
 }
 
 /// Applies an inner join's `ON`, whose terms guard a lateral call as those of a `WHERE` do.
