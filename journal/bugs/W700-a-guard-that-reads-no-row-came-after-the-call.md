@@ -11,5 +11,8 @@ PostgreSQL tests such a condition once, before it reads anything. Ledgerline tes
 If a filter, an inner join or their inputs call a user's volatile function, `plan/gate.rs` takes out the terms that read none of the inputs and runs the rest only if
 they hold. Other queries keep their plans. It costs one search of the input while planning, and such an `UPDATE` or `DELETE` does not take the short way by key.
 
+Three kinds of term are not tested first, because PostgreSQL does not do so: the `HAVING` of a `ROLLUP` or a `CUBE`, an outer join's condition that has been moved
+into a join beneath it, and the terms beside a constant null. The first form of this fix tested them, and so left out a call, raised an error or made a call.
+
 ## Test
 `crates/server/tests/scripts/guards_without_rows.sql`, whose expected output is PostgreSQL's. It fails without the fix.

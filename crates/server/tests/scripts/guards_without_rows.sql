@@ -30,3 +30,8 @@ update due set amount = 0 where id = 1 and (select pay(1) > 0) returning *;
 select made();
 with p as (select pay(1)) select * from due where id = 9 and exists (select from p);
 select made();
+select id from due where (select pay(1)) = 1 and null;
+select made();
+select amount, sum(pay(id)) from due group by rollup (amount) having (select false);
+select made();
+select due.id, p.id from due left join (select a.id from paid a, paid b, pay(b.id) where a.id = b.id) p on p.id = due.id + 9 and 1 / (due.id - 1) > 0 where due.id = 1;

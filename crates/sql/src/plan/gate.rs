@@ -4,7 +4,7 @@
 //! `WITH paid AS (SELECT pay()) SELECT * FROM paid WHERE NOT EXISTS (…)` would come after the payment,
 //! and `WHERE (SELECT pay())` would pay nothing if no row reached it.
 
-use ledgerline_value::Result;
+use ledgerline_value::{Result, Value};
 
 use super::{Join, Lookup, Need, Node, Op, Planner};
 use crate::expr::{ColumnSet, Expr};
@@ -13,6 +13,11 @@ use crate::logical::{JoinKind, Logical};
 /// Takes out the terms that read none of the inputs, if the order of the tests can matter.
 pub(super) fn take(terms: &mut Vec<Expr>, inputs: &[&Logical]) -> Vec<Expr> {
     if !(terms.iter().any(Expr::may_write) || inputs.iter().any(|input| input.may_write())) {
+        return Vec::new();
+    }
+    // PostgreSQL tests the `HAVING` of a `ROLLUP` or a `CUBE` only after it has read the rows.
+    if matches!(inputs, [Logical::Aggregate { keys, always, .. }] if !keys.is_empty() && !always.is_empty())
+    {
         return Vec::new();
     }
     let made = inputs.iter().fold(ColumnSet::default(), |all, input| all.union(&input.made()));
@@ -25,6 +30,9 @@ impl Planner<'_> {
         if terms.is_empty() {
             return Ok(node);
         }
+        // A null fails the whole condition, so PostgreSQL runs no subquery beside it.
+        let null = terms.iter().find(|term| term.as_constant().is_some_and(Value::is_null));
+        let terms = null.map_or(terms, std::slice::from_ref);
         let unit = self.plan(&Logical::unit(), Need::default())?;
         let left = self.filter(unit, terms)?;
         let (layout, rows, cost, ordered) =

@@ -118,9 +118,11 @@ impl Planner<'_> {
             let (mut sides, mut terms) = (Vec::new(), Vec::new());
             flatten(left, &mut sides, &mut terms);
             flatten(right, &mut sides, &mut terms);
-            above.splice(0..0, on);
-            terms.extend(take_if(&mut above, |_| true));
+            terms.extend(take_if(&mut on, |_| true));
+            // A filter from above may be the condition of a look-up, which only a match must meet.
             once = gate::take(&mut terms, &[left, right]);
+            terms.extend(take_if(&mut above, |_| true));
+            above.splice(0..0, on);
             self.order_joins(sides, terms, &need)?
         } else {
             if kind != JoinKind::Full {
