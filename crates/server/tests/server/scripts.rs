@@ -49,6 +49,7 @@ scripts!(guards_without_rows);
 scripts!(guarded_lateral_calls);
 scripts!(writing_outputs);
 scripts!(decided_conditions);
+scripts!(spared_operands);
 scripts!(calls_in_grouping_sets);
 scripts!(two_types);
 scripts!(rare_forms);

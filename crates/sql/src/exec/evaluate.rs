@@ -138,6 +138,17 @@ impl Run<'_> {
     }
 
     async fn eval_eagerly(&mut self, expr: &Expr, row: &[Value], operand: &Value) -> Result<Value> {
+        // As in PostgreSQL, `f() IN (…)` does not call `f` if there is nothing to compare it with.
+        if let Kind::Subplan(subplan) = &expr.kind
+            && let SubqueryTest::Quantified { all, .. } = subplan.test
+            && subplan.params.is_empty()
+            && expr.args.iter().any(|arg| arg.waits)
+        {
+            let at = Box::pin(self.answer_once(subplan)).await?;
+            if matches!(&self.state.answers[at].1, Answer::Set(set) if set.is_empty()) {
+                return Ok(all.into());
+            }
+        }
         let mut args = Args::new();
         for arg in &expr.args {
             args.push(match arg.waits {
@@ -179,19 +190,7 @@ impl Run<'_> {
             }
             return self.run_subplan(subplan, left).await;
         }
-        let at = match self.state.answers.iter().position(|(id, _)| *id == subplan.id) {
-            Some(at) => at,
-            None => {
-                let answer = match subplan.test {
-                    SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
-                        Answer::Set(self.collect_set(subplan).await?)
-                    }
-                    _ => Answer::Value(self.run_subplan(subplan, left).await?),
-                };
-                self.state.answers.push((subplan.id, answer));
-                self.state.answers.len() - 1
-            }
-        };
+        let at = self.answer_once(subplan).await?;
         match (&self.state.answers[at].1, &subplan.test) {
             (Answer::Set(set), SubqueryTest::Quantified { operator, all }) => {
                 let (result, rows_tested) = set.test(operator, *all, left, &self.cx.env)?;
@@ -204,6 +203,21 @@ impl Run<'_> {
             (Answer::Value(value), _) => Ok(value.clone()),
             (Answer::Set(_), _) => unreachable!("only a quantified subquery collects a set"),
         }
+    }
+
+    /// The place in `answers` of a subquery that reads no outer column, which is run the first time.
+    async fn answer_once(&mut self, subplan: &Subplan) -> Result<usize> {
+        if let Some(at) = self.state.answers.iter().position(|(id, _)| *id == subplan.id) {
+            return Ok(at);
+        }
+        let answer = match subplan.test {
+            SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
+                Answer::Set(self.collect_set(subplan).await?)
+            }
+            _ => Answer::Value(self.run_subplan(subplan, &[]).await?),
+        };
+        self.state.answers.push((subplan.id, answer));
+        Ok(self.state.answers.len() - 1)
     }
 
     async fn run_subplan(&mut self, subplan: &Subplan, left: &[Value]) -> Result<Value> {
@@ -286,6 +300,10 @@ fn test_row(
 }
 
 impl RowSet {
+    fn is_empty(&self) -> bool {
+        self.whole.keys.is_empty() && self.with_nulls.keys.is_empty()
+    }
+
     /// The result, and how many rows had to be looked at.
     fn test(
         &self,

@@ -30,6 +30,9 @@ fn folded(cx: &Context, mut expr: Expr) -> Expr {
     if is_null_without_calls(&expr) {
         return expr.with_kind(Kind::Const(Value::Null), Vec::new());
     }
+    if let Some(tests) = field_by_field(cx, &expr) {
+        expr = tests;
+    }
     if let Some(decisive) = decided_without_calls(&expr) {
         return decisive.clone();
     }
@@ -59,6 +62,19 @@ fn is_null_without_calls(expr: &Expr) -> bool {
         && expr.ty.oid() != Type::Record.oid()
         && expr.args.iter().any(|arg| arg.as_constant().is_some_and(Value::is_null))
         && expr.args.iter().any(Expr::is_volatile)
+}
+
+/// `(f(), g()) IS NULL` as a test of each field, since PostgreSQL stops at the first that fails.
+fn field_by_field(cx: &Context, expr: &Expr) -> Option<Expr> {
+    let (Kind::AllFieldsNull(is_null), [row]) = (&expr.kind, &expr.args[..]) else { return None };
+    if !(matches!(row.kind, Kind::Row(_)) && row.waits && row.is_volatile()) {
+        return None;
+    }
+    let tests = row.args.iter().map(|field| {
+        let test = folded(cx, Expr::test(Kind::Is(None), vec![field.clone()]));
+        if *is_null { test } else { folded(cx, test.negated()) }
+    });
+    Some(Expr::test(Kind::And, tests.collect()))
 }
 
 /// The constant that decides an `AND` or an `OR`, whose volatile operands PostgreSQL then skips.
