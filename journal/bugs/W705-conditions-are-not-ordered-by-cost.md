@@ -12,5 +12,10 @@ The attempt tested every volatile term last. That mended this form, and broke th
 subquery, and `IN (SELECT …)`. PostgreSQL tests each of those after the call, so payments that it makes were left out. The attempt was undone.
 To agree in all four, the planner would need PostgreSQL's inlining and its estimates.
 
+## Other choices that PostgreSQL makes by cost
+It may make a lateral call before an `EXISTS`, which Ledgerline tests first (see W701). It may compute all of a view's writing outputs for a join, where Ledgerline
+filters the view by a single outer row. And it may stop early where Ledgerline reads every row: over 10,000 rows, `SELECT min(id) … WHERE pay(id) > 0` made one call
+there, and `FROM due, pay(id) WHERE EXISTS (…) ORDER BY id LIMIT 2` made two, with no index for the `EXISTS`. Each made 10,000 here, also before W700. No fix was tried for these.
+
 ## Test
-`a_cheaper_condition_is_tested_before_the_call` in `crates/server/tests/server/writing_calls.rs` is expected to fail.
+`a_cheaper_condition_is_tested_before_the_call` and `a_lateral_call_can_come_before_an_exists` in `crates/server/tests/server/writing_calls.rs` are expected to fail.

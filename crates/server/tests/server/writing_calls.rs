@@ -7,6 +7,7 @@ async fn assert_calls(sql: &str, expected: i64) {
     let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3);
         CREATE TABLE calls (id int);
         CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES ($1) RETURNING id';
+        CREATE FUNCTION one(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
         CREATE FUNCTION is_due(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0'";
     let node = Node::writer();
     let client = node.client().await;
@@ -23,9 +24,22 @@ async fn a_cheaper_condition_is_tested_before_the_call() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "2 calls")]
-async fn an_operand_that_is_not_needed_is_not_computed() {
-    assert_calls("SELECT (pay(1), pay(2)) IS NULL", 1).await;
+#[should_panic(expected = "1 calls")]
+async fn an_argument_that_is_ignored_is_not_computed() {
+    assert_calls("SELECT one(pay(1))", 0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn a_false_parameter_spares_the_call_in_a_first_execution() {
+    assert_calls("PREPARE s (bool) AS SELECT pay(1) > 0 AND $1; EXECUTE s (false)", 0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn a_lateral_call_can_come_before_an_exists() {
+    let sql = "SELECT FROM t, pay(id) WHERE EXISTS (SELECT FROM t u WHERE u.id = t.id + 2)";
+    assert_calls(sql, 3).await;
 }
 
 #[tokio::test]
