@@ -1,0 +1,55 @@
+//! Known bugs W705 and W706: a function that writes is called more or less often than PostgreSQL 15
+//! calls it. Each test expects PostgreSQL's count.
+
+use crate::node::Node;
+
+async fn assert_calls(sql: &str, expected: i64) {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3);
+        CREATE TABLE calls (id int);
+        CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES ($1) RETURNING id';
+        CREATE FUNCTION one(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION is_due(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0'";
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(schema).await.unwrap();
+    client.batch_execute(sql).await.unwrap();
+    let calls: i64 = client.query_one("SELECT count(*) FROM calls", &[]).await.unwrap().get(0);
+    assert!(calls == expected, "{sql}: {calls} calls");
+}
+
+#[tokio::test]
+#[should_panic(expected = "3 calls")]
+async fn a_cheaper_condition_is_tested_before_the_call() {
+    assert_calls("SELECT FROM t WHERE pay(id) > 0 AND is_due(id)", 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn an_argument_that_is_ignored_is_not_computed() {
+    assert_calls("SELECT one(pay(1))", 0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn a_false_parameter_spares_the_call_in_a_first_execution() {
+    assert_calls("PREPARE s (bool) AS SELECT pay(1) > 0 AND $1; EXECUTE s (false)", 0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn a_lateral_call_can_come_before_an_exists() {
+    let sql = "SELECT FROM t, pay(id) WHERE EXISTS (SELECT FROM t u WHERE u.id = t.id + 2)";
+    assert_calls(sql, 3).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn a_subquery_that_is_the_subject_of_between_runs_twice() {
+    assert_calls("SELECT (SELECT pay(1)) BETWEEN 0 AND 5", 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "3 calls")]
+async fn a_row_that_leaves_a_frame_is_computed_again() {
+    assert_calls("SELECT sum(pay(id)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t", 4).await;
+}
