@@ -17,3 +17,14 @@ SELECT * FROM entries ORDER BY id;
 CREATE TABLE notes (entry int REFERENCES entries ON DELETE CASCADE);
 WITH closed AS (DELETE FROM accounts WHERE id = 1 RETURNING id) INSERT INTO notes SELECT 4 FROM closed;
 SELECT * FROM entries ORDER BY id;
+
+-- W659: a child that an action moves to a new key is checked before another action takes it.
+CREATE TABLE books (id int PRIMARY KEY);
+CREATE TABLE pages (id int PRIMARY KEY, book int REFERENCES books ON DELETE CASCADE);
+CREATE TABLE lines (page int REFERENCES pages ON DELETE CASCADE ON UPDATE CASCADE);
+INSERT INTO books VALUES (1), (2);
+INSERT INTO pages VALUES (1, 1), (2, 2);
+INSERT INTO lines VALUES (1), (2);
+WITH gone AS (DELETE FROM books WHERE id = 1) UPDATE pages SET id = 11 WHERE id = 1;
+WITH gone AS (DELETE FROM books WHERE id = 1) UPDATE pages SET id = 12 WHERE id = 2;
+SELECT * FROM lines;

@@ -232,9 +232,10 @@ impl Plan {
         after: &mut AfterQueue,
         mut result: Option<&mut Spool>,
     ) -> Result<u64> {
+        run.state.keys_losing_parents = std::mem::take(&mut after.keys_losing_parents);
+        run.state.keys_losing_parents.extend(self.keys_losing_parents(&run.cx.catalog));
         run.state.after = Some(Box::new(std::mem::take(after)));
         run.open_writes(&self.writes);
-        run.state.keys_losing_parents = self.keys_losing_parents(&run.cx.catalog);
         let (mut count, mut main) = (0, None);
         match &self.body {
             Body::Write(write) => {
@@ -258,6 +259,7 @@ impl Plan {
             run.finish_write(*id).await?;
         }
         *after = *run.state.after.take().unwrap_or_default();
+        after.keys_losing_parents = std::mem::take(&mut run.state.keys_losing_parents);
         for write in self.writes.iter().map(|(_, write)| &**write).chain(main) {
             run.cx.catalog.confirm_in_place(&write.target.relation)?;
         }

@@ -30,6 +30,8 @@ pub struct AfterQueue {
     bytes: usize,
     /// `None` while that is little.
     memory: Option<Charge>,
+    /// The statement's [`crate::exec::RunState::keys_losing_parents`], which also bind its actions.
+    pub keys_losing_parents: Vec<Oid>,
 }
 
 enum Step {
