@@ -18,7 +18,7 @@ These four apply only while the rows of an `UPDATE`, a `DELETE` or a `MERGE` are
 
 In any statement, the batches that an `EXISTS` stores now include those that `DISTINCT ON`, a window or an aggregate picks.
 
-A lateral subquery still runs for each row of the tables that are joined before it, as in PostgreSQL, whose order of joins may differ.
+W658 mends a batch that ran for each row of a third table, and spares a function some calls that this fix had added.
 
 ## Cost
 A volatile lateral function whose result is equated with the written table runs for all the rows of its input, even if a condition on the written table would have spared some.

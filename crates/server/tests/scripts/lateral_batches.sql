@@ -25,3 +25,15 @@ SELECT id, state FROM jobs WHERE state LIKE 'worker%' ORDER BY id;
 CREATE SEQUENCE calls;
 UPDATE jobs SET state = 'seen' FROM jobs other, LATERAL (SELECT other.id + 0 * nextval('calls') AS id) found WHERE other.id = jobs.id AND found.id = jobs.id AND jobs.id = 100;
 SELECT currval('calls');
+
+-- W658: a table that is joined first does not make each batch go further.
+CREATE TABLE regions (id int PRIMARY KEY, tenant int);
+INSERT INTO regions SELECT n, n % 2 FROM generate_series(1, 6) n;
+ANALYZE regions;
+UPDATE jobs SET state = 'placed' FROM regions r, tenants t, LATERAL (SELECT id FROM jobs WHERE state = 'new' AND tenant = t.tenant ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED) batch WHERE batch.id = jobs.id AND r.tenant = t.tenant;
+DELETE FROM jobs USING tenants t, claim(t.tenant) batch, regions r WHERE batch.id = jobs.id AND r.tenant = t.tenant;
+
+-- W658: a function is not called for the rows that a join by the written table's key excludes.
+CREATE FUNCTION notify(job int) RETURNS TABLE (id int) LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('calls'); RETURN QUERY SELECT job; END$$;
+UPDATE jobs SET state = 'sent' FROM jobs other, notify(other.id) sent WHERE other.id = jobs.id AND sent.id = jobs.id AND jobs.id IN (101, 102);
+SELECT currval('calls');

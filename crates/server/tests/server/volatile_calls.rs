@@ -1,5 +1,5 @@
-//! Known bugs W592, W593 and W656: a function is called more or less often, or in another order,
-//! than PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
+//! Known bugs W592, W593, W656 and W658: a function is called more or less often, or in another
+//! order, than PostgreSQL 15 calls it. Each test expects PostgreSQL's answer.
 
 use crate::node::Node;
 
@@ -90,4 +90,14 @@ async fn a_volatile_subquery_inside_exists_under_or_runs_once() {
     let sql = "SELECT count(*) FROM t WHERE id < 0 OR EXISTS (
         SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)";
     assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn a_lateral_call_is_spared_the_rows_that_the_written_table_excludes() {
+    let sql = "DELETE FROM chain USING t, LATERAL (SELECT t.id + 0 * nextval('s') AS id) found
+        WHERE found.id = chain.id AND chain.previous = t.id AND chain.previous = 1;
+        SELECT lastval()";
+    let sql = format!("INSERT INTO chain VALUES (1, 1), (2, 2); {sql}");
+    assert_answer(&sql, "T, (1), SELECT 1").await;
 }

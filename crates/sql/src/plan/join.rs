@@ -43,6 +43,15 @@ struct Step<'q> {
     on: Vec<Expr>,
 }
 
+/// A side whose every row would pick a new batch, so that a write would go far beyond the limit.
+/// Both are given by the columns that they make.
+struct Repeat {
+    batch: ColumnSet,
+    side: ColumnSet,
+    /// Whether the side is joined after the batch. Any other may spare the batch some of its inputs.
+    waits: bool,
+}
+
 fn take_if(terms: &mut Vec<Expr>, test: impl Fn(&ColumnSet) -> bool) -> Vec<Expr> {
     terms.extract_if(.., |term| !term.is_volatile() && test(&term.columns())).collect()
 }
@@ -83,26 +92,19 @@ fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Ex
     }
 }
 
-/// Whether `side` is to be found through a lateral batch that is among the `unjoined`. If it were
-/// joined first, each of its rows would pick a new batch, and a write would go far beyond the limit.
-fn awaits_batch(side: &Side<'_>, unjoined: &[Side<'_>], terms: &[Expr], written: ColId) -> bool {
-    unjoined.iter().any(|batch| {
-        let finds = |other: &Side<'_>| {
-            let joins = |term: &Expr| {
-                let read = term.columns();
-                // A function that is merely compared with a side should run only for that side's rows.
-                read.intersects(&batch.made)
-                    && read.intersects(&other.made)
-                    && (as_keys(term, &batch.made, &other.made).is_some()
-                        || batch.query.claims_rows())
-            };
-            !batch.free.intersects(&other.made)
-                && !batch.made.intersects(&other.made)
-                && terms.iter().any(joins)
-        };
-        batch.is_lateral_batch
-            && (finds(side) || side.made.contains(written) && unjoined.iter().any(finds))
-    })
+/// Whether `batch` is a lateral batch through which the rows of `side` are found.
+fn finds(batch: &Side<'_>, side: &Side<'_>, terms: &[Expr]) -> bool {
+    let joins = |term: &Expr| {
+        let read = term.columns();
+        // A function that is merely compared with a side should run only for that side's rows.
+        read.intersects(&batch.made)
+            && read.intersects(&side.made)
+            && (as_keys(term, &batch.made, &side.made).is_some() || batch.query.claims_rows())
+    };
+    batch.is_lateral_batch
+        && !batch.free.intersects(&side.made)
+        && !batch.made.intersects(&side.made)
+        && terms.iter().any(joins)
 }
 
 fn add_trees(node: &Node, trees: &mut Vec<TreeId>) {
@@ -184,6 +186,7 @@ impl Planner<'_> {
         for side in &sides {
             terms.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
         }
+        let mut repeats = self.repeated_batches(&sides, &terms)?;
         let (mut later, mut steps) = (all, Vec::new());
         while !sides.is_empty() {
             let reads: Vec<_> = terms.iter().map(Expr::columns).collect();
@@ -198,19 +201,11 @@ impl Planner<'_> {
             let candidates = 0..sides.len().min(MAX_CANDIDATES);
             let mut ready: Vec<_> =
                 candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
-            if let Some(written) = self.written {
-                let mut free = Vec::new();
-                for &at in &ready {
-                    // A single row makes nothing run again.
-                    if !awaits_batch(&sides[at], &sides, &terms, written)
-                        || self.score(&sides[at], Vec::new(), Some(&Need::default()))? <= 1.0
-                    {
-                        free.push(at);
-                    }
-                }
-                if !free.is_empty() {
-                    ready = free;
-                }
+            let waits = |&at: &usize| {
+                repeats.iter().any(|it| it.waits && it.side.intersects(&sides[at].made))
+            };
+            if !ready.iter().all(waits) {
+                ready.retain(|at| !waits(at));
             }
             if !steps.is_empty() && ready.iter().any(|&at| !on(&sides[at]).is_empty()) {
                 ready.retain(|&at| !on(&sides[at]).is_empty());
@@ -226,11 +221,37 @@ impl Planner<'_> {
             let right = sides.remove(best.0);
             let on = take_if(&mut terms, joins(&right));
             later = later.without(&right.made);
+            for repeat in repeats.extract_if(.., |it| it.batch.intersects(&right.made)) {
+                self.repeats_batch |= !repeat.side.intersects(&later);
+            }
             steps.push(Step { kind: JoinKind::Inner, right, on });
         }
         let Step { right: mut first, on, .. } = steps.remove(0);
         first.filters.extend(on);
         Ok((first, steps))
+    }
+
+    /// The pairs of a lateral batch and a side that would make it run again, if it were joined first.
+    fn repeated_batches(&mut self, sides: &[Side<'_>], terms: &[Expr]) -> Result<Vec<Repeat>> {
+        let mut repeats = Vec::new();
+        let Some(written) = self.written else { return Ok(repeats) };
+        for batch in sides.iter().filter(|it| sides.iter().any(|side| finds(it, side, terms))) {
+            let others = sides.iter().filter(|side| !side.made.intersects(&batch.free));
+            let unknown = others.clone().fold(ColumnSet::default(), |all, it| all.union(&it.made));
+            for side in others.filter(|side| !side.made.intersects(&batch.made)) {
+                let unknown = unknown.without(&side.made);
+                let on = take_if(&mut terms.to_vec(), |read| {
+                    read.intersects(&side.made) && !read.intersects(&unknown)
+                });
+                // A side with one row for each of the batch's inputs only spares it some runs.
+                if self.score(side, on, Some(&Need::default()))? > 1.0 {
+                    let waits = side.made.contains(written) || finds(batch, side, terms);
+                    let (batch, side) = (batch.made.clone(), side.made.clone());
+                    repeats.push(Repeat { batch, side, waits });
+                }
+            }
+        }
+        Ok(repeats)
     }
 
     /// `start` is what the whole join is needed for, if this side would be its first.

@@ -68,7 +68,7 @@ pub struct Planner<'c> {
     stores_batches: bool,
     /// The key of the table whose rows are being found for a write.
     written: Option<ColId>,
-    /// Whether they are found through a lateral batch that cannot be stored, yet is picked again and again.
+    /// Whether they are found through a lateral batch that is picked again and again for the same input.
     repeats_batch: bool,
     /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
     subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
