@@ -10,17 +10,20 @@ PostgreSQL makes a join of an `EXISTS` unless its own `WHERE` is volatile. Here 
 An `EXISTS` or `NOT EXISTS` that is a term of a `WHERE` becomes a join if its only volatile calls are outputs of subqueries that read no outer column. A join computes those once.
 A first form also joined `FROM q, f(q.id)`, and so called `f` for rows that PostgreSQL never reaches. That is left a subquery, as is whatever has a lock or a `LIMIT`.
 
+An `EXISTS` under an `OR` or in a select list cannot be a join, and PostgreSQL hashes it if it meets the outer row only in equalities. If those are on volatile outputs, its `FROM` is now stored.
+If one is on a plain column too, a write's condition is refused with `0A000`. Storing that was tried: it lost the index, and called the function for rows that PostgreSQL skips when there is one outer row.
+
 ## Cost
-Such a subquery may now be computed whole, as in PostgreSQL, where an index used to find its rows.
+Such a subquery may now be computed whole, as in PostgreSQL, where an index used to find its rows. A join also computes it whole where PostgreSQL's nested loop stops at the first match, as the old code did.
+The refusal covers some writes that had happened to be right.
 
 ## What stays open, and what was tried
-An `EXISTS` under an `OR` or in a select list cannot be a join. PostgreSQL hashes it or runs it for each row, by its form and by estimated cost. The recheck of a row that
-changed meanwhile also runs the subquery again (W328).
-
-The attempt stored the subquery like a batch, if every condition on it was an equality with a volatile output. That mended the test below. But it broke two queries that had agreed with
-PostgreSQL, whose `EXISTS` had an `OFFSET 0` or a `HAVING` and so runs for each row there. It also missed a subquery with a second condition, or one that is searched by a plain column.
-Storing those would replace an index look-up by a pass over all the rows, for each outer row. The attempt was undone. A whole fix needs a hashed `EXISTS`, and PostgreSQL's choice of when to use it.
+A first attempt stored the subquery like a batch, and broke an `EXISTS` with an `OFFSET 0` or a `HAVING`, which runs for each row in PostgreSQL. Those are now left alone (W660).
+A subquery that is searched by a plain column still runs for each row, unless it is joined. Storing it would replace an index look-up by a pass over all the rows, for each outer row.
+So does one with a volatile condition, or in an `EXISTS` that reads a query further out. A whole fix needs a hashed `EXISTS`, and PostgreSQL's choice by cost of when to use it.
+The recheck of a row that changed meanwhile also runs a joined subquery again (W328).
 
 ## Test
-`crates/server/tests/scripts/volatile_exists.sql` has PostgreSQL 15's output, which the old code does not give.
-`a_volatile_subquery_inside_exists_under_or_runs_once`, in `crates/server/tests/server/volatile_calls.rs`, is expected to fail.
+`crates/server/tests/scripts/volatile_exists.sql` has PostgreSQL 15's output, which the old code does not give. `crates/server/tests/server/volatile_calls.rs` tests the refusal.
+Three of its tests are expected to fail: `a_volatile_condition_of_a_subquery_inside_exists_is_tested_once`,
+`a_volatile_subquery_that_an_exists_under_or_searches_by_a_plain_column_runs_once` and `a_joined_exists_stops_its_volatile_subquery_at_the_first_match`.

@@ -214,6 +214,9 @@ pub struct Subquery {
     /// The columns of enclosing queries that it reads.
     pub params: Vec<ColId>,
     pub volatile: bool,
+    /// Whether it is a volatile `EXISTS` whose `FROM` PostgreSQL may compute once for all outer rows.
+    /// That takes one without a `HAVING`, which reads only the query right around it.
+    pub shares_tables: bool,
     /// The [`Logical::depth`] of its body.
     pub depth: usize,
 }
@@ -457,6 +460,18 @@ impl Logical {
             }
         }
         self.has_volatile_columns() && self.free().is_empty()
+    }
+
+    /// For the body of an `EXISTS`, which some ORMs end with `LIMIT 1`.
+    pub fn without_needless_limit(&self) -> &Logical {
+        match self {
+            Logical::Limit { input, count: Some(count), offset: None, .. }
+                if count.as_constant().and_then(|it| it.as_int()).is_some_and(|it| it > 0) =>
+            {
+                input
+            }
+            _ => self,
+        }
     }
 
     /// Whether it picks some rows and reads no outer column, yet could pick others if run again.

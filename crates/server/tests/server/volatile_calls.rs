@@ -85,11 +85,21 @@ async fn a_default_is_drawn_before_a_later_value_is_converted() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "T, (2), SELECT 1")]
-async fn a_volatile_subquery_inside_exists_under_or_runs_once() {
-    let sql = "SELECT count(*) FROM t WHERE id < 0 OR EXISTS (
-        SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)";
+#[should_panic(expected = "T, (600), SELECT 1")]
+async fn a_volatile_subquery_that_an_exists_under_or_searches_by_a_plain_column_runs_once() {
+    let sql = "SELECT count(*) FROM generate_series(1, 600) n WHERE n < 0 OR EXISTS (
+        SELECT FROM (SELECT id, nextval('s') FROM t WHERE id = 1) d WHERE d.id = n - n + 1);
+        SELECT lastval()";
     assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (50), SELECT 1")]
+async fn a_joined_exists_stops_its_volatile_subquery_at_the_first_match() {
+    let sql = "SELECT n FROM generate_series(2, 3) n WHERE EXISTS (
+        SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 50)) d WHERE d.id < n);
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
 #[tokio::test]
@@ -100,4 +110,20 @@ async fn a_lateral_call_is_spared_the_rows_that_the_written_table_excludes() {
         SELECT lastval()";
     let sql = format!("INSERT INTO chain VALUES (1, 1), (2, 2); {sql}");
     assert_answer(&sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_write_is_refused_if_its_exists_would_draw_again_for_each_row() {
+    let sql = "DELETE FROM t WHERE id < 0 OR EXISTS (
+        SELECT FROM (SELECT id, nextval('s') AS n FROM t) d WHERE d.id = t.id AND d.n = t.id)";
+    assert_answer(sql, "0A000").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "T, (600), SELECT 1")]
+async fn a_volatile_condition_of_a_subquery_inside_exists_is_tested_once() {
+    let sql = "SELECT n FROM generate_series(1, 600) n WHERE EXISTS (
+        SELECT FROM (SELECT id FROM t WHERE nextval('s') > 0) d WHERE d.id = n % 2 + 1);
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
 }

@@ -10,15 +10,16 @@ use super::{Binder, Query, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
 
-/// How many ids had been given out before a subquery, and how many volatile calls bound.
+/// How many ids had been given out before a subquery, how many volatile calls bound, and its form.
 struct Start {
     first_id: usize,
     calls: usize,
+    has_having: bool,
 }
 
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Expr> {
-        let start = self.start();
+        let start = self.start(link);
         let mut query = self.subquery(link)?;
         let (mut left, mut typmod) = (Vec::new(), ledgerline_value::NO_TYPMOD);
         let (test, ty) = match (link.sub_link_type(), &query.outputs[..]) {
@@ -65,7 +66,7 @@ impl Binder<'_> {
 
     /// A subquery's one row, as a record.
     pub(super) fn row_subquery(&mut self, link: &SubLink) -> Result<Expr> {
-        let start = self.start();
+        let start = self.start(link);
         let query = self.subquery(link)?;
         let field = |(name, expr): &(String, Expr)| Field::new(name, expr.ty.clone());
         let fields: Arc<[Field]> = query.outputs.iter().map(field).collect();
@@ -89,8 +90,11 @@ impl Binder<'_> {
         self.settled(query)
     }
 
-    fn start(&self) -> Start {
-        Start { first_id: self.found.names.len(), calls: self.volatile_calls }
+    fn start(&self, link: &SubLink) -> Start {
+        let node = link.subselect.as_ref().and_then(|it| it.node.as_ref());
+        let has_having =
+            matches!(node, Some(NodeEnum::SelectStmt(it)) if it.having_clause.is_some());
+        Start { first_id: self.found.names.len(), calls: self.volatile_calls, has_having }
     }
 
     fn as_expr(
@@ -99,7 +103,7 @@ impl Binder<'_> {
         test: SubqueryTest,
         mut args: Vec<Expr>,
         ty: Type,
-        Start { first_id, calls }: Start,
+        Start { first_id, calls, has_having }: Start,
     ) -> Result<Expr> {
         let (body, _) = self.branch(query)?;
         let params: Vec<_> = body.query.free().iter().collect();
@@ -112,6 +116,10 @@ impl Binder<'_> {
         }));
         let (id, volatile) = (self.new_id("subquery"), self.volatile_calls > calls);
         let depth = body.query.depth();
+        let shares_tables = volatile
+            && matches!(test, SubqueryTest::Exists)
+            && !has_having
+            && params.iter().all(|&id| self.is_local(id));
         Ok(Expr::new(
             Kind::Subquery(Arc::new(Subquery {
                 id,
@@ -120,6 +128,7 @@ impl Binder<'_> {
                 test,
                 params,
                 volatile,
+                shares_tables,
                 depth,
             })),
             args,
@@ -142,21 +151,12 @@ pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
         match &test.kind {
             _ if joins.len() == MAX_JOINS => plain.push(term.clone()),
             Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) => {
-                let mut body = &sub.body.query;
-                // Some ORMs write `EXISTS (… LIMIT 1)`.
-                if let Logical::Limit { input, count: Some(count), offset: None, .. } = body
-                    && count
-                        .as_constant()
-                        .and_then(|count| count.as_int())
-                        .is_some_and(|count| count > 0)
-                {
-                    body = input;
-                }
-                match body {
+                match sub.body.query.without_needless_limit() {
                     Logical::Filter { input, terms }
                         if test.columns().intersects(&made)
                             && (!sub.volatile
-                                || input.has_volatile_tables()
+                                || sub.shares_tables
+                                    && input.has_volatile_tables()
                                     && !terms.iter().any(Expr::is_volatile)) =>
                     {
                         joins.push((kind, (**input).clone(), terms.clone()));

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Comparison, Result, Type, Value, Volatility};
+use ledgerline_value::{Comparison, Result, SqlError, Type, Value, Volatility};
 
 use super::{Planner, Subplan};
 use crate::Context;
@@ -90,6 +90,58 @@ fn uncorrelated(expr: &Expr) -> Option<(Arc<Subquery>, Vec<Expr>)> {
     })
 }
 
+/// An `EXISTS` that PostgreSQL would hash, and so compute once, and that is searched by a volatile output.
+struct Hashed {
+    table: Logical,
+    /// The equalities with the outer row.
+    keys: Vec<Expr>,
+    /// Whether one is on a plain column. An index may serve that, and spare the other rows their calls.
+    has_plain_key: bool,
+}
+
+fn as_hashed(query: &Subquery) -> Option<Hashed> {
+    let Logical::Filter { input, terms } = query.body.query.without_needless_limit() else {
+        return None;
+    };
+    if !query.shares_tables || !input.has_volatile_tables() || terms.iter().any(Expr::is_volatile) {
+        return None;
+    }
+    let (inner, outer) = (input.made(), query.params.iter().copied().collect());
+    let reads = |expr: &Expr, columns: &ColumnSet| expr.columns().intersects(columns);
+    let is_key = |term: &Expr| match (&term.kind, &term.args[..]) {
+        (Kind::Compare(Comparison::Eq), [a, b]) => {
+            [(a, b), (b, a)].iter().any(|(a, b)| !reads(a, &inner) && !reads(b, &outer))
+        }
+        _ => false,
+    };
+    let (keys, rest): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(|it| reads(it, &outer));
+    let volatile = volatile_outputs(input);
+    if !keys.iter().all(is_key) || !keys.iter().any(|key| reads(key, &volatile)) {
+        return None;
+    }
+    let has_plain_key = keys.iter().any(|key| reads(key, &inner) && !reads(key, &volatile));
+    Some(Hashed { table: (**input).clone().filter(rest), keys, has_plain_key })
+}
+
+/// The columns that a volatile call gives, and those that are computed from them.
+fn volatile_outputs(query: &Logical) -> ColumnSet {
+    use Logical::*;
+    let inputs = query.inputs().into_iter().map(|input| with_stack(|| volatile_outputs(input)));
+    let beneath = inputs.fold(ColumnSet::default(), |all, more| all.union(&more));
+    match query {
+        Compute { exprs, .. } | Aggregate { calls: exprs, .. } | Window { calls: exprs, .. } => {
+            let varies = |value: &Expr| value.is_volatile() || value.columns().intersects(&beneath);
+            beneath.union(&exprs.iter().filter(|it| varies(&it.1)).map(|it| it.0).collect())
+        }
+        Append { branches, columns } => {
+            let varies = |at: &usize| branches.iter().any(|it| beneath.contains(it.columns[*at]));
+            (0..columns.len()).filter(varies).map(|at| columns[at]).collect()
+        }
+        Values { columns, .. } if query.has_volatile_columns() => columns.iter().copied().collect(),
+        _ => beneath,
+    }
+}
+
 fn drop_unread(query: &mut Logical, read: ColumnSet) {
     with_stack(|| match query {
         Logical::Compute { input, exprs } => {
@@ -151,7 +203,19 @@ impl Planner<'_> {
         self.depth += 1;
         let is_exists = matches!(query.test, SubqueryTest::Exists);
         let stores_batches = std::mem::replace(&mut self.stores_batches, is_exists);
-        let node = self.plan_branch(&query.body)?;
+        let node = match as_hashed(query) {
+            Some(Hashed { table, keys, has_plain_key: false }) => {
+                let read = ColumnSet::read_by(&keys).without(&query.body.query.free());
+                let node = self.plan_batch(&table, read)?;
+                let node = self.filter(node, &keys)?;
+                self.project(node, Vec::new())?
+            }
+            Some(_) if self.written.is_some() => {
+                let feature = "finding rows to write by an EXISTS that is searched by both a volatile output and a plain column";
+                return Err(SqlError::unsupported(feature));
+            }
+            _ => self.plan_branch(&query.body)?,
+        };
         self.stores_batches = stores_batches;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());

@@ -99,7 +99,16 @@ impl Planner<'_> {
         let args = params.iter().map(|&id| Expr::column(id, Type::Unknown)).collect();
         let (id, body) = (self.fresh_id(), Branch { query, columns: Vec::new() });
         let test = SubqueryTest::Exists;
-        let subquery = Subquery { id, first_id: id, body, test, params, volatile: false, depth };
+        let subquery = Subquery {
+            id,
+            first_id: id,
+            body,
+            test,
+            params,
+            volatile: false,
+            shares_tables: false,
+            depth,
+        };
         Expr::test(Kind::Subquery(Arc::new(subquery)), args)
     }
 
