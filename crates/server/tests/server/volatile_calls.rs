@@ -1,5 +1,5 @@
 //! How often a function is called, and in what order. Each test expects PostgreSQL 15's answer or a
-//! refusal. Those that are expected to fail show the known bugs W592, W593, W640 and W656.
+//! refusal. Those that are expected to fail show the known bugs W592, W593, W640, W656 and W658.
 
 use crate::node::Node;
 
@@ -198,11 +198,50 @@ async fn a_sort_key_that_reads_no_column_is_computed_with_the_outputs() {
 
 /// Known bug W656.
 #[tokio::test]
-#[should_panic(expected = "T, (2), SELECT 1")]
-async fn a_volatile_subquery_inside_exists_under_or_runs_once() {
-    let sql = "SELECT count(*) FROM t WHERE id < 0 OR EXISTS (
-        SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)";
+#[should_panic(expected = "T, (600), SELECT 1")]
+async fn a_volatile_subquery_that_an_exists_under_or_searches_by_a_plain_column_runs_once() {
+    let sql = "SELECT count(*) FROM generate_series(1, 600) n WHERE n < 0 OR EXISTS (
+        SELECT FROM (SELECT id, nextval('s') FROM t WHERE id = 1) d WHERE d.id = n - n + 1);
+        SELECT lastval()";
     assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+/// Known bug W656.
+#[tokio::test]
+#[should_panic(expected = "T, (50), SELECT 1")]
+async fn a_joined_exists_stops_its_volatile_subquery_at_the_first_match() {
+    let sql = "SELECT n FROM generate_series(2, 3) n WHERE EXISTS (
+        SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 50)) d WHERE d.id < n);
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W658.
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn a_lateral_call_is_spared_the_rows_that_the_written_table_excludes() {
+    let sql = "DELETE FROM chain USING t, LATERAL (SELECT t.id + 0 * nextval('s') AS id) found
+        WHERE found.id = chain.id AND chain.previous = t.id AND chain.previous = 1;
+        SELECT lastval()";
+    let sql = format!("INSERT INTO chain VALUES (1, 1), (2, 2); {sql}");
+    assert_answer(&sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_write_is_refused_if_its_exists_would_draw_again_for_each_row() {
+    let sql = "DELETE FROM t WHERE id < 0 OR EXISTS (
+        SELECT FROM (SELECT id, nextval('s') AS n FROM t) d WHERE d.id = t.id AND d.n = t.id)";
+    assert_answer(sql, "0A000").await;
+}
+
+/// Known bug W656.
+#[tokio::test]
+#[should_panic(expected = "T, (600), SELECT 1")]
+async fn a_volatile_condition_of_a_subquery_inside_exists_is_tested_once() {
+    let sql = "SELECT n FROM generate_series(1, 600) n WHERE EXISTS (
+        SELECT FROM (SELECT id FROM t WHERE nextval('s') > 0) d WHERE d.id = n % 2 + 1);
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
 /// Known bug W640.
