@@ -20,6 +20,14 @@ And every holder makes its other calls between its looks, one after another. Sin
 ## Fix
 The maker begins its watch after the mark, just before it writes the volume. A pause from then on still ends the watch.
 
+## A hole beside that fix
+A review found that the maker began its watch again at each attempt to write the volume. Its first write landed late, and it was paused while it marked the store for a second.
+Another node took over, replaced three nodes and committed, and the store was put back to the maker's first write. The maker woke, began a new watch, took that write for its claim, and had a lease without those commits.
+Only a pause in one read could do that before the fix, and a pause anywhere in the mark after it.
+
+A claim now begins the watch once, before its first write of the volume. That only lets it lapse sooner.
+`old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_make_the_volume` failed before, as the referee saw the second lease.
+
 ## What is open
 The other two rows are the price of W574 and W576, which stay, since they prevent lost commits.
 The likely cure is a second task of the holder, which does nothing but look whenever the watch is three seconds old. In a trial it brought both rows back to where they were. It has had no review.

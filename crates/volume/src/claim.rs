@@ -110,6 +110,7 @@ pub async fn claim(
     // The watch may have begun since the caller looked, and rests on the map that came with it.
     let seen = seen.join(node.reader.revision());
     let watch = node.bulletin.lock().watch;
+    let mut has_begun_watch = false;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
@@ -176,7 +177,10 @@ pub async fn claim(
                 let mark = provenance::mark_as_new(store, &state).await?;
                 state.store_mark = mark.or(Some(holder.nonce));
                 // No sooner, or a slow store would use the watch up before its first look.
-                node.bulletin.lock().watch.handle_new_volume(node.host.now());
+                // Nor again, since an earlier attempt may have landed, and be found in an old copy.
+                if !std::mem::replace(&mut has_begun_watch, true) {
+                    node.bulletin.lock().watch.handle_new_volume(node.host.now());
+                }
             }
             meta::write_if(store, VOLUME_KEY, expected, &state).await
         };

@@ -12,6 +12,7 @@ use ledgerline_protocol::metadata::{
     CONFIRMED_LAYOUT_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_sim::wire::Sent;
 use ledgerline_simhost::Fate;
 use ledgerline_volume::admin;
@@ -219,6 +220,43 @@ fn old_metadata_is_refused_by_the_node_that_made_the_volume_and_never_had_a_leas
         let old_image = replace_the_nodes_cut_off_with(stage, &maker, Lsn::default()).await;
         // It claims again, and the old copy knows of no checked boot.
         restore_and_expect_wait(stage, &old_image, Reason::DoubtfulDisks).await;
+    });
+}
+
+/// Its first write landed late, and it was paused as it marked the store for a second. It began its
+/// watch again when it woke, and then found the first write in the old copy (W577).
+#[test]
+fn old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_make_the_volume() {
+    play_from_the_start(6, six_nodes, async |stage| {
+        let rivals = stage.of_kind(Kind::Database).split_off(1);
+        stage.power_off(&rivals);
+        let (maker, store) = (stage.of_kind(Kind::Database).remove(0), stage.named("meta").id());
+        let (write, mut written) = tokio::sync::mpsc::channel(1);
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            (key == VOLUME_KEY && write.try_send(()).is_ok())
+                .then_some(Unsure::ArrivesAfter(SECOND))
+        }));
+        written.recv().await;
+        *stage.write_fault.lock() = None;
+        let (mark, mut marked) = tokio::sync::mpsc::channel(1);
+        let listening = stage.sim.net().tamper(maker.id(), move |it| {
+            let key = CONFIRMED_LAYOUT_KEY.as_bytes();
+            if it.to == store && it.message.windows(key.len()).any(|part| part == key) {
+                _ = mark.try_send(());
+            }
+            Some(it.message.clone())
+        });
+        marked.recv().await;
+        maker.pause();
+        drop(listening);
+        stage.wait(2 * SECOND).await;
+        for node in stage.of_kind(Kind::Storage) {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+        stage.restart(&rivals);
+        stage.until("a rival reads the volume", || stage.recorded().is_some()).await;
+        let old_image = replace_the_nodes_cut_off_with(stage, &maker, Lsn::default()).await;
+        restore_and_expect_refusal(stage, &old_image).await;
     });
 }
 
