@@ -7,8 +7,8 @@ The table gives the longest delay at which both runs opened the volume.
 | | Before W574 to W576 | With them | Now |
 |---|---|---|---|
 | A new volume | 1.8 s | 1.25 s | 1.8 s |
-| A failover with three copies | 1.8 s | 1.4 s | 1.4 s |
-| Three copies and a `vouch` | 3 s | 1.8 s | 1.8 s |
+| A failover with three copies | 1.8 s | 1.4 s | 1.8 s |
+| Three copies and a `vouch` | 3 s | 1.8 s | 3 s |
 | A failover with six copies | 1.8 s | 1.8 s | 1.8 s |
 | A restart of every database node | 1.6 s | 1.6 s | 1.6 s |
 
@@ -20,7 +20,11 @@ And every holder makes its other calls between its looks, one after another. Sin
 ## Fix
 The maker begins its watch after the mark, just before it writes the volume. A pause from then on still ends the watch.
 
-## A hole beside that fix
+A holder also has a second task, which does nothing but look whenever the watch is three seconds old (`keep_looking` in `volume/src/recorder.rs`). It ends the epoch if it finds a successor.
+That is safe because it is the usual look: it prolongs only a watch that has not lapsed, only if the store names this claim and is no older than the holder knows, and only to the time at which it was asked for.
+So the watch still means that no ten seconds passed without such a look. The task writes nothing and begins no watch. While there is a lease, or the store is quick, it makes no call.
+
+## A hole beside the first of these
 A review found that the maker began its watch again at each attempt to write the volume. Its first write landed late, and it was paused while it marked the store for a second.
 Another node took over, replaced three nodes and committed, and the store was put back to the maker's first write. The maker woke, began a new watch, took that write for its claim, and had a lease without those commits.
 Only a pause in one read could do that before the fix, and a pause anywhere in the mark after it.
@@ -29,9 +33,9 @@ A claim now begins the watch once, before its first write of the volume. That on
 `old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_make_the_volume` failed before, as the referee saw the second lease.
 
 ## What is open
-The other two rows are the price of W574 and W576, which stay, since they prevent lost commits.
-The likely cure is a second task of the holder, which does nothing but look whenever the watch is three seconds old. In a trial it brought both rows back to where they were. It has had no review.
-Such a look must also end the epoch if it finds a successor.
+The last column is as it was before W574. Beyond those delays a recovery still begins again and again.
+A new process fails first, and from about 2 s on calls time out. No cure for either was tried.
 
 ## Test
-`a_volume_is_made_on_a_slow_store` fails without the fix, and `three_copies_suffice_on_a_slow_store` is expected to fail. Both are in `crates/sim/tests/scenarios/watches.rs`.
+`a_volume_is_made_on_a_slow_store` and `three_copies_suffice_on_a_slow_store` fail without the two fixes, and `a_failover_ends_on_a_very_slow_store` is expected to fail.
+`old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow` tries to turn the extra looks into a loss, and passes with them and without. All are in `crates/sim/tests/scenarios/watches.rs`.

@@ -186,6 +186,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     }
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
+    host.spawn(recorder::keep_looking(node.clone(), inputs.clone(), ClaimId::of(&state)));
     let mut holding = Holding {
         node,
         replica,

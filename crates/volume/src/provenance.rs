@@ -26,6 +26,8 @@ use crate::node::Node;
 
 /// Longer than an election in the store, and too short to replace three nodes and then restore it.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// Leaves the look time to be answered, or to fail and be made again.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 const COMPARE_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 /// A later answer does not say when its clock was read.
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -114,6 +116,11 @@ impl Watch {
     /// Whether a watch was kept, but no longer is.
     pub fn has_lapsed(self, now: Instant) -> bool {
         self.until.is_some() && !self.is_kept(now)
+    }
+
+    /// Whether a look is needed soon, and could still prolong it.
+    pub fn is_running_out(self, now: Instant) -> bool {
+        self.is_kept(now) && self.until.is_some_and(|last| now.since(last) >= LOOK_AGAIN_AFTER)
     }
 
     pub fn is_unbroken(self, now: Instant) -> bool {

@@ -124,6 +124,26 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
     }
 }
 
+/// On a slow store the other calls of [`watch`] would use the watch up between two of its looks. This
+/// makes the same look meanwhile, and so prolongs the watch only as that would on a faster store.
+pub async fn keep_looking(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
+    loop {
+        node.host.sleep(WATCH_EVERY).await;
+        let asked = node.host.now();
+        if inputs.is_closed() {
+            return;
+        }
+        if !node.bulletin.lock().watch.is_running_out(asked) {
+            continue;
+        }
+        match read_current(&node, ours).await {
+            Found::Current(_) => node.bulletin.lock().watch.handle_look(node.host.now(), asked),
+            Found::Succeeded => _ = inputs.send(Input::EpochLost).await,
+            Found::Empty | Found::Unusable => {}
+        }
+    }
+}
+
 enum Found {
     Current(Box<Versioned<VolumeState>>),
     /// The store names another claim than ours.

@@ -473,9 +473,8 @@ fn a_volume_is_made_on_a_slow_store() {
     }
 }
 
-/// A known limit: the holder's other calls come between its looks, and its watch lapses (W577).
+/// The holder's other calls came between its looks, and its watch lapsed (W577).
 #[test]
-#[should_panic(expected = "no recovery ends")]
 fn three_copies_suffice_on_a_slow_store() {
     play(six_nodes, async |stage| {
         stage.commit().await;
@@ -486,4 +485,57 @@ fn three_copies_suffice_on_a_slow_store() {
         let opens = stage.within(300 * SECOND, || stage.writer().is_some()).await;
         assert!(opens, "no recovery ends");
     });
+}
+
+/// A known limit: the store answers later than its clients wait (W577).
+#[test]
+#[should_panic(expected = "no recovery ends")]
+fn a_failover_ends_on_a_very_slow_store() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        slow_the_store(stage, 3 * SECOND);
+        stage.wait(20 * SECOND).await;
+        stage.writer().unwrap().power_off();
+        let opens = stage.within(300 * SECOND, || stage.writer().is_some()).await;
+        assert!(opens, "no recovery ends");
+    });
+}
+
+/// The extra looks keep its watch until it is cut off, as its successor claims, and no longer (W577).
+#[test]
+fn old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow() {
+    for delay in [1000, 1800] {
+        play(six_nodes, async |stage| {
+            let (meta, kept) = (stage.named("meta"), stage.commit().await);
+            let (deposed, replaced) = (stage.writer().unwrap(), stage.nodes(REPLACED));
+            let (old_image, old) = (meta.drive().image(), stored_volume(stage).await);
+            let (store, id) = (meta.id(), deposed.id());
+            let inside = Vec::from_iter(replaced.iter().map(|node| node.id()).chain([id]));
+            let part = |lets_in: bool| {
+                let inside = inside.clone();
+                stage.steer(move |sent| match [sent.from, sent.to] {
+                    ends if lets_in && ends == [store, id] => Fate::Delay(delay * MILLISECOND),
+                    ends if lets_in && ends == [id, store] => Fate::Pass,
+                    [from, to] if inside.contains(&from) != inside.contains(&to) => Fate::Lose,
+                    _ => Fate::Pass,
+                });
+            };
+            let mut others = [stage.replicas(), stage.nodes(STAYED)].concat();
+            stage.power_off(&stage.replicas());
+            part(true);
+            stage.wait(20 * SECOND).await;
+            stage.restart(&others[..others.len() - 3]);
+            stage.until("a successor claims", || stage.epoch() > old.epoch).await;
+            part(false);
+            others.extend([1, 2, 2].map(|zone| stage.add(Kind::Storage, zone)));
+            stage.wait(10 * SECOND).await;
+            stage.commit().await;
+
+            stage.power_off(&[&others[..], &[meta]].concat());
+            stage.referee().lose_commits_after(kept);
+            stage.referee().log.forget_cuts_after(&old.history);
+            stage.stop_steering();
+            restore_and_expect_refusal(stage, &old_image).await;
+        });
+    }
 }
