@@ -82,18 +82,55 @@ The volume can still open on old metadata that no answering node contradicts, in
 
 - Three replaced nodes answer, and the restore leaves the incarnation as it was: the store's machine is put back with its memory, or [in rare cases](W241-an-etcd-snapshot-was-restored-unseen.md)
   etcd is restored from a snapshot. So does writing keys back, without the cluster's, from a copy that was made in the middle of a confirmation.
-- The nodes are cut off and replaced, and the store is restored, all within ten seconds, or [while every clock stands still](W190-a-watch-that-had-seen-nothing.md).
+- The nodes are cut off and replaced, and the store is restored, all [while every clock stands still](W190-a-watch-that-had-seen-nothing.md), or within ten seconds in the few ways that the last section names.
 - Disks are put back as well: [old ones](W230-an-old-disk-confirms-old-metadata.md), or those that were taken for gone when the group was repaired.
 
 A copy from [just after a `vouch`](W480-a-vouch-came-back-with-a-copy.md) or from [during the repair](W481-a-commit-that-only-newcomers-could-show.md) is no longer a case of its own.
 Nor is one from [before a writer had confirmed a new or rebuilt store](W530-a-copy-of-an-unconfirmed-store-was-trusted.md).
-`old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was` shows the first case above, and `old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds`
-the ten seconds. Both are expected to fail.
+`old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was` shows the first case above, and is expected to fail.
 
-### A wait for the ten seconds: built, and undone
-The replica in that test sees what it would if the store had been away for a few seconds while the writer, a zone and a node were lost. That must need no operator, so only the writer can help, by waiting.
-We built the rule that no newcomer is seated until its voter has been silent for ten seconds, or is known to be gone. The test's volume then waited, as it should. But commits stopped for ten seconds after
-every loss of a zone and a node, where they had stopped for two, and `after_a_zone_and_a_node_commits_resume_and_replicas_never_stop` failed its limit of nine.
+## The ten seconds
+A replica was cut off with three nodes, which were replaced, and the store was put back before its watch had lapsed. It opened the volume without the later commits.
+It sees just what it would if the store had been away for a few seconds while the writer, a zone and a node were lost. That must need no operator, so only the writer can help, by waiting.
+A wait before the seating is not enough, since the replica can be cut off at its end. So the wait comes after it (`volume/src/holding/new_seats.rs`).
 
-Nor is that rule whole. A replica that is cut off just before the seating keeps its watch for ten seconds more, and has seen nothing against a copy from during the wait.
-To close that, nothing may rest on the new seats alone until ten seconds after they are recorded. That stalls commits for at least as long, so it was not built.
+Once a change of voters is recorded, the holder reports no batch durable until one of three things is true.
+
+- No three of the former voters can have missed it: four have stored an assignment that shows it, or are gone. An ordinary move ends its wait so.
+- Every database node that is registered in the store has named the new map in a probe. Its watch then excuses no earlier layout.
+- Ten and a half seconds have passed, so that a watch which missed the change has lapsed.
+
+A successor cannot tell whether its predecessor was waiting. So it waits too, until it has itself known the voters for that long, and takes any three storage nodes that could share a group for former voters.
+The change only delays acknowledgments. It adds no doubt about a store that has not gone back, and no format changes.
+
+### The forms that were built
+The times are from a fault to the next commit, in the simulator, with one group.
+
+| Form | A zone and a node | And a replica | And the writer | What was wrong |
+|---|---|---|---|---|
+| No wait | 2.3 s | 2.3 s | 3.6 s | Commits are lost. |
+| Always wait | 12.8 s | 12.8 s | 14.0 s | `after_a_zone_and_a_node_commits_resume_and_replicas_never_stop` fails its limit. |
+| A watch of five seconds, and wait as long for a silent database node | 2.3 s | 7.8 s | 9.0 s | A store that is away for 4 s needs `vouch`, where 8 s did not. Two tests fail. |
+| Wait for a silent database node | 2.3 s | 12.8 s | 14.0 s | A failover ends the wait, and commits are lost. |
+| The same, and a successor waits too (kept) | 2.3 s | 12.8 s | 14.0 s | |
+
+With the kept form every scenario passes within its limits, and so do seeds 0 to 999. So do 21 scenarios of the promise checker, on processes.
+There, commits resumed 13.0 to 14.0 s after the loss of the writer, a zone and a node, in `zone-plus-one` and `zone-plus-one-moving`.
+
+### Cost
+After the loss of a zone and a node, commits wait 10.5 s longer if any registered database node is silent, as the zone's own usually is. The 4.9 s that `docs/performance.md` gives for that loss with the writer
+thus becomes about 15.4 s, against a target of 15. That was not measured again. A failover can wait as long if three storage nodes in two or more zones are silent, and the seats or the successor's process are under ten seconds old.
+Each change of voters lists the database nodes, and holds commits until four former voters have stored it or the replicas have probed. `status` does not name this wait, and only the writer's log does.
+
+### Tests
+`old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds` in `rollback.rs` was expected to fail, and passes. In `watches.rs`,
+`old_metadata_is_refused_by_a_replica_that_was_cut_off_just_before_the_seating` and the test after it lose commits without the wait, and `a_failover_waits_for_no_watch_if_the_seats_are_old` bounds the cost.
+
+The two tests of [W576](W576-a-look-counted-from-its-answer.md) need a commit within twelve seconds of a look, which is just what the wait forbids. Their script now deletes the absent node's registration, so that nobody waits for it.
+Their times and assertions are as before, and both still fail if a look counts from its answer.
+
+### What it leaves
+These were reasoned, and not run. Each needs the restore within the same ten seconds.
+
+- The writer knows database nodes by their registered names. It does not wait for one that has been removed, or has yet to register, or whose name another process now has. A storage node that is removed counts as gone.
+- A watch leaves out the seats of an unfinished recovery. If they are over ten seconds old when the cut is recorded, only the replica's map speaks against an older copy, and another claimant can count that copy up past it.

@@ -3,6 +3,7 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
+mod announcing;
 mod ferry;
 mod sending;
 mod status;

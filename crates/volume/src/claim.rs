@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_host::Instant;
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
@@ -28,6 +29,8 @@ pub struct Claim {
     pub handed_over: bool,
     /// The store may have been put back to an old copy without this node being able to tell.
     pub is_unconfirmed: bool,
+    /// When this node first learnt of the voters in `state`, if it did before the claim.
+    pub seats_known_since: Option<Instant>,
 }
 
 /// Why an epoch is claimed.
@@ -128,6 +131,7 @@ pub async fn claim(
                     registrations,
                     handed_over: false,
                     is_unconfirmed,
+                    seats_known_since: None,
                 }));
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
@@ -193,6 +197,7 @@ pub async fn claim(
                 registrations,
                 handed_over: false,
                 is_unconfirmed,
+                seats_known_since: None,
             }));
         }
     }

@@ -8,10 +8,11 @@ use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Place, Probe};
+use ledgerline_protocol::layout::Seats;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{History, NodeId, codec};
+use ledgerline_protocol::{History, Layout, NodeId, codec};
 use tokio::sync::mpsc;
 
 use crate::claim::{self, Claim, ClaimId, Ground};
@@ -100,6 +101,8 @@ struct Follower<'a> {
     answered_probe: Instant,
     next_look: Instant,
     next_complaint: Instant,
+    /// The latest map, and since when its voters have been the same.
+    seats: Option<(Arc<Map>, Instant)>,
 }
 
 /// Follows until this node has claimed an epoch.
@@ -125,12 +128,14 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
+        seats: None,
     };
     let mut next_probe = node.host.now();
     loop {
         let now = node.host.now();
         if now >= next_probe {
             next_probe = now + PROBE_EVERY;
+            follower.note_seats();
             follower.probe(now);
             follower.watch(now);
             if follower.has_new_evidence {
@@ -161,6 +166,11 @@ fn is_foreign(ours: Option<Arc<Map>>, writer: ClaimId, theirs: MapVersion) -> bo
         ours.version().has_reached(theirs)
             && !ours.history.cuts().iter().rev().any(|cut| cut.nonce == writer.nonce)
     })
+}
+
+fn same_voters(one: &Layout, other: &Layout) -> bool {
+    let voters = |seats: &Seats| seats.map(|seat| seat.voter);
+    one.groups.iter().map(voters).eq(other.groups.iter().map(voters))
 }
 
 impl Follower<'_> {
@@ -240,7 +250,16 @@ impl Follower<'_> {
             !handed_over && predecessor.is_some_and(|leader| !leader.suspicion.is_suspect(now));
         let (claim, _) =
             self.won.take_if(|(_, since)| !is_finishing || now.since(*since) > RELEASE_TIMEOUT)?;
-        Some(Claim { handed_over, ..*claim })
+        let seats = self.seats.as_ref().filter(|it| same_voters(&it.0.layout, &claim.state.layout));
+        Some(Claim { handed_over, seats_known_since: seats.map(|it| it.1), ..*claim })
+    }
+
+    fn note_seats(&mut self) {
+        let Some(map) = self.node.reader.map() else { return };
+        let same = self.seats.take().filter(|(known, _)| {
+            Arc::ptr_eq(known, &map) || same_voters(&known.layout, &map.layout)
+        });
+        self.seats = Some((map, same.map_or(self.node.host.now(), |(_, since)| since)));
     }
 
     /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
@@ -281,6 +300,8 @@ impl Follower<'_> {
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => {
                 self.halt_if_contradicted(&map.history).await;
+                // The writer takes our next probe as a promise to excuse no earlier layout.
+                self.node.bulletin.lock().watch.handle_map(map.version());
                 self.node.reader.set_map(*map);
             }
             Notice::Offer { sent } => {

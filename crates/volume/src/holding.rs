@@ -5,11 +5,12 @@
 
 mod gauges;
 mod handover;
+mod new_seats;
 mod news;
 mod room;
 mod stewardship;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -36,6 +37,7 @@ use tokio::sync::mpsc;
 use self::gauges::Gauges;
 pub use self::handover::DRAIN_TIMEOUT;
 use self::handover::{HandOver, HandOverReply, Retirement};
+use self::new_seats::NewSeats;
 use self::news::News;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
@@ -83,6 +85,11 @@ pub enum Input {
         done: HandOverReply,
     },
     Drained,
+    /// The other database nodes, as registered after that layout was recorded.
+    Watchers {
+        layout_version: u64,
+        names: BTreeSet<String>,
+    },
 }
 
 /// A batch that is not yet durable.
@@ -155,6 +162,10 @@ struct Holding<'a> {
     publisher: Option<Publisher>,
     /// In log order.
     in_flight: VecDeque<InFlight>,
+    /// Each is forgotten within about ten seconds.
+    new_seats: Vec<NewSeats>,
+    /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
+    withheld: Vec<Batch>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
@@ -169,7 +180,8 @@ struct Holding<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over, is_unconfirmed } = claim;
+    let Claim { state, version, registrations, handed_over, is_unconfirmed, seats_known_since } =
+        claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -209,6 +221,8 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
+        new_seats: Vec::new(),
+        withheld: Vec::new(),
         first_reply: None,
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -226,6 +240,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     if let Some(applied) = holding.replica.applied() {
         holding.holder.set_applied(applied.clone());
     }
+    holding.inherit_seats(seats_known_since.unwrap_or(host.now()));
     let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
     holding.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
@@ -300,6 +315,7 @@ impl Holding<'_> {
                 link.send(codec::encode(&Notice::NotHolder));
             }
             Input::Probe(link, probe) => {
+                self.note_map_of(&probe);
                 self.advance_hand_over(&link, &probe);
                 if probe.is_awaited {
                     self.node.reader.demand().raise(now);
@@ -312,7 +328,11 @@ impl Holding<'_> {
             }
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
+                let former_voters = self.holder.outgoing_voters();
                 self.holder.handle_recorded(now);
+                if !former_voters.is_empty() {
+                    self.await_new_seats(now, former_voters);
+                }
                 self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
             Input::Registrations(registrations) => {
@@ -321,6 +341,9 @@ impl Holding<'_> {
             }
             Input::StoreAnswered => {
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+            }
+            Input::Watchers { layout_version, names } => {
+                self.handle_watchers(layout_version, names)
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
@@ -384,6 +407,12 @@ impl Holding<'_> {
 
     fn act(&mut self) -> Flow {
         let mut durable = None;
+        self.review_new_seats();
+        if self.new_seats.is_empty() {
+            for batch in std::mem::take(&mut self.withheld) {
+                durable = Some(self.handle_durable(&batch));
+            }
+        }
         let outcome = loop {
             match self.holder.poll_action() {
                 None => break Flow::Continue(()),
@@ -399,6 +428,9 @@ impl Holding<'_> {
                 Some(Action::Send { to, frame }) => {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);
+                }
+                Some(Action::Durable(batch)) if !self.new_seats.is_empty() => {
+                    self.withheld.push(batch)
                 }
                 Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),

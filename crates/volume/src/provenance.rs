@@ -24,8 +24,8 @@ use ledgerline_protocol::{NodeId, codec};
 use crate::claim::{ClaimId, Registrations, read_registrations};
 use crate::node::Node;
 
-/// Longer than an election in the store, and too short to replace three nodes and then restore it.
-const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// Longer than an election in the store. Commits on new seats wait it out if a watcher may have missed them.
+pub const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// Leaves the look time to be answered, or to fail and be made again.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 const COMPARE_CLOCKS_EVERY: Duration = Duration::from_secs(1);

@@ -1573,10 +1573,9 @@ fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_
     });
 }
 
-/// A known limit: the replica sees just what it does when the store restarts as three nodes and the
-/// writer are lost.
+/// The replica sees just what it does when the store restarts as three nodes and the writer are lost.
+/// So it is the commit that must wait.
 #[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
 fn old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds() {
     play(six_nodes, async |stage| {
         let (meta, kept) = (stage.named("meta"), stage.commit().await);

@@ -9,7 +9,7 @@ use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CONFIRMED_LAYOUT_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CONFIRMED_LAYOUT_KEY, DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::referee::metadata::Unsure;
@@ -22,7 +22,9 @@ use crate::rollback::{
     REPLACED, STAYED, replace_the_nodes_cut_off_with, restore_and_expect_refusal,
     restore_and_expect_wait, stored_volume,
 };
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes};
+use crate::stage::{
+    MILLISECOND, SECOND, Stage, disjoint_groups, play, play_from_the_start, play_times, six_nodes,
+};
 
 /// Cuts three nodes off, with `bystanders`, and commits once they are replaced. Gives the storage nodes that know of it.
 async fn replace_three_nodes(stage: &Stage, bystanders: &[Node]) -> Vec<Node> {
@@ -285,6 +287,10 @@ async fn pause_during_a_look(stage: &Stage, absent: Node) {
     let asked = stage.sim.now();
     stage.wait(SECOND / 20).await;
     stage.lose(is_parted);
+    // Otherwise the commit would wait for this node's watch, and come too late to put that to the test.
+    let key = format!("{DATABASE_PREFIX}{}", absent.name());
+    let registered = stage.bystander.get(&key).await.unwrap().unwrap();
+    _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
     stage.wait(7 * SECOND).await;
     absent.resume();
@@ -538,4 +544,70 @@ fn old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow() {
             restore_and_expect_refusal(stage, &old_image).await;
         });
     }
+}
+
+/// A replica hears the writer until three nodes are about to be replaced. The store is put back to that
+/// moment as soon as a commit has been made on the new seats, by the writer or by its successor (V2).
+async fn cut_a_replica_off_just_before_the_seating(stage: &Stage, fails_over: bool) {
+    let (meta, kept) = (stage.named("meta"), stage.commit().await);
+    let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+    stage.wait(12 * SECOND).await;
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    let part = |nodes: &[Node]| {
+        let inside = Vec::from_iter(nodes.iter().map(|node| node.id()));
+        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+    };
+    part(&replaced);
+    stage.append(0..3);
+    while stage.newcomers().is_empty() {
+        stage.wait(MILLISECOND).await;
+    }
+    let old_image = meta.drive().image();
+    part(&[&replaced[..], std::slice::from_ref(&replica)].concat());
+    let mut others = stage.of_kind(Kind::Database);
+    others.retain(|node| *node != replica);
+    let ids = Vec::from_iter(others.iter().map(|node| node.id()));
+    let _deaf = (stage.sim.net())
+        .tamper(replica.id(), move |it| (!ids.contains(&it.from)).then(|| it.message.clone()));
+    let (writer, old) = (stage.writer().unwrap(), stored_volume(stage).await);
+    let is_seated = |group| stage.voters(group).iter().any(|node| added.contains(node));
+    stage.until("newcomers are seated", || (0..3).all(is_seated)).await;
+    if fails_over {
+        writer.kill();
+        stage.until("there is a successor", || stage.writer().is_some_and(|it| it != writer)).await;
+    }
+    stage.commit().await;
+
+    stage.power_off(&[&others[..], &stage.nodes(STAYED), &added, &stage.nodes("meta")].concat());
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_cuts_after(&old.history);
+    meta.drive().restore(&old_image);
+    stage.boot(&meta);
+    stage.stop_steering();
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
+}
+
+#[test]
+fn old_metadata_is_refused_by_a_replica_that_was_cut_off_just_before_the_seating() {
+    play(six_nodes, async |stage| cut_a_replica_off_just_before_the_seating(stage, false).await);
+}
+
+#[test]
+fn old_metadata_is_refused_by_such_a_replica_though_the_writer_was_lost_just_after_it() {
+    play(six_nodes, async |stage| cut_a_replica_off_just_before_the_seating(stage, true).await);
+}
+
+/// Three nodes that no group has together are silent, but the seats are old, so nobody has missed a change.
+#[test]
+fn a_failover_waits_for_no_watch_if_the_seats_are_old() {
+    play(disjoint_groups, async |stage| {
+        let lost = [0, 1, 2].map(|group| stage.voters(group)[2 * group as usize].clone());
+        stage.wait(10 * SECOND).await;
+        stage.power_off(&[&lost[..], &[stage.writer().unwrap()]].concat());
+        let began = stage.sim.now();
+        stage.commit().await;
+        assert!(stage.sim.now() - began < 5 * SECOND);
+    });
 }

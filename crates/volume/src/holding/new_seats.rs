@@ -1,0 +1,111 @@
+//! Withholding commits after a change of seats, until no watch could excuse the metadata from before it (R13).
+//!
+//! A database node that is cut off just before the change keeps its watch for a while, and with it three
+//! former voters could open an old copy of the store. So no batch is reported durable until one of these holds:
+//! no three former voters are left that have missed the change; every registered database node has
+//! shown that it has the new map; or any watch that has missed the change has lapsed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_meta as meta;
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::feed::Probe;
+use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
+
+use super::{Holding, Input};
+use crate::provenance::LONGEST_GAP;
+
+/// The margin is for a watcher whose clock runs slower than ours.
+const OUTLASTS_A_WATCH: Duration = LONGEST_GAP.saturating_add(Duration::from_millis(500));
+/// A shorter wait is not worth a line in the log.
+const REPORT_AFTER: Duration = Duration::from_secs(1);
+
+/// A change of seats that commits wait for.
+pub struct NewSeats {
+    layout_version: u64,
+    /// The change was recorded no later than this.
+    since: Instant,
+    /// Sets of storage nodes that may have missed it, each with three that could have been a group's voters.
+    former_voters: Vec<Vec<NodeId>>,
+    /// The database nodes that have not shown the new map. `None` until the store has listed them.
+    watchers: Option<BTreeSet<String>>,
+    is_reported: bool,
+}
+
+impl Holding<'_> {
+    /// A predecessor may have been waiting, and has left no word of whom it replaced.
+    pub(super) fn inherit_seats(&mut self, known_since: Instant) {
+        let state = self.holder.state();
+        if state.epoch.0 > 1 && self.node.host.now().since(known_since) < OUTLASTS_A_WATCH {
+            let everyone = state.layout.nodes.keys().copied().collect();
+            self.await_new_seats(known_since, vec![everyone]);
+        }
+    }
+
+    /// For the recorded layout. A database node that registers after the list is made finds that layout.
+    pub(super) fn await_new_seats(&mut self, since: Instant, former_voters: Vec<Vec<NodeId>>) {
+        let layout_version = self.holder.state().layout.version;
+        let (watchers, is_reported) = (None, false);
+        self.new_seats.push(NewSeats {
+            layout_version,
+            since,
+            former_voters,
+            watchers,
+            is_reported,
+        });
+        let (node, inputs) = (self.node.clone(), self.inputs.clone());
+        self.node.host.spawn(async move {
+            let listed = meta::read_all::<DatabaseNode>(&*node.meta, DATABASE_PREFIX).await;
+            let mut names = BTreeSet::from_iter(listed.into_iter().flatten().map(|(name, _)| name));
+            // A list without us has failed, or is that of an emptied store.
+            if names.remove(&node.config.name) {
+                let _ = inputs.send(Input::Watchers { layout_version, names }).await;
+            }
+        });
+    }
+
+    pub(super) fn handle_watchers(&mut self, layout_version: u64, names: BTreeSet<String>) {
+        if let Some(it) = self.new_seats.iter_mut().find(|it| it.layout_version == layout_version) {
+            it.watchers = Some(names);
+        }
+    }
+
+    /// A watch leaves out the layouts of unfinished recoveries, so only a map with our cut counts.
+    pub(super) fn note_map_of(&mut self, probe: &Probe) {
+        let cuts = self.holder.state().history.cuts().len();
+        if !self.holder.is_open() || probe.map.history_len as usize != cuts {
+            return;
+        }
+        for it in self.new_seats.iter_mut().filter(|it| it.layout_version <= probe.map.layout) {
+            if let Some(watchers) = &mut it.watchers {
+                watchers.remove(&probe.name);
+            }
+        }
+    }
+
+    /// Forgets the changes that commits need no longer wait for.
+    pub(super) fn review_new_seats(&mut self) {
+        if self.new_seats.is_empty() {
+            return;
+        }
+        let now = self.node.host.now();
+        self.new_seats.retain_mut(|it| {
+            let version = it.layout_version;
+            it.former_voters.retain_mut(|nodes| self.holder.could_outvote(now, nodes, version));
+            now.since(it.since) < OUTLASTS_A_WATCH
+                && !it.former_voters.is_empty()
+                && it.watchers.as_ref().is_none_or(|names| !names.is_empty())
+        });
+        if let Some(it) = self.new_seats.last_mut().filter(|_| !self.withheld.is_empty())
+            && now.since(it.since) >= REPORT_AFTER
+            && !std::mem::replace(&mut it.is_reported, true)
+        {
+            tracing::info!(
+                "commits wait for up to ten seconds, as a database node and three storage nodes \
+                 may have missed a change of seats"
+            );
+        }
+    }
+}
