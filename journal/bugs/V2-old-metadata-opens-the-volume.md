@@ -94,7 +94,7 @@ A replica was cut off with three nodes, which were replaced, and the store was p
 It sees just what it would if the store had been away for a few seconds while the writer, a zone and a node were lost. That must need no operator, so only the writer can help, by waiting.
 A wait before the seating is not enough, since the replica can be cut off at its end. So the wait comes after it (`volume/src/holding/new_seats.rs`).
 
-Once a change of voters is recorded, the holder reports no batch durable until one of three things is true.
+Once a change of voters is recorded, the holder reports no later batch of that group durable, nor any behind it, until one of three things is true.
 
 - No three of the former voters can have missed it: four have stored an assignment that shows it, or are gone. An ordinary move ends its wait so.
 - Every database node that is registered in the store has named the new map in a probe. Its watch then excuses no earlier layout.

@@ -165,7 +165,7 @@ struct Holding<'a> {
     /// Each is forgotten within about ten seconds.
     new_seats: Vec<NewSeats>,
     /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
-    withheld: Vec<Batch>,
+    withheld: VecDeque<Batch>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
@@ -222,7 +222,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         publisher: None,
         in_flight: VecDeque::new(),
         new_seats: Vec::new(),
-        withheld: Vec::new(),
+        withheld: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -331,7 +331,8 @@ impl Holding<'_> {
                 let former_voters = self.holder.outgoing_voters();
                 self.holder.handle_recorded(now);
                 if !former_voters.is_empty() {
-                    self.await_new_seats(now, former_voters);
+                    let by_group = former_voters.into_iter().map(|(group, it)| (Some(group), it));
+                    self.await_new_seats(now, by_group.collect());
                 }
                 self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
@@ -408,12 +409,10 @@ impl Holding<'_> {
     fn act(&mut self) -> Flow {
         let mut durable = None;
         self.review_new_seats();
-        if self.new_seats.is_empty() {
-            for batch in std::mem::take(&mut self.withheld) {
+        let outcome = loop {
+            while let Some(batch) = self.poll_released() {
                 durable = Some(self.handle_durable(&batch));
             }
-        }
-        let outcome = loop {
             match self.holder.poll_action() {
                 None => break Flow::Continue(()),
                 Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
@@ -429,10 +428,7 @@ impl Holding<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);
                 }
-                Some(Action::Durable(batch)) if !self.new_seats.is_empty() => {
-                    self.withheld.push(batch)
-                }
-                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
+                Some(Action::Durable(batch)) => self.withheld.push_back(batch),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_host::Instant;
+use ledgerline_log::GroupId;
 
 use super::Holder;
 use crate::NodeId;
@@ -14,11 +15,11 @@ const COPIES_IN_A_ZONE: usize = COPIES / 3;
 
 impl Holder {
     /// The recorded voters of each group in which the write that is under way seats a newcomer.
-    pub fn outgoing_voters(&self) -> Vec<Vec<NodeId>> {
-        let groups = self.state.layout.groups.iter().zip(&self.latest_state().layout.groups);
+    pub fn outgoing_voters(&self) -> Vec<(GroupId, Vec<NodeId>)> {
+        let groups = self.state.layout.iter().zip(&self.latest_state().layout.groups);
         groups
-            .filter(|(old, new)| old.map(|seat| seat.voter) != new.map(|seat| seat.voter))
-            .map(|(old, _)| old.iter().map(|seat| seat.voter.node).collect())
+            .filter(|((_, old), new)| old.map(|seat| seat.voter) != new.map(|seat| seat.voter))
+            .map(|((group, old), _)| (group, old.iter().map(|seat| seat.voter.node).collect()))
             .collect()
     }
 

@@ -13,6 +13,7 @@ mod feed;
 mod handover;
 mod membership;
 mod namesakes;
+mod new_seats;
 mod new_stores;
 mod overload;
 mod planted;

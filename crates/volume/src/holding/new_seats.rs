@@ -1,16 +1,19 @@
 //! Withholding commits after a change of seats, until no watch could excuse the metadata from before it (R13).
 //!
 //! A database node that is cut off just before the change keeps its watch for a while, and with it three
-//! former voters could open an old copy of the store. So no batch is reported durable until one of these holds:
+//! former voters could open an old copy of the store. So no later batch of that group, nor any behind it,
+//! is reported durable until one of these holds:
 //! no three former voters are left that have missed the change; every registered database node has
 //! shown that it has the new map; or any watch that has missed the change has lapsed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
+use ledgerline_log::{GroupId, Lsn};
 use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
+use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::Probe;
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 
@@ -27,30 +30,55 @@ pub struct NewSeats {
     layout_version: u64,
     /// The change was recorded no later than this.
     since: Instant,
-    /// Sets of storage nodes that may have missed it, each with three that could have been a group's voters.
-    former_voters: Vec<Vec<NodeId>>,
+    /// Batches up to this one had their four copies on the seats from before it.
+    exempt: Lsn,
+    /// For each group that it may have changed, the storage nodes that may have missed it, of which three
+    /// could have been that group's voters. `None` stands for every group.
+    former_voters: BTreeMap<Option<GroupId>, Vec<NodeId>>,
     /// The database nodes that have not shown the new map. `None` until the store has listed them.
     watchers: Option<BTreeSet<String>>,
     is_reported: bool,
 }
 
+impl NewSeats {
+    fn holds_back(&self, batch: &Batch) -> bool {
+        let is_changed = |group| self.former_voters.contains_key(&group);
+        batch.header.lsn > self.exempt
+            && (is_changed(None) || batch.slices().any(|(group, _)| is_changed(Some(group))))
+    }
+}
+
 impl Holding<'_> {
+    /// The oldest batch that has its four copies, unless it must wait.
+    pub(super) fn poll_released(&mut self) -> Option<Batch> {
+        let oldest = self.withheld.front()?;
+        if self.new_seats.iter().any(|it| it.holds_back(oldest)) {
+            return None;
+        }
+        self.withheld.pop_front()
+    }
+
     /// A predecessor may have been waiting, and has left no word of whom it replaced.
     pub(super) fn inherit_seats(&mut self, known_since: Instant) {
         let state = self.holder.state();
         if state.epoch.0 > 1 && self.node.host.now().since(known_since) < OUTLASTS_A_WATCH {
             let everyone = state.layout.nodes.keys().copied().collect();
-            self.await_new_seats(known_since, vec![everyone]);
+            self.await_new_seats(known_since, [(None, everyone)].into());
         }
     }
 
     /// For the recorded layout. A database node that registers after the list is made finds that layout.
-    pub(super) fn await_new_seats(&mut self, since: Instant, former_voters: Vec<Vec<NodeId>>) {
+    pub(super) fn await_new_seats(
+        &mut self,
+        since: Instant,
+        former_voters: BTreeMap<Option<GroupId>, Vec<NodeId>>,
+    ) {
         let layout_version = self.holder.state().layout.version;
         let (watchers, is_reported) = (None, false);
         self.new_seats.push(NewSeats {
             layout_version,
             since,
+            exempt: self.withheld.back().map_or(Lsn::ZERO, |batch| batch.header.lsn),
             former_voters,
             watchers,
             is_reported,
@@ -93,7 +121,7 @@ impl Holding<'_> {
         let now = self.node.host.now();
         self.new_seats.retain_mut(|it| {
             let version = it.layout_version;
-            it.former_voters.retain_mut(|nodes| self.holder.could_outvote(now, nodes, version));
+            it.former_voters.retain(|_, nodes| self.holder.could_outvote(now, nodes, version));
             now.since(it.since) < OUTLASTS_A_WATCH
                 && !it.former_voters.is_empty()
                 && it.watchers.as_ref().is_none_or(|names| !names.is_empty())
