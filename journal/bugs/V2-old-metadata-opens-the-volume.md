@@ -98,7 +98,7 @@ Once a change of voters is recorded, the holder reports no later batch of that g
 
 - No three of the former voters can have missed it: four have stored an assignment that shows it, or are gone. An ordinary move ends its wait so.
 - Every database node that is registered in the store has named the new map in a probe. Its watch then excuses no earlier layout.
-- Ten and a half seconds have passed, so that a watch which missed the change has lapsed.
+- The store is [still current](W722-a-commit-was-released-after-the-store-went-back.md) ten and a half seconds later, so that a watch which missed the change has lapsed.
 
 A successor cannot tell whether its predecessor was waiting. So it waits too, until it has itself known the voters for that long, and takes any three storage nodes that could share a group for former voters.
 The change only delays acknowledgments. It adds no doubt about a store that has not gone back, and no format changes.

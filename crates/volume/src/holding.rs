@@ -68,7 +68,9 @@ pub enum Input {
     Recorded(Version),
     Registrations(Registrations),
     /// The metadata store still has this epoch.
-    StoreAnswered,
+    StoreAnswered {
+        asked: Instant,
+    },
     StoreEmptied,
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
@@ -162,7 +164,7 @@ struct Holding<'a> {
     publisher: Option<Publisher>,
     /// In log order.
     in_flight: VecDeque<InFlight>,
-    /// Each is forgotten within about ten seconds.
+    /// Each is forgotten within about ten seconds, if the metadata store answers.
     new_seats: Vec<NewSeats>,
     /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
     withheld: VecDeque<Batch>,
@@ -340,7 +342,8 @@ impl Holding<'_> {
                 self.report_losses(&registrations);
                 self.holder.handle_registrations(registrations);
             }
-            Input::StoreAnswered => {
+            Input::StoreAnswered { asked } => {
+                self.outlast_watches(asked);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
             }
             Input::Watchers { layout_version, names } => {

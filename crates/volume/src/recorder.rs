@@ -94,7 +94,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             }
             Found::Unusable => continue,
         };
-        let _ = inputs.send(Input::StoreAnswered).await;
+        let _ = inputs.send(Input::StoreAnswered { asked }).await;
         node.bulletin.lock().watch.handle_look(host.now(), asked);
         let layout = stored.settled_layout();
         if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some((it, layout)))

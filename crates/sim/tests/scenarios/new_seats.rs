@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use ledgerline_sim::cluster::Kind;
+use ledgerline_log::Lsn;
+use ledgerline_sim::cluster::{Above, Kind, Node};
+use ledgerline_simhost::{DiskImage, Fate};
 
-use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, spare_nodes};
+use crate::rollback::{REPLACED, STAYED};
+use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes, spare_nodes};
 
 /// Commits to the first group alone for `time`, and returns the longest wait.
 async fn longest_commit_to_the_first_group(stage: &Stage, time: Duration) -> Duration {
@@ -61,5 +64,70 @@ fn a_dead_replica_holds_no_commit_up_while_a_zone_is_replaced() {
         let longest = stage.longest_commit(45 * SECOND).await;
         assert!(lost.iter().all(|node| stage.segments_on(node) == 0));
         assert!(longest < SECOND, "a commit waited {longest:?}");
+    });
+}
+
+/// Cuts a replica off with three nodes, and returns once a batch rests on their successors.
+/// Gives that replica, the storage nodes that know better, and a copy of the store from before.
+async fn seat_newcomers_unseen(stage: &Stage) -> (Node, Vec<Node>, DiskImage) {
+    let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+    stage.wait(12 * SECOND).await;
+    let old_image = stage.named("meta").drive().image();
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    part(stage, &[&replaced[..], std::slice::from_ref(&replica)].concat());
+    stage.append(0..3);
+    let is_seated = |group| stage.voters(group).iter().any(|node| added.contains(node));
+    stage.until("newcomers are seated", || (0..3).all(is_seated)).await;
+    stage.wait(SECOND / 2).await;
+    (replica, [&stage.nodes(STAYED)[..], &added].concat(), old_image)
+}
+
+fn part(stage: &Stage, side: &[Node]) {
+    let inside = Vec::from_iter(side.iter().map(|node| node.id()));
+    stage.steer(move |sent| match inside.contains(&sent.to) == inside.contains(&sent.from) {
+        true => Fate::Pass,
+        false => Fate::Lose,
+    });
+}
+
+/// The batch that this node's engine knows to be durable.
+fn durable_on(node: &Node) -> Lsn {
+    let Above::Pages(client) = node.database().unwrap().above else { panic!("not scripted") };
+    client.point().unwrap().lsn()
+}
+
+/// The replica's looks at the old copy keep its watch for ever, so time alone must not end the wait (W722).
+#[test]
+fn a_commit_is_not_released_once_the_store_has_gone_back_during_its_wait() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let (replica, knowing, old_image) = seat_newcomers_unseen(stage).await;
+        let writer = stage.writer().unwrap();
+        meta.power_off();
+        stage.referee().lose_commits_after(kept);
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        part(stage, &[stage.nodes(REPLACED), vec![replica.clone(), meta]].concat());
+        stage.always("the commit waits", 20 * SECOND, || durable_on(&writer) == kept).await;
+
+        let mut others = [stage.of_kind(Kind::Database), knowing].concat();
+        others.retain(|node| *node != replica);
+        stage.power_off(&others);
+        stage.stop_steering();
+        stage.add(Kind::Storage, 0);
+        stage.until("the replica opens the volume", || stage.writer().is_some()).await;
+        assert_eq!(stage.last_cut(), kept);
+    });
+}
+
+#[test]
+fn a_withheld_commit_is_released_when_the_store_returns() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        seat_newcomers_unseen(stage).await;
+        meta.power_off();
+        stage.wait(15 * SECOND).await;
+        stage.boot(&meta);
+        assert!(stage.within(3 * SECOND, || stage.is_kept(kept.next())).await);
     });
 }

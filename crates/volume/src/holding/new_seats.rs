@@ -113,6 +113,12 @@ impl Holding<'_> {
         }
     }
 
+    /// The store was current when it was `asked`. Time alone proves nothing: had the store gone back
+    /// meanwhile, looks at the old copy would have kept a watch from lapsing.
+    pub(super) fn outlast_watches(&mut self, asked: Instant) {
+        self.new_seats.retain(|it| asked.since(it.since) < OUTLASTS_A_WATCH);
+    }
+
     /// Forgets the changes that commits need no longer wait for.
     pub(super) fn review_new_seats(&mut self) {
         if self.new_seats.is_empty() {
@@ -122,8 +128,7 @@ impl Holding<'_> {
         self.new_seats.retain_mut(|it| {
             let version = it.layout_version;
             it.former_voters.retain(|_, nodes| self.holder.could_outvote(now, nodes, version));
-            now.since(it.since) < OUTLASTS_A_WATCH
-                && !it.former_voters.is_empty()
+            !it.former_voters.is_empty()
                 && it.watchers.as_ref().is_none_or(|names| !names.is_empty())
         });
         if let Some(it) = self.new_seats.last_mut().filter(|_| !self.withheld.is_empty())
@@ -131,7 +136,7 @@ impl Holding<'_> {
             && !std::mem::replace(&mut it.is_reported, true)
         {
             tracing::info!(
-                "commits wait for up to ten seconds, as a database node and three storage nodes \
+                "commits wait for about ten seconds, as a database node and three storage nodes \
                  may have missed a change of seats"
             );
         }
