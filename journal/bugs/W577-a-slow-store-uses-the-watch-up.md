@@ -24,13 +24,7 @@ A holder also has a second task, which does nothing but look whenever the watch 
 That is safe because it is the usual look: it prolongs only a watch that has not lapsed, only if the store names this claim and is no older than the holder knows, and only to the time at which it was asked for.
 So the watch still means that no ten seconds passed without such a look. The task writes nothing and begins no watch. While there is a lease, or the store is quick, it makes no call.
 
-## A hole beside the first of these
-A review found that the maker began its watch again at each attempt to write the volume. Its first write landed late, and it was paused while it marked the store for a second.
-Another node took over, replaced three nodes and committed, and the store was put back to the maker's first write. The maker woke, began a new watch, took that write for its claim, and had a lease without those commits.
-Only a pause in one read could do that before the fix, and a pause anywhere in the mark after it.
-
-A claim now begins the watch once, before its first write of the volume. That only lets it lapse sooner.
-`old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_make_the_volume` failed before, as the referee saw the second lease.
+The first of these widened [W720](W720-a-maker-began-its-watch-twice.md).
 
 ## What is open
 The last column is as it was before W574. Beyond those delays a recovery still begins again and again.
