@@ -128,6 +128,7 @@ Each change of voters lists the database nodes, and holds commits until four for
 
 The two tests of [W576](W576-a-look-counted-from-its-answer.md) need a commit within twelve seconds of a look, which is just what the wait forbids. Their script now deletes the absent node's registration, so that nobody waits for it.
 Their times and assertions are as before, and both still fail if a look counts from its answer.
+Two more keep the registration, as the first script did, and put the store back as soon as the commit is made. They too fail if a look counts from its answer.
 
 ### What it leaves
 These were reasoned, and not run. Each needs the restore within the same ten seconds.

@@ -263,8 +263,9 @@ fn old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_ma
 }
 
 /// `absent` is paused as it looks at the store, and cut off with three nodes. The answer waits until it wakes.
-/// The store goes back twelve seconds after that look.
-async fn pause_during_a_look(stage: &Stage, absent: Node) {
+/// The store goes back twelve seconds after that look. If `absent` `is_awaited`, the commit waits longer than
+/// that for its watch, and the store goes back just after the commit.
+async fn pause_during_a_look(stage: &Stage, absent: Node, is_awaited: bool) {
     let (meta, kept) = (stage.named("meta"), stage.commit().await);
     stage.wait(2 * SECOND).await;
     let (old_image, old) = (meta.drive().image(), stored_volume(stage).await);
@@ -287,17 +288,20 @@ async fn pause_during_a_look(stage: &Stage, absent: Node) {
     let asked = stage.sim.now();
     stage.wait(SECOND / 20).await;
     stage.lose(is_parted);
-    // Otherwise the commit would wait for this node's watch, and come too late to put that to the test.
-    let key = format!("{DATABASE_PREFIX}{}", absent.name());
-    let registered = stage.bystander.get(&key).await.unwrap().unwrap();
-    _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
+    if !is_awaited {
+        let key = format!("{DATABASE_PREFIX}{}", absent.name());
+        let registered = stage.bystander.get(&key).await.unwrap().unwrap();
+        _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
+    }
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
     stage.wait(7 * SECOND).await;
     absent.resume();
     let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
     stage.until("they are replaced", is_repaired).await;
     stage.commit().await;
-    stage.wait(asked + 12 * SECOND - stage.sim.now()).await;
+    if !is_awaited {
+        stage.wait(asked + 12 * SECOND - stage.sim.now()).await;
+    }
 
     let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
     others.retain(|node| *node != absent);
@@ -311,12 +315,26 @@ async fn pause_during_a_look(stage: &Stage, absent: Node) {
 /// An answer shows the store as it was when it was asked, however long it then waits to be read (W576).
 #[test]
 fn old_metadata_is_refused_by_a_replica_whose_last_look_waited_out_a_pause() {
-    play(six_nodes, async |stage| pause_during_a_look(stage, stage.replicas().remove(0)).await);
+    play(six_nodes, async |stage| {
+        pause_during_a_look(stage, stage.replicas().remove(0), false).await
+    });
 }
 
 #[test]
 fn old_metadata_is_refused_by_a_writer_whose_last_look_waited_out_a_pause() {
-    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap()).await);
+    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap(), false).await);
+}
+
+#[test]
+fn old_metadata_is_refused_by_an_awaited_replica_whose_last_look_waited_out_a_pause() {
+    play(six_nodes, async |stage| {
+        pause_during_a_look(stage, stage.replicas().remove(0), true).await
+    });
+}
+
+#[test]
+fn old_metadata_is_refused_by_an_awaited_writer_whose_last_look_waited_out_a_pause() {
+    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap(), true).await);
 }
 
 /// Whatever the holder was recording, nobody has learnt of more than the store has.
