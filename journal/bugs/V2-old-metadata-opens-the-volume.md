@@ -120,7 +120,7 @@ There, commits resumed 13.0 to 14.0 s after the loss of the writer, a zone and a
 ### Cost
 After the loss of a zone and a node, commits wait 10.5 s longer if any registered database node is silent, as the zone's own usually is. The 4.9 s that `docs/performance.md` gives for that loss with the writer
 thus becomes about 15.4 s, against a target of 15. That was not measured again. A failover can wait as long if three storage nodes in two or more zones are silent, and the seats or the successor's process are under ten seconds old.
-Each change of voters lists the database nodes, and holds commits until four former voters have stored it or the replicas have probed. `status` does not name this wait, and only the writer's log does.
+Each change of voters lists the database nodes, and holds commits until four former voters have stored it or the replicas have probed. `status` and the writer's log name this wait.
 
 ### Tests
 `old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds` in `rollback.rs` was expected to fail, and passes. In `watches.rs`,

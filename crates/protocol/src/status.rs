@@ -107,6 +107,9 @@ pub struct FleetStatus {
     /// volume.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub short_of_room: bool,
+    /// A batch has its four copies, but a database node may have missed a change of seats (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_withholding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

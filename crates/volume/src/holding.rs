@@ -548,7 +548,8 @@ impl Holding<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let fleet = self.holder.status(now);
+        let mut fleet = self.holder.status(now);
+        fleet.is_withholding = !self.withheld.is_empty();
         self.room.set(self.holder.room(now));
         let epoch = self.holder.state().epoch;
         let replicas =

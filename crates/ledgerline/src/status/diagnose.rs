@@ -307,6 +307,11 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             "Some groups have fewer than four copies.",
             "Commits wait until nodes return, or repair makes a fourth.",
         )
+    } else if findings.holder.is_some_and(DbReport::is_withholding) {
+        problem(
+            "Commits wait, as a silent database node may have missed a change of seats.",
+            "They resume by themselves about ten seconds after it, if the metadata store answers.",
+        )
     } else if let Some(writer) = findings.holder.filter(|holder| holder.is_stalled()) {
         let (name, seconds) = (&writer.volume.name, writer.oldest_commit.as_secs());
         let remedy = "Storage is not the cause. Look for a very large transaction; `ledgerline \

@@ -66,6 +66,7 @@ impl Holder {
             blockage,
             headroom_bytes,
             short_of_room,
+            is_withholding: false,
         }
     }
 

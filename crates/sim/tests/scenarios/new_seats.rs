@@ -127,6 +127,7 @@ fn a_withheld_commit_is_released_when_the_store_returns() {
         seat_newcomers_unseen(stage).await;
         meta.power_off();
         stage.wait(15 * SECOND).await;
+        assert!(stage.writer().unwrap().status().unwrap().fleet.unwrap().is_withholding);
         stage.boot(&meta);
         assert!(stage.within(3 * SECOND, || stage.is_kept(kept.next())).await);
     });
