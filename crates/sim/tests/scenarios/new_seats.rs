@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_log::Lsn;
+use ledgerline_protocol::metadata::DATABASE_PREFIX;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_simhost::{DiskImage, Fate};
 
-use crate::rollback::{REPLACED, STAYED};
+use crate::rollback::{REPLACED, STAYED, stored_volume};
 use crate::stage::{MILLISECOND, SECOND, Stage, disjoint_groups, play, six_nodes, spare_nodes};
 
 /// Commits to the first group alone for `time`, and returns the longest wait.
@@ -130,5 +131,63 @@ fn a_withheld_commit_is_released_when_the_store_returns() {
         assert!(stage.writer().unwrap().status().unwrap().fleet.unwrap().is_withholding);
         stage.boot(&meta);
         assert!(stage.within(3 * SECOND, || stage.is_kept(kept.next())).await);
+    });
+}
+
+/// A known limit: the withheld batch is in the successor's cut, where a read or a retry by its key finds it (W723).
+#[test]
+#[should_panic(expected = "the volume opens without commits that were shown")]
+fn a_successor_shows_no_commit_that_was_withheld() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let old = stored_volume(stage).await;
+        let (replica, knowing, old_image) = seat_newcomers_unseen(stage).await;
+        let writer = stage.writer().unwrap();
+        writer.kill();
+        stage.until("there is a successor", || stage.writer().is_some_and(|it| it != writer)).await;
+        let shown = durable_on(&stage.writer().unwrap());
+
+        let mut others = [stage.of_kind(Kind::Database), knowing, vec![meta.clone()]].concat();
+        others.retain(|node| *node != replica);
+        stage.power_off(&others);
+        stage.referee().lose_commits_after(kept);
+        stage.referee().log.forget_cuts_after(&old.history);
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        stage.stop_steering();
+        stage.add(Kind::Storage, 0);
+        let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens || shown == kept, "the volume opens without commits that were shown");
+    });
+}
+
+/// A known limit: the writer waits only for the database nodes that are registered.
+#[test]
+#[should_panic(expected = "the volume opens without acknowledged commits")]
+fn old_metadata_is_refused_by_a_replica_that_was_removed_as_it_was_cut_off() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let key = format!("{DATABASE_PREFIX}{}", stage.replicas()[0].name());
+        let store = stage.bystander.clone();
+        let sim = stage.sim.clone();
+        stage.sim.spawn(async move {
+            // Just after the replica has been cut off.
+            sim.sleep(12 * SECOND + SECOND / 2).await;
+            let registered = store.get(&key).await.unwrap().unwrap();
+            _ = store.delete_if(&key, registered.version).await.unwrap();
+        });
+        let (replica, knowing, old_image) = seat_newcomers_unseen(stage).await;
+        stage.commit().await;
+
+        let mut others = [stage.of_kind(Kind::Database), knowing, vec![meta.clone()]].concat();
+        others.retain(|node| *node != replica);
+        stage.power_off(&others);
+        stage.referee().lose_commits_after(kept);
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        stage.stop_steering();
+        stage.add(Kind::Storage, 0);
+        let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+        assert!(!opens, "the volume opens without acknowledged commits");
     });
 }
