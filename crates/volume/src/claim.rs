@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_host::Instant;
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
@@ -28,6 +29,8 @@ pub struct Claim {
     pub handed_over: bool,
     /// The store may have been put back to an old copy without this node being able to tell.
     pub is_unconfirmed: bool,
+    /// When this node first learnt of the voters in `state`, if it did before the claim.
+    pub seats_known_since: Option<Instant>,
 }
 
 /// Why an epoch is claimed.
@@ -110,6 +113,7 @@ pub async fn claim(
     // The watch may have begun since the caller looked, and rests on the map that came with it.
     let seen = seen.join(node.reader.revision());
     let watch = node.bulletin.lock().watch;
+    let mut has_begun_watch = false;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
@@ -127,6 +131,7 @@ pub async fn claim(
                     registrations,
                     handed_over: false,
                     is_unconfirmed,
+                    seats_known_since: None,
                 }));
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
@@ -176,7 +181,10 @@ pub async fn claim(
                 let mark = provenance::mark_as_new(store, &state).await?;
                 state.store_mark = mark.or(Some(holder.nonce));
                 // No sooner, or a slow store would use the watch up before its first look.
-                node.bulletin.lock().watch.handle_new_volume(node.host.now());
+                // Nor again, since an earlier attempt may have landed, and be found in an old copy.
+                if !std::mem::replace(&mut has_begun_watch, true) {
+                    node.bulletin.lock().watch.handle_new_volume(node.host.now());
+                }
             }
             meta::write_if(store, VOLUME_KEY, expected, &state).await
         };
@@ -189,6 +197,7 @@ pub async fn claim(
                 registrations,
                 handed_over: false,
                 is_unconfirmed,
+                seats_known_since: None,
             }));
         }
     }

@@ -5,11 +5,12 @@
 
 mod gauges;
 mod handover;
+mod new_seats;
 mod news;
 mod room;
 mod stewardship;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -36,6 +37,7 @@ use tokio::sync::mpsc;
 use self::gauges::Gauges;
 pub use self::handover::DRAIN_TIMEOUT;
 use self::handover::{HandOver, HandOverReply, Retirement};
+use self::new_seats::NewSeats;
 use self::news::News;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
@@ -66,7 +68,9 @@ pub enum Input {
     Recorded(Version),
     Registrations(Registrations),
     /// The metadata store still has this epoch.
-    StoreAnswered,
+    StoreAnswered {
+        asked: Instant,
+    },
     StoreEmptied,
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
@@ -83,6 +87,11 @@ pub enum Input {
         done: HandOverReply,
     },
     Drained,
+    /// The other database nodes, as registered after that layout was recorded.
+    Watchers {
+        layout_version: u64,
+        names: BTreeSet<String>,
+    },
 }
 
 /// A batch that is not yet durable.
@@ -155,6 +164,10 @@ struct Holding<'a> {
     publisher: Option<Publisher>,
     /// In log order.
     in_flight: VecDeque<InFlight>,
+    /// Each is forgotten within about ten seconds, if the metadata store answers.
+    new_seats: Vec<NewSeats>,
+    /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
+    withheld: VecDeque<Batch>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
@@ -169,7 +182,8 @@ struct Holding<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over, is_unconfirmed } = claim;
+    let Claim { state, version, registrations, handed_over, is_unconfirmed, seats_known_since } =
+        claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -186,6 +200,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     }
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
+    host.spawn(recorder::keep_looking(node.clone(), inputs.clone(), ClaimId::of(&state)));
     let mut holding = Holding {
         node,
         replica,
@@ -208,6 +223,8 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
+        new_seats: Vec::new(),
+        withheld: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -225,6 +242,7 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     if let Some(applied) = holding.replica.applied() {
         holding.holder.set_applied(applied.clone());
     }
+    holding.inherit_seats(seats_known_since.unwrap_or(host.now()));
     let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
     holding.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
@@ -299,6 +317,7 @@ impl Holding<'_> {
                 link.send(codec::encode(&Notice::NotHolder));
             }
             Input::Probe(link, probe) => {
+                self.note_map_of(&probe);
                 self.advance_hand_over(&link, &probe);
                 if probe.is_awaited {
                     self.node.reader.demand().raise(now);
@@ -311,15 +330,24 @@ impl Holding<'_> {
             }
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
+                let former_voters = self.holder.outgoing_voters();
                 self.holder.handle_recorded(now);
+                if !former_voters.is_empty() {
+                    let by_group = former_voters.into_iter().map(|(group, it)| (Some(group), it));
+                    self.await_new_seats(now, by_group.collect());
+                }
                 self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
             Input::Registrations(registrations) => {
                 self.report_losses(&registrations);
                 self.holder.handle_registrations(registrations);
             }
-            Input::StoreAnswered => {
+            Input::StoreAnswered { asked } => {
+                self.outlast_watches(asked);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
+            }
+            Input::Watchers { layout_version, names } => {
+                self.handle_watchers(layout_version, names)
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
@@ -383,7 +411,11 @@ impl Holding<'_> {
 
     fn act(&mut self) -> Flow {
         let mut durable = None;
+        self.review_new_seats();
         let outcome = loop {
+            while let Some(batch) = self.poll_released() {
+                durable = Some(self.handle_durable(&batch));
+            }
             match self.holder.poll_action() {
                 None => break Flow::Continue(()),
                 Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
@@ -399,7 +431,7 @@ impl Holding<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);
                 }
-                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
+                Some(Action::Durable(batch)) => self.withheld.push_back(batch),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());
@@ -516,7 +548,8 @@ impl Holding<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let fleet = self.holder.status(now);
+        let mut fleet = self.holder.status(now);
+        fleet.is_withholding = !self.withheld.is_empty();
         self.room.set(self.holder.room(now));
         let epoch = self.holder.state().epoch;
         let replicas =

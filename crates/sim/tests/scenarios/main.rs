@@ -14,6 +14,7 @@ mod handover;
 mod hypervisors;
 mod membership;
 mod namesakes;
+mod new_seats;
 mod new_stores;
 mod overload;
 mod planted;

@@ -9,9 +9,10 @@ use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, CONFIRMED_LAYOUT_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
+    CLUSTER_KEY, CONFIRMED_LAYOUT_KEY, DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_sim::wire::Sent;
 use ledgerline_simhost::Fate;
 use ledgerline_volume::admin;
@@ -21,7 +22,9 @@ use crate::rollback::{
     REPLACED, STAYED, replace_the_nodes_cut_off_with, restore_and_expect_refusal,
     restore_and_expect_wait, stored_volume,
 };
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_from_the_start, play_times, six_nodes};
+use crate::stage::{
+    MILLISECOND, SECOND, Stage, disjoint_groups, play, play_from_the_start, play_times, six_nodes,
+};
 
 /// Cuts three nodes off, with `bystanders`, and commits once they are replaced. Gives the storage nodes that know of it.
 async fn replace_three_nodes(stage: &Stage, bystanders: &[Node]) -> Vec<Node> {
@@ -222,9 +225,47 @@ fn old_metadata_is_refused_by_the_node_that_made_the_volume_and_never_had_a_leas
     });
 }
 
+/// Its first write landed late, and it was paused as it marked the store for a second. It began its
+/// watch again when it woke, and then found the first write in the old copy (W577).
+#[test]
+fn old_metadata_is_refused_by_a_node_that_was_paused_in_its_second_attempt_to_make_the_volume() {
+    play_from_the_start(6, six_nodes, async |stage| {
+        let rivals = stage.of_kind(Kind::Database).split_off(1);
+        stage.power_off(&rivals);
+        let (maker, store) = (stage.of_kind(Kind::Database).remove(0), stage.named("meta").id());
+        let (write, mut written) = tokio::sync::mpsc::channel(1);
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            (key == VOLUME_KEY && write.try_send(()).is_ok())
+                .then_some(Unsure::ArrivesAfter(SECOND))
+        }));
+        written.recv().await;
+        *stage.write_fault.lock() = None;
+        let (mark, mut marked) = tokio::sync::mpsc::channel(1);
+        let listening = stage.sim.net().tamper(maker.id(), move |it| {
+            let key = CONFIRMED_LAYOUT_KEY.as_bytes();
+            if it.to == store && it.message.windows(key.len()).any(|part| part == key) {
+                _ = mark.try_send(());
+            }
+            Some(it.message.clone())
+        });
+        marked.recv().await;
+        maker.pause();
+        drop(listening);
+        stage.wait(2 * SECOND).await;
+        for node in stage.of_kind(Kind::Storage) {
+            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
+        }
+        stage.restart(&rivals);
+        stage.until("a rival reads the volume", || stage.recorded().is_some()).await;
+        let old_image = replace_the_nodes_cut_off_with(stage, &maker, Lsn::default()).await;
+        restore_and_expect_refusal(stage, &old_image).await;
+    });
+}
+
 /// `absent` is paused as it looks at the store, and cut off with three nodes. The answer waits until it wakes.
-/// The store goes back twelve seconds after that look.
-async fn pause_during_a_look(stage: &Stage, absent: Node) {
+/// The store goes back twelve seconds after that look. If `absent` `is_awaited`, the commit waits longer than
+/// that for its watch, and the store goes back just after the commit.
+async fn pause_during_a_look(stage: &Stage, absent: Node, is_awaited: bool) {
     let (meta, kept) = (stage.named("meta"), stage.commit().await);
     stage.wait(2 * SECOND).await;
     let (old_image, old) = (meta.drive().image(), stored_volume(stage).await);
@@ -247,13 +288,20 @@ async fn pause_during_a_look(stage: &Stage, absent: Node) {
     let asked = stage.sim.now();
     stage.wait(SECOND / 20).await;
     stage.lose(is_parted);
+    if !is_awaited {
+        let key = format!("{DATABASE_PREFIX}{}", absent.name());
+        let registered = stage.bystander.get(&key).await.unwrap().unwrap();
+        _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
+    }
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
     stage.wait(7 * SECOND).await;
     absent.resume();
     let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
     stage.until("they are replaced", is_repaired).await;
     stage.commit().await;
-    stage.wait(asked + 12 * SECOND - stage.sim.now()).await;
+    if !is_awaited {
+        stage.wait(asked + 12 * SECOND - stage.sim.now()).await;
+    }
 
     let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
     others.retain(|node| *node != absent);
@@ -267,12 +315,26 @@ async fn pause_during_a_look(stage: &Stage, absent: Node) {
 /// An answer shows the store as it was when it was asked, however long it then waits to be read (W576).
 #[test]
 fn old_metadata_is_refused_by_a_replica_whose_last_look_waited_out_a_pause() {
-    play(six_nodes, async |stage| pause_during_a_look(stage, stage.replicas().remove(0)).await);
+    play(six_nodes, async |stage| {
+        pause_during_a_look(stage, stage.replicas().remove(0), false).await
+    });
 }
 
 #[test]
 fn old_metadata_is_refused_by_a_writer_whose_last_look_waited_out_a_pause() {
-    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap()).await);
+    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap(), false).await);
+}
+
+#[test]
+fn old_metadata_is_refused_by_an_awaited_replica_whose_last_look_waited_out_a_pause() {
+    play(six_nodes, async |stage| {
+        pause_during_a_look(stage, stage.replicas().remove(0), true).await
+    });
+}
+
+#[test]
+fn old_metadata_is_refused_by_an_awaited_writer_whose_last_look_waited_out_a_pause() {
+    play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap(), true).await);
 }
 
 /// Whatever the holder was recording, nobody has learnt of more than the store has.
@@ -449,9 +511,8 @@ fn a_volume_is_made_on_a_slow_store() {
     }
 }
 
-/// A known limit: the holder's other calls come between its looks, and its watch lapses (W577).
+/// The holder's other calls came between its looks, and its watch lapsed (W577).
 #[test]
-#[should_panic(expected = "no recovery ends")]
 fn three_copies_suffice_on_a_slow_store() {
     play(six_nodes, async |stage| {
         stage.commit().await;
@@ -526,5 +587,124 @@ fn three_copies_suffice_for_a_replica_that_has_seen_a_restore_undone() {
     play(six_nodes, async |stage| {
         let opens = undo_a_restore_and_lose_the_writer(stage, false).await;
         assert!(opens, "recovery waits for an operator");
+    });
+}
+
+/// A known limit: the store answers later than its clients wait (W577).
+#[test]
+#[should_panic(expected = "no recovery ends")]
+fn a_failover_ends_on_a_very_slow_store() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        slow_the_store(stage, 3 * SECOND);
+        stage.wait(20 * SECOND).await;
+        stage.writer().unwrap().power_off();
+        let opens = stage.within(300 * SECOND, || stage.writer().is_some()).await;
+        assert!(opens, "no recovery ends");
+    });
+}
+
+/// The extra looks keep its watch until it is cut off, as its successor claims, and no longer (W577).
+#[test]
+fn old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow() {
+    for delay in [1000, 1800] {
+        play(six_nodes, async |stage| {
+            let (meta, kept) = (stage.named("meta"), stage.commit().await);
+            let (deposed, replaced) = (stage.writer().unwrap(), stage.nodes(REPLACED));
+            let (old_image, old) = (meta.drive().image(), stored_volume(stage).await);
+            let (store, id) = (meta.id(), deposed.id());
+            let inside = Vec::from_iter(replaced.iter().map(|node| node.id()).chain([id]));
+            let part = |lets_in: bool| {
+                let inside = inside.clone();
+                stage.steer(move |sent| match [sent.from, sent.to] {
+                    ends if lets_in && ends == [store, id] => Fate::Delay(delay * MILLISECOND),
+                    ends if lets_in && ends == [id, store] => Fate::Pass,
+                    [from, to] if inside.contains(&from) != inside.contains(&to) => Fate::Lose,
+                    _ => Fate::Pass,
+                });
+            };
+            let mut others = [stage.replicas(), stage.nodes(STAYED)].concat();
+            stage.power_off(&stage.replicas());
+            part(true);
+            stage.wait(20 * SECOND).await;
+            stage.restart(&others[..others.len() - 3]);
+            stage.until("a successor claims", || stage.epoch() > old.epoch).await;
+            part(false);
+            others.extend([1, 2, 2].map(|zone| stage.add(Kind::Storage, zone)));
+            stage.wait(10 * SECOND).await;
+            stage.commit().await;
+
+            stage.power_off(&[&others[..], &[meta]].concat());
+            stage.referee().lose_commits_after(kept);
+            stage.referee().log.forget_cuts_after(&old.history);
+            stage.stop_steering();
+            restore_and_expect_refusal(stage, &old_image).await;
+        });
+    }
+}
+
+/// A replica hears the writer until three nodes are about to be replaced. The store is put back to that
+/// moment as soon as a commit has been made on the new seats, by the writer or by its successor (V2).
+async fn cut_a_replica_off_just_before_the_seating(stage: &Stage, fails_over: bool) {
+    let (meta, kept) = (stage.named("meta"), stage.commit().await);
+    let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+    stage.wait(12 * SECOND).await;
+    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    let part = |nodes: &[Node]| {
+        let inside = Vec::from_iter(nodes.iter().map(|node| node.id()));
+        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+    };
+    part(&replaced);
+    stage.append(0..3);
+    while stage.newcomers().is_empty() {
+        stage.wait(MILLISECOND).await;
+    }
+    let old_image = meta.drive().image();
+    part(&[&replaced[..], std::slice::from_ref(&replica)].concat());
+    let mut others = stage.of_kind(Kind::Database);
+    others.retain(|node| *node != replica);
+    let ids = Vec::from_iter(others.iter().map(|node| node.id()));
+    let _deaf = (stage.sim.net())
+        .tamper(replica.id(), move |it| (!ids.contains(&it.from)).then(|| it.message.clone()));
+    let (writer, old) = (stage.writer().unwrap(), stored_volume(stage).await);
+    let is_seated = |group| stage.voters(group).iter().any(|node| added.contains(node));
+    stage.until("newcomers are seated", || (0..3).all(is_seated)).await;
+    if fails_over {
+        writer.kill();
+        stage.until("there is a successor", || stage.writer().is_some_and(|it| it != writer)).await;
+    }
+    stage.commit().await;
+
+    stage.power_off(&[&others[..], &stage.nodes(STAYED), &added, &stage.nodes("meta")].concat());
+    stage.referee().lose_commits_after(kept);
+    stage.referee().log.forget_cuts_after(&old.history);
+    meta.drive().restore(&old_image);
+    stage.boot(&meta);
+    stage.stop_steering();
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
+}
+
+#[test]
+fn old_metadata_is_refused_by_a_replica_that_was_cut_off_just_before_the_seating() {
+    play(six_nodes, async |stage| cut_a_replica_off_just_before_the_seating(stage, false).await);
+}
+
+#[test]
+fn old_metadata_is_refused_by_such_a_replica_though_the_writer_was_lost_just_after_it() {
+    play(six_nodes, async |stage| cut_a_replica_off_just_before_the_seating(stage, true).await);
+}
+
+/// Three nodes that no group has together are silent, but the seats are old, so nobody has missed a change.
+#[test]
+fn a_failover_waits_for_no_watch_if_the_seats_are_old() {
+    play(disjoint_groups, async |stage| {
+        let lost = [0, 1, 2].map(|group| stage.voters(group)[2 * group as usize].clone());
+        stage.wait(10 * SECOND).await;
+        stage.power_off(&[&lost[..], &[stage.writer().unwrap()]].concat());
+        let began = stage.sim.now();
+        stage.commit().await;
+        assert!(stage.sim.now() - began < 5 * SECOND);
     });
 }
