@@ -14,10 +14,10 @@ In the third case PostgreSQL seems to check a row of its own transaction again t
 
 ## Fix
 ### The update that changed no value: mended
-Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`is_known_to_be_rewritten` in the engine's
+Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`may_be_rewritten` in the engine's
 `transaction/conflicts.rs`). That takes no lock.
-Once the snapshot is older than the last 128 MB of commits, the values still decide. A stored row has no version, so an exact answer would need
-another format, and going by the page would fail inserts that PostgreSQL accepts.
+Once the snapshot is older than the last 128 MB of commits, those are forgotten, and at first the values decided again. A stored row has no version, so an exact answer would need
+another format. Now any write to the row's leaf since the snapshot gives `40001` there, as it already does for an `UPDATE` of the row.
 
 ### The open update: mended, after two attempts that were undone
 Both waited only above `READ COMMITTED`, and both gave the schedule PostgreSQL's answer.
@@ -41,6 +41,10 @@ because the old answer, a skipped row, was not PostgreSQL's either, and any inse
 Above `READ COMMITTED`, `DO NOTHING` looks at the primary key before the first secondary arbiter that is newer, and waits there in the same way.
 `REINDEX CONCURRENTLY` and a change of type move a secondary index to the end of its table's list, as PostgreSQL gives it a new oid. The primary key is not in that list,
 and its place goes by oids, which stay. So it is wrong once the primary key, or an index older than it, has been rebuilt. An exact order needs a new field in the catalog's format, which was not built.
+
+A rebuilt primary key leaves no trace, so the order is in doubt for every table. PostgreSQL's row is either the primary key's or that of the first secondary arbiter with a conflict.
+If those are two rows, both are now checked, and a committed change of either gives `40001` (`other_conflict`). The second is not waited for, as that was the deadlock of the attempts above.
+So after a rebuild the row may still be skipped where PostgreSQL would wait for an open write. That is the answer which PostgreSQL gives if the insert comes just before that write.
 
 ### The widened column: partly mended
 If the transaction has itself widened an integer column, an update that changed no value is overlooked, since PostgreSQL has rewritten the table. One that changed a value
@@ -83,6 +87,19 @@ which never waited for the row before. A rollback to a savepoint that undoes a w
 Ten clients that paid by idempotency keys, and took their locks in opposite orders on purpose, made every payment once, through kills and pauses of the writer and a lost quorum.
 In one run of 12 s without faults at each of the two upper levels, the wait about doubled their deadlocks, from 48 and 34 to 89 and 82. PostgreSQL waits there too.
 
+Failing where it cannot tell costs needless `40001`s. In the first three lines of this table, 5% of 1,000 rows were updated after each snapshot, and both upper levels gave the same counts.
+The first retry succeeded every time. A retry can fail again only if it meets a new write, or itself outlasts 128 MB of commits.
+
+| Inserts | `40001`s in PostgreSQL | Before | Now |
+|---|---|---|---|
+| 600 with both keys of one row | 23 | 23 | 23 |
+| 600 with one row's primary key and a free unique key | 23 | 23 | 23 |
+| 600 with the keys of two rows | 23 | 23 | 49 |
+| 1,000 for unchanged rows, from a snapshot 300 MB old, after 10 of 100,000 narrow rows were updated | 0 | 0 | 93 |
+
+The last count approaches all of them on a table that is written everywhere. Two schedules that had PostgreSQL's answer, for two rows and no rebuild, now record the needless failure.
+A row that is skipped for its primary key also costs a read of the secondary arbiters, up to the first that has its key. That was not timed.
+
 For the filter of written rows, at any level, each write sets a bit, each client has 520 more bytes, and `DO NOTHING` looks into the lock table once more for each row. That was not measured.
 
 A review found one gap, which is [W561](W561-a-conflict-told-of-a-commit-too-early.md). The same review raced 24 clients at all three levels, through 12 kills and 6 pauses of the writer. Each of 137,505 skipped rows had been there.
@@ -93,6 +110,7 @@ The next two show what must not fail. Of those that begin "a conflict on the pri
 "waits" show that an open write is still waited for. In the engine, `a_duplicate_found_behind_a_mere_lock_waits_for_its_commit` covers durability.
 With the filter, 6,000 generated schedules broke no rule, nor did 8,000 more in which every upsert was made a `DO NOTHING`.
 Those that begin "a conflict with two rows" cover the order of the keys, and those on "an open update" the wait.
-Those marked W419 are still open, and have both answers. There is one for each case above, and for a rebuilt primary key and a rebuilt older index there is one for each direction.
+That on an update "from a very old snapshot", and the three on a rebuilt key that expect `40001`, fail without the cautious answers, and end with a retry.
+Those marked W419 are still open, and have both answers. There is one for each case above.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.
