@@ -59,9 +59,12 @@ has its bit, `DO NOTHING` reads the newest committed row without a lock, and its
 is no such row, it goes the old way. So nothing is ever inserted without the lock.
 
 A rollback to a savepoint makes the filter anew from the writes that are left, if those are at most 1,024. Beyond that each rollback would cost too much.
-It still waits needlessly in that case and in two more:
-- Another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800. A larger filter only moves those numbers.
-- The insert was already waiting for a writer, and a mere locker got the row before it. A cure must change how the lock table wakes its waiters, and was not built.
+It still waits needlessly in that case, and if another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800. A larger filter only moves those numbers.
+
+It also waited if a mere locker got the row while the insert was waiting for a writer. That wait is now of its own kind, `Wait::ForWriter`. It ends at its next check for deadlock, within a second,
+if no holder has the row's bit, and until then the search for a deadlock does not follow it to such a holder. After any wait for a writer the insert reads the newest committed row without a lock,
+and goes the old way if there is none. A primary key's conflict so looks into the lock table once more. Eight clients raced inserts, deletes, updates and locks of six rows for 8 s:
+the 1,980 commits added up to the rows that were left, and no wait hung.
 
 ### The cascade: one attempt, undone
 An update of a row that the transaction had written queued a check of its unchanged reference to the same table, as PostgreSQL does. That gave the schedule's `23503`.
@@ -111,6 +114,7 @@ The next two show what must not fail. Of those that begin "a conflict on the pri
 With the filter, 6,000 generated schedules broke no rule, nor did 8,000 more in which every upsert was made a `DO NOTHING`.
 Those that begin "a conflict with two rows" cover the order of the keys, and those on "an open update" the wait.
 That on an update "from a very old snapshot", and the three on a rebuilt key that expect `40001`, fail without the cautious answers, and end with a retry.
+That on "a lock that was taken while it waited" and the next fail without `Wait::ForWriter`, and the one after them shows that a real deadlock is still found.
 Those marked W419 are still open, and have both answers. There is one for each case above.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.

@@ -155,7 +155,11 @@ impl Target {
         }
         let first = run.cx.txn.next_stamp();
         let mut in_the_way = None;
-        if skips && arbiters.contains(&tree) && run.cx.txn.is_merely_locked(tree, &writing.key) {
+        if skips
+            && arbiters.contains(&tree)
+            && (Box::pin(run.cx.txn.wait_for_writer(tree, &writing.key)).await.sql()?
+                || run.cx.txn.is_merely_locked(tree, &writing.key))
+        {
             in_the_way = Box::pin(run.cx.txn.find_duplicate(tree, &writing.key)).await.sql()?;
         }
         if in_the_way.is_none() {
