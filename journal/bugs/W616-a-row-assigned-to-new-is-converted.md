@@ -22,12 +22,15 @@ About 2,500 triggers, the review's among them, were run on PostgreSQL 15, the ol
 and an early field decided before the one of another type. That comparison is now checked as it runs.
 
 ## What is still open
-Of those 2,489 triggers, 789 still differ from PostgreSQL. Four succeed in both with another answer, all through `pg_typeof(new)`. Those that only PostgreSQL runs get `0A000`, as they did before,
+Of those 2,489 triggers, 789 differed from PostgreSQL before the type was kept. Four succeeded in both with another answer, all through `pg_typeof(new)`. Those that only PostgreSQL runs get `0A000`, as they did before,
 for features such as domains. PostgreSQL refuses all the rest: Ledgerline runs them, as it does `new.*` of a `record`, or gives another code. A review with further triggers found two things.
 
-1. **A wrong answer, as before the fix.** After `new := (SELECT u FROM u)`, PostgreSQL's `new` has the type `u`. Here it has the table's type if the columns are alike, and is a `record` otherwise.
-   So `pg_typeof(new)` differs, and of `which(t)` and `which(u)` the wrong one is called. A row's value holds its fields but not its type, so the fix above cannot reach this.
-   The type would have to be kept beside each variable and checked by every compiled statement. That has not been tried.
+1. **A wrong answer, now mostly mended.** After `new := (SELECT u FROM u)`, PostgreSQL's `new` has the type `u`. Here `pg_typeof(new)` differed, and of `which(t)` and `which(u)` the wrong one was called.
+   A row's value holds its fields but not its type. So each of the two variables now has a tag in a slot of its own, on which every compiled statement that reads it depends, and such a row keeps its type.
+   A `record` variable has no tag, so a row that comes from one has lost its type, unless it is the very row that `new` held. Then, and after null or an anonymous row like the table's, the tag says that the type is not known.
+   A statement that has read such a variable gets `0A000` for `pg_typeof` of a row, and for a call that is overloaded by row types.
+   That doubt is lost by `EXECUTE … USING new` and by `old := new`, which still take the row for the table's. Refusing those would fail triggers that never ask for the type, as the undone fix did.
+   If the other table is altered while the variable holds its row, using the row as that table's fails.
 2. **A refusal that the fix brought.** After `SELECT a INTO old`, PostgreSQL compares `old` with the table's row until a field decides, and fails only if none does before the rows cease to match.
    That works here for `new = old`, but not for a copy, as in `r := old; r = new`, `new = ANY (ARRAY[old])` or `(SELECT old) = new` (`42804`), nor for `new IN (old, old)` (`42846`). The old code ran these, on a converted row.
    The check at compile time was kept for them, since the one at run time misses some rows that PostgreSQL refuses. For that reason `new NOT IN (SELECT wider FROM wider)` now gives an answer once `new` holds an unlike row, where the old code and PostgreSQL fail.
@@ -40,4 +43,5 @@ A trigger that PostgreSQL rejects, and that relied on the conversion or on the t
 ## Test
 `crates/server/tests/scripts/trigger_rows.sql` has PostgreSQL's output, and fails on the old code. So do the first two tests in `crates/server/tests/server/routine_corners.rs`.
 The end of `crates/server/tests/scripts/trigger_columns.sql` has assignments that must keep working.
+`trigger_row_types.sql` and `new_takes_the_type_of_another_tables_row` fail without the tag, and `the_type_of_a_new_that_was_given_a_record_is_refused` has the refusal.
 The last two tests in `routine_corners.rs` show what is open, and are expected to fail.

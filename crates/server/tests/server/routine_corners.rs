@@ -93,9 +93,7 @@ async fn a_cursor_that_a_deferred_trigger_leaves_open_ends_with_the_commit() {
     assert!(replies.contains("COMMIT, ERROR 34000"), "{replies}");
 }
 
-/// Known bug W616.
 #[tokio::test]
-#[should_panic(expected = "(11), INSERT 0 1")]
 async fn new_takes_the_type_of_another_tables_row() {
     let schema = "CREATE TABLE t (a int, b int); CREATE TABLE u AS SELECT 1 a, 2 b;
         CREATE FUNCTION which(t) RETURNS int RETURN 1;
@@ -105,6 +103,39 @@ async fn new_takes_the_type_of_another_tables_row() {
         END $$;
         CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()";
     let replies = replies(schema, "INSERT INTO t VALUES (0, 0) RETURNING a::text || b").await;
+    assert!(replies.contains("(12), INSERT 0 1"), "{replies}");
+}
+
+async fn insert_by_way_of_a_record(statements: &str) -> String {
+    let schema = format!(
+        "CREATE TABLE t (a int, b int); CREATE TABLE u AS SELECT 1 a, 2 b;
+        CREATE FUNCTION which(t) RETURNS int RETURN 1;
+        CREATE FUNCTION which(u) RETURNS int RETURN 2;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+            r := (SELECT u FROM u); new := r; {statements}; RETURN new;
+        END $$;
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()"
+    );
+    replies(&schema, "INSERT INTO t VALUES (0, 0) RETURNING a::text || b").await
+}
+
+/// PostgreSQL takes the type that the record has kept.
+#[tokio::test]
+async fn the_type_of_a_new_that_was_given_a_record_is_refused() {
+    for used in ["which(new)", "which((SELECT new))", "pg_typeof(new)", "pg_typeof(ARRAY[new])"] {
+        let replies = insert_by_way_of_a_record(&format!("PERFORM {used}")).await;
+        assert!(replies.contains("0A000"), "{used}: {replies}");
+    }
+    let replies = insert_by_way_of_a_record("new.b := length(to_json(new)::text)").await;
+    assert!(replies.contains("(113), INSERT 0 1"), "{replies}");
+}
+
+/// Known bug W616.
+#[tokio::test]
+#[should_panic(expected = "(11), INSERT 0 1")]
+async fn new_passes_on_the_type_that_a_record_has_kept() {
+    let replies =
+        insert_by_way_of_a_record("EXECUTE 'SELECT which($1)' INTO new.b USING new").await;
     assert!(replies.contains("(12), INSERT 0 1"), "{replies}");
 }
 

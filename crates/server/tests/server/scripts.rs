@@ -55,5 +55,5 @@ scripts!(routine_counts);
 scripts!(counted_calls);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);
-scripts!(trigger_rows);
+scripts!(trigger_rows trigger_row_types);
 scripts!(failed_cursors routine_refusals);

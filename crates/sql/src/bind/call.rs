@@ -135,6 +135,7 @@ impl Binder<'_> {
             return self.over(function, args, ty, window);
         }
         if let ("pg_typeof", [arg], true) = (name, &args[..], is_builtin) {
+            self.require_known_type(arg)?;
             // The argument stays, since it may hold an aggregate or fail.
             let oid = Expr::constant(arg.ty.oid(), Type::Oid);
             let ty = self.coerce(oid, &Type::RegType, Coercion::Explicit)?;
@@ -165,6 +166,17 @@ impl Binder<'_> {
             return self.aggregate(call, function, &written, bound.args, bound.ty);
         }
         self.as_function(call, name, bound)
+    }
+
+    /// For an argument whose type decides the answer.
+    fn require_known_type(&self, arg: &Expr) -> Result<()> {
+        if holds_rows(&arg.ty) && self.variables.is_some_and(|it| it.has_read_untyped_row()) {
+            return Err(SqlError::unsupported(
+                "using the type of a NEW or OLD that was given a record",
+            )
+            .with_hint("Assign it a variable of a table's row type."));
+        }
+        Ok(())
     }
 
     /// `f(VARIADIC array)`, if `f` is a user's function, which takes the array as it is.
@@ -299,6 +311,12 @@ impl Binder<'_> {
             candidates.push((Some(Callee::Routine(function, order)), Cow::Owned(signature)));
         }
 
+        for (at, arg) in args.iter().enumerate().filter(|(_, it)| holds_rows(&it.ty)) {
+            let mut wanted = candidates.iter().filter_map(|(_, it)| it.params.get(at));
+            if candidates.len() > 1 && wanted.any(|ty| holds_rows(ty) && ty.oid() != arg.ty.oid()) {
+                self.require_known_type(arg)?;
+            }
+        }
         let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
         let shown = if schema.is_empty() { name.to_owned() } else { format!("{schema}.{name}") };
         let numbered = candidates.iter().enumerate().map(|(at, (_, signature))| (at, &**signature));
@@ -600,4 +618,8 @@ impl Binder<'_> {
         self.allow_aggregate(what)?;
         Ok(call)
     }
+}
+
+fn holds_rows(ty: &Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Composite(_))
 }

@@ -13,6 +13,7 @@ use super::fragment::{Form, Fragment, Slot};
 use super::interpreter::Frame;
 use super::program::{Target, is_row};
 use super::row_types::{self, conform, fields_of, same_fields, shape_of};
+use super::trigger_rows::{type_tag, without_column_ids};
 use crate::catalog::Catalog;
 use crate::expr::set_json_path;
 use crate::{Context, ResultColumn};
@@ -155,7 +156,9 @@ impl<'a> Frame<'a> {
             }
             return assigned;
         }
+        let tag = self.tag_for(target.slot, &value, from);
         let mut value = match (shape_of(&variable.ty), fields_of(&value)) {
+            _ if matches!(tag, Some((_, Some(Type::Composite(_))))) => without_column_ids(value),
             // A subscript, which keeps its type until it is known what it selects from.
             _ if variable.ty == Type::Unknown && variable.name.is_empty() => {
                 Value::record([Field::new("", from.clone())].into(), vec![value])
@@ -179,7 +182,18 @@ impl<'a> Frame<'a> {
             );
         }
         self.values[target.slot] = value;
+        if let Some((slot, ty)) = tag {
+            self.values[slot] = type_tag(ty);
+        }
         Ok(())
+    }
+
+    /// Where a trigger row's type tag is, and what it must say once the row is given `value`.
+    #[inline]
+    fn tag_for(&self, slot: Slot, value: &Value, from: &Type) -> Option<(Slot, Option<Type>)> {
+        let variable = &self.routine.program.namespace.variables[slot];
+        let tag = variable.type_tag?;
+        Some((tag, variable.type_given(value, from, &self.values[slot], &self.values[tag])))
     }
 
     fn assign_part(
@@ -308,8 +322,13 @@ impl<'a> Frame<'a> {
             row.into_iter().flatten().map(std::mem::take).chain(std::iter::repeat(Value::Null));
         if let Some(ty) = whole {
             let record = record_of_row(columns, values.take(columns.len()).collect())?;
+            let tag = self.tag_for(targets[0].slot, &record, &Type::Record);
             let row = variables[targets[0].slot].take_row(cx, record, &Type::Unknown, &ty)?;
-            return self.assign(cx, &targets[0], row, &ty);
+            self.assign(cx, &targets[0], row, &ty)?;
+            if let Some((slot, ty)) = tag {
+                self.values[slot] = type_tag(ty);
+            }
+            return Ok(());
         }
         for (index, target) in targets.iter().enumerate() {
             let ty = columns.get(index).map_or(&Type::Unknown, |column| &column.ty);

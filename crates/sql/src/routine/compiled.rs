@@ -163,7 +163,9 @@ impl Routine {
             let arguments = [("tg_argv", Type::Text.array())];
             for (name, ty) in rows.into_iter().chain(TRIGGER_VARIABLES).chain(arguments) {
                 let is_trigger_row = matches!(name, "new" | "old");
-                let variable = Variable { is_trigger_row, ..Variable::new(name, ty) };
+                let type_tag =
+                    is_trigger_row.then(|| namespace.add(Variable::new("", Type::Record)));
+                let variable = Variable { is_trigger_row, type_tag, ..Variable::new(name, ty) };
                 let slot = namespace.declare(&function.name, name, variable);
                 inputs.push(slot);
                 if name == "tg_level" {

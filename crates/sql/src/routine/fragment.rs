@@ -12,6 +12,7 @@ use super::ProcedureCall;
 use super::compiled::CacheShare;
 use super::program::{Iteration, is_row};
 use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
+use super::trigger_rows::tagged_type;
 use crate::bind::Binder;
 use crate::catalog::{Catalog, Oid};
 use crate::moment::{Moment, Site};
@@ -37,6 +38,8 @@ pub struct Variable {
     pub not_null: bool,
     /// A trigger's `new` or `old`, which can hold any row: see `trigger_rows.rs`.
     pub is_trigger_row: bool,
+    /// For such a one, the nameless variable that says which type its row has.
+    pub type_tag: Option<Slot>,
 }
 
 /// A cursor's variable. It hides outer names as any other does, but cannot be read or assigned to.
@@ -112,6 +115,8 @@ struct Shapes {
     records: Vec<(Slot, Type)>,
     /// Those of a table's row type, or of an array of it.
     rows: Vec<(Slot, Arc<[Field]>)>,
+    /// The type tags of `new` and `old`.
+    tags: Vec<(Slot, Option<Type>)>,
 }
 
 pub enum Form {
@@ -142,6 +147,7 @@ impl Variable {
             constant: false,
             not_null: false,
             is_trigger_row: false,
+            type_tag: None,
         }
     }
 }
@@ -408,8 +414,13 @@ impl Variant {
         let same_row = |(slot, fields): &(Slot, Arc<[Field]>)| {
             fields_of(&frame[*slot]).is_none_or(|held| same_fields(held, fields))
         };
-        let Shapes { records, rows } = &self.shapes;
-        self.scope == cx.scope() && records.iter().all(same) && rows.iter().all(same_row)
+        let same_tag =
+            |(slot, ty): &(Slot, Option<Type>)| tagged_type(&frame[*slot]) == ty.as_ref();
+        let Shapes { records, rows, tags } = &self.shapes;
+        self.scope == cx.scope()
+            && records.iter().all(same)
+            && rows.iter().all(same_row)
+            && tags.iter().all(same_tag)
     }
 }
 
@@ -443,11 +454,24 @@ impl View<'_> {
 
     /// That of the value that the variable holds.
     fn type_of(&self, slot: Slot) -> Type {
+        if let Some(ty @ Type::Composite(_)) = self.tag_of(slot) {
+            return ty.clone();
+        }
         if self.acts_as_record(slot) {
             return Type::Record;
         }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);
         other_version(&ty, &self.frame[slot]).unwrap_or_else(|| ty.into_owned())
+    }
+
+    /// A trigger row's type tag, on which the compiled form then depends.
+    fn tag_of(&self, slot: Slot) -> Option<&Type> {
+        let tag = self.names.variables[slot].type_tag?;
+        let (ty, tags) = (tagged_type(&self.frame[tag]), &mut self.shapes.lock().tags);
+        if tags.iter().all(|(known, _)| *known != tag) {
+            tags.push((tag, ty.cloned()));
+        }
+        ty
     }
 
     fn note_row(&self, slot: Slot, ty: &Type) {
@@ -492,8 +516,12 @@ impl Variables for View<'_> {
         self.acts_as_record(slot) && self.names.variables[slot].ty.oid() == ty.oid()
     }
 
+    fn has_read_untyped_row(&self) -> bool {
+        self.shapes.lock().tags.iter().any(|(_, ty)| *ty == Some(Type::Record))
+    }
+
     fn note_whole(&self, slot: usize) {
-        if self.acts_as_record(slot) {
+        if self.acts_as_record(slot) || matches!(self.tag_of(slot), Some(Type::Composite(_))) {
             return;
         }
         let ty = self.catalog.renewed(&self.names.variables[slot].ty);

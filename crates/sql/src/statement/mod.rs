@@ -45,6 +45,11 @@ pub trait Variables: Sync {
     fn has_left_type(&self, _slot: usize, _ty: &Type) -> bool {
         false
     }
+    /// Whether the statement has so far read a trigger's `new` or `old` of which it is not known what
+    /// type it would have in PostgreSQL.
+    fn has_read_untyped_row(&self) -> bool {
+        false
+    }
     /// Told of each variable that is used as one value, and not only for a field that is named.
     fn note_whole(&self, _slot: usize) {}
     /// True for SQL functions, and under `#variable_conflict use_column`.
