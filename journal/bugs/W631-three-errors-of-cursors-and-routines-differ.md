@@ -20,6 +20,9 @@ Comparisons with PostgreSQL 15 found these. All three are older than the fixes f
 The third change at first broke routines that had worked. A row was taken to be in the same block as a labelled variable if its block had the same label, so in `f(f t)` with an inner
 block `<<f>>`, that block's `f.n` failed. The fallback had hidden this, except where the row had such a field, which was then read or written instead. Blocks now have numbers.
 
+A review of that, with 2,596 routines, found 190 that PostgreSQL runs and that failed here, of which 12 had worked by way of the fallback. In PostgreSQL a variable without fields does not hide
+an outer row of its name from `r.id`. Now it does not here either, and every one of those routines that PostgreSQL runs gives its answer.
+
 A portal that fails in the protocol's Execute is still closed, and `RETURN QUERY` of DDL still gives `42804`.
 
 ## Cost
@@ -27,4 +30,4 @@ A routine that read a parameter in the third way now fails, as it does in Postgr
 
 ## Test
 `crates/server/tests/server/routine_corners.rs` has one for each. `failed_cursors.sql` and `routine_refusals.sql`, in `crates/server/tests/scripts`, have PostgreSQL's output. All fail on the old code.
-The end of `routine_labels.sql` has the blocks that share a label.
+The end of `routine_labels.sql` has the blocks that share a label, and the hidden row.

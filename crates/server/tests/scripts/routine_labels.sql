@@ -37,3 +37,8 @@ CREATE FUNCTION looped(looped t) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
     <<looped>> FOR n IN 7..7 LOOP RETURN looped.n; END LOOP;
 END $$;
 SELECT looped((1, 2));
+-- W631: a variable without fields does not hide an outer row's fields.
+CREATE FUNCTION hidden(r t) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+    FOR r IN 7..7 LOOP r.id := r.id + r; RETURN concat_ws(' ', r, r.id, r.amount); END LOOP;
+END $$;
+SELECT hidden((1, 2));

@@ -272,19 +272,16 @@ impl Binder<'_> {
     }
 
     fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
-        let find = |label, name| {
-            let variable = self.variables?.find(label, name)?;
-            Some(
-                Expr::new(Kind::Param(variable.slot), Vec::new(), variable.ty)
-                    .with_typmod(variable.typmod),
-            )
+        let read = |it: crate::Variable| {
+            Expr::new(Kind::Param(it.slot), Vec::new(), it.ty).with_typmod(it.typmod)
         };
+        let find = |label, name| self.variables?.find(label, name).map(read);
         let found = match *parts {
             [name] => find(None, name),
             [first, second] if self.variables?.is_labelled(first, second) => {
                 find(Some(first), second)
             }
-            [first, second] => field_of(&find(None, first)?, second),
+            [first, second] => field_of(&read(self.variables?.find_row(first)?), second),
             [label, record, field] => field_of(&find(Some(label), record)?, field),
             _ => None,
         }?;

@@ -196,6 +196,15 @@ impl Namespace {
         self.chain(visible).map(|(_, known)| known).find(matches).map(|known| known.slot)
     }
 
+    /// The variable that `name.field` reads. As in PostgreSQL, one that has no fields does not hide a row.
+    fn look_up_row(&self, visible: Option<usize>, name: &str) -> Option<Slot> {
+        let mut slots =
+            self.chain(visible).filter(|(_, it)| it.name == name).map(|(_, it)| it.slot);
+        slots
+            .find(|&slot| is_row(&self.variables[slot].ty))
+            .or_else(|| self.look_up(visible, None, name))
+    }
+
     /// Whether `first.second` is a variable with its label, and not the field of a row `first`. If
     /// it could be either, PL/pgSQL takes the one that is declared further in, or in one block the
     /// row. A SQL function takes its parameter.
@@ -219,7 +228,10 @@ impl Namespace {
         {
             return Some((slot, 2));
         }
-        Some((self.look_up(visible, None, &names[0])?, 1))
+        match names {
+            [name] => Some((self.look_up(visible, None, name)?, 1)),
+            _ => Some((self.look_up_row(visible, &names[0])?, 1)),
+        }
     }
 }
 
@@ -474,6 +486,18 @@ impl View<'_> {
         ty
     }
 
+    fn read(&self, slot: Slot) -> crate::Variable {
+        let mut ty = self.type_of(slot);
+        self.note_row(slot, &ty);
+        if ty == Type::Record {
+            if let Value::Record(record) = &self.frame[slot] {
+                ty = Type::record_of(record.fields.clone());
+            }
+            self.shapes.lock().records.push((slot, ty.clone()));
+        }
+        crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod }
+    }
+
     fn note_row(&self, slot: Slot, ty: &Type) {
         let rows = &mut self.shapes.lock().rows;
         if let Some(shape) = shape_of(ty).filter(|_| rows.iter().all(|(known, _)| *known != slot)) {
@@ -485,15 +509,11 @@ impl View<'_> {
 impl Variables for View<'_> {
     fn find(&self, label: Option<&str>, name: &str) -> Option<crate::Variable> {
         let slot = self.names.look_up(self.visible, label, name)?;
-        let mut ty = self.type_of(slot);
-        self.note_row(slot, &ty);
-        if ty == Type::Record {
-            if let Value::Record(record) = &self.frame[slot] {
-                ty = Type::record_of(record.fields.clone());
-            }
-            self.shapes.lock().records.push((slot, ty.clone()));
-        }
-        Some(crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod })
+        Some(self.read(slot))
+    }
+
+    fn find_row(&self, name: &str) -> Option<crate::Variable> {
+        Some(self.read(self.names.look_up_row(self.visible, name)?))
     }
 
     fn is_labelled(&self, first: &str, second: &str) -> bool {

@@ -36,6 +36,10 @@ pub trait Variables: Sync {
     fn is_cursor(&self, _slot: usize) -> bool {
         false
     }
+    /// The variable of which `name.field` is a field.
+    fn find_row(&self, name: &str) -> Option<Variable> {
+        self.find(None, name)
+    }
     /// Whether the variable in this slot is a trigger's `new` or `old`, and holds a row that is unlike
     /// its table's.
     fn acts_as_record(&self, _slot: usize) -> bool {
