@@ -30,7 +30,8 @@ for features such as domains. PostgreSQL refuses all the rest: Ledgerline runs t
    A `record` variable has no tag, so a row that comes from one has lost its type, unless it is the very row that `new` held. Then, and after null or an anonymous row like the table's, the tag says that the type is not known.
    A statement that has read such a variable gets `0A000` for `pg_typeof` of a row, and for a call that is overloaded by row types.
    That doubt is lost by `EXECUTE … USING new` and by `old := new`, which still take the row for the table's. Refusing those would fail triggers that never ask for the type, as the undone fix did.
-   If the other table is altered while the variable holds its row, using the row as that table's fails.
+   If the other table is altered while the variable holds its row, using the row as that table's fails, and the row does not gain an added column as it does in PostgreSQL.
+   Of 1,466 triggers and calls, 101 had succeeded with another answer than PostgreSQL's. Now 64 of those agree, 27 are refused and 10 are left. One that had worked is refused, after such an `ALTER`.
 2. **A refusal that the fix brought.** After `SELECT a INTO old`, PostgreSQL compares `old` with the table's row until a field decides, and fails only if none does before the rows cease to match.
    That works here for `new = old`, but not for a copy, as in `r := old; r = new`, `new = ANY (ARRAY[old])` or `(SELECT old) = new` (`42804`), nor for `new IN (old, old)` (`42846`). The old code ran these, on a converted row.
    The check at compile time was kept for them, since the one at run time misses some rows that PostgreSQL refuses. For that reason `new NOT IN (SELECT wider FROM wider)` now gives an answer once `new` holds an unlike row, where the old code and PostgreSQL fail.
