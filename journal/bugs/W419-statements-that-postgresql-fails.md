@@ -17,7 +17,8 @@ In the third case PostgreSQL seems to check a row of its own transaction again t
 Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`may_be_rewritten` in the engine's
 `transaction/conflicts.rs`). That takes no lock.
 Once the snapshot is older than the last 128 MB of commits, those are forgotten, and at first the values decided again. A stored row has no version, so an exact answer would need
-another format. Now any write to the row's leaf since the snapshot gives `40001` there, as it already does for an `UPDATE` of the row.
+another format. Now any write to the row's leaf since the snapshot gives `40001` there, as it already does for an `UPDATE` of the row. So does a commit
+from just before the snapshot, if it had not yet reached the leaf.
 
 ### The open update: mended, after two attempts that were undone
 Both waited only above `READ COMMITTED`, and both gave the schedule PostgreSQL's answer.
@@ -100,7 +101,7 @@ The first retry succeeded every time. A retry can fail again only if it meets a 
 | 600 with the keys of two rows | 23 | 23 | 49 |
 | 1,000 for unchanged rows, from a snapshot 300 MB old, after 10 of 100,000 narrow rows were updated | 0 | 0 | 93 |
 
-The last count approaches all of them on a table that is written everywhere. Two schedules that had PostgreSQL's answer, for two rows and no rebuild, now record the needless failure.
+The last count approaches all of them on a table that is written everywhere. Three schedules that had PostgreSQL's answer, for two rows and no rebuild, now record the needless failure.
 A row that is skipped for its primary key also costs a read of the secondary arbiters, up to the first that has its key. That was not timed.
 
 For the filter of written rows, at any level, each write sets a bit, each client has 520 more bytes, and `DO NOTHING` looks into the lock table once more for each row. That was not measured.
