@@ -14,11 +14,10 @@ In the third case PostgreSQL seems to check a row of its own transaction again t
 
 ## Fix
 ### The update that changed no value: mended
-Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`may_be_rewritten` in the engine's
+Above `READ COMMITTED`, `DO NOTHING` now also searches the commits since the snapshot for a write of the row (`is_known_to_be_rewritten` in the engine's
 `transaction/conflicts.rs`). That takes no lock.
-Once the snapshot is older than the last 128 MB of commits, those are forgotten, and at first the values decided again. A stored row has no version, so an exact answer would need
-another format. Now any write to the row's leaf since the snapshot gives `40001` there, as it already does for an `UPDATE` of the row. So does a commit
-from just before the snapshot, if it had not yet reached the leaf.
+Once the snapshot is older than the last 128 MB of commits, the values still decide. A stored row has no version, so an exact answer would need
+another format, and going by the page would fail inserts that PostgreSQL accepts.
 
 ### The open update: mended, after two attempts that were undone
 Both waited only above `READ COMMITTED`, and both gave the schedule PostgreSQL's answer.
@@ -43,10 +42,6 @@ Above `READ COMMITTED`, `DO NOTHING` looks at the primary key before the first s
 `REINDEX CONCURRENTLY` and a change of type move a secondary index to the end of its table's list, as PostgreSQL gives it a new oid. The primary key is not in that list,
 and its place goes by oids, which stay. So it is wrong once the primary key, or an index older than it, has been rebuilt. An exact order needs a new field in the catalog's format, which was not built.
 
-A rebuilt primary key leaves no trace, so the order is in doubt for every table. PostgreSQL's row is either the primary key's or that of the first secondary arbiter with a conflict.
-If those are two rows, both are now checked, and a committed change of either gives `40001` (`other_conflict`). The second is not waited for, as that was the deadlock of the attempts above.
-So after a rebuild the row may still be skipped where PostgreSQL would wait for an open write. That is the answer which PostgreSQL gives if the insert comes just before that write.
-
 ### The widened column: partly mended
 If the transaction has itself widened an integer column, an update that changed no value is overlooked, since PostgreSQL has rewritten the table. One that changed a value
 still gives `40001`. PostgreSQL's rewrite shows the new value to the old snapshot, and here the row would be skipped for a version that the transaction cannot see.
@@ -60,12 +55,37 @@ has its bit, `DO NOTHING` reads the newest committed row without a lock, and its
 is no such row, it goes the old way. So nothing is ever inserted without the lock.
 
 A rollback to a savepoint makes the filter anew from the writes that are left, if those are at most 1,024. Beyond that each rollback would cost too much.
-It still waits needlessly in that case, and if another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800. A larger filter only moves those numbers.
+It still waits needlessly in that case and in two more:
+- Another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800. A larger filter only moves those numbers.
+- The insert was already waiting for a writer, and a mere locker got the row before it. A cure was built and undone, as told below.
 
-It also waited if a mere locker got the row while the insert was waiting for a writer. That wait is now of its own kind, `Wait::ForWriter`. It ends at its next check for deadlock, within a second,
-if no holder has the row's bit, and until then the search for a deadlock does not follow it to such a holder. After any wait for a writer the insert reads the newest committed row without a lock,
-and goes the old way if there is none. A primary key's conflict so looks into the lock table once more. Eight clients raced inserts, deletes, updates and locks of six rows for 8 s:
-the 1,980 commits added up to the rows that were left, and no wait hung.
+### A `40001` wherever the answer is in doubt: built, and undone
+Two cases above miss a `40001` and skip the row. A change made `DO NOTHING` fail in both.
+1. From a snapshot older than the last 128 MB of commits, any write to the row's leaf since the snapshot gave `40001`, as it does for an `UPDATE`. So did a commit
+   from just before the snapshot, if it had not yet reached the leaf.
+2. A rebuilt primary key leaves no trace, so the order of the keys is in doubt for every table. If the primary key and the first secondary arbiter with a conflict met two rows,
+   both were checked, and a committed change of either gave `40001`. Only one was waited for.
+
+That ended both missed failures, but added needless ones where the code had agreed with PostgreSQL. In the first three lines of this table, 5% of 1,000 rows were updated
+after each snapshot, and both upper levels gave the same counts. The first retry succeeded every time.
+
+| Inserts | `40001`s in PostgreSQL | Without the change | With it |
+|---|---|---|---|
+| 600 with both keys of one row | 23 | 23 | 23 |
+| 600 with one row's primary key and a free unique key | 23 | 23 | 23 |
+| 600 with the keys of two rows | 23 | 23 | 49 |
+| 1,000 for unchanged rows, from a snapshot 300 MB old, after 10 of 100,000 narrow rows were updated | 0 | 0 | 93 |
+
+The last count would approach all of them on a table that is written everywhere. Three schedules that had PostgreSQL's answer, for two rows and no rebuild, had to be changed to expect the failure.
+The change was undone because the old bug is the smaller one: it only skips a row whose key is indeed taken, and needs a very old snapshot or a rebuilt index.
+
+### Passing a lock that was granted during the wait: built, and undone
+The wait for a writer became a kind of its own in the lock table. It ended at its next check for deadlock, within a second, if no holder had the row's bit, and until then the search
+for a deadlock did not follow it to such a holder. The insert then read the newest committed row without a lock. That gave the schedule PostgreSQL's answer, and another schedule showed a real
+deadlock still being found. Eight clients raced inserts, deletes, updates and locks of six rows for 8 s: the 1,980 commits added up to the rows that were left, and no wait hung.
+
+No fault was seen in it. It was undone because it changed the search for deadlocks, on which every transaction relies, and nobody but its author had checked it.
+The bug that it ended is a needless wait, or at worst a `40P01` that can be retried.
 
 ### The cascade: one attempt, undone
 An update of a row that the transaction had written queued a check of its unchanged reference to the same table, as PostgreSQL does. That gave the schedule's `23503`.
@@ -91,19 +111,6 @@ which never waited for the row before. A rollback to a savepoint that undoes a w
 Ten clients that paid by idempotency keys, and took their locks in opposite orders on purpose, made every payment once, through kills and pauses of the writer and a lost quorum.
 In one run of 12 s without faults at each of the two upper levels, the wait about doubled their deadlocks, from 48 and 34 to 89 and 82. PostgreSQL waits there too.
 
-Failing where it cannot tell costs needless `40001`s. In the first three lines of this table, 5% of 1,000 rows were updated after each snapshot, and both upper levels gave the same counts.
-The first retry succeeded every time. A retry can fail again only if it meets a new write, or itself outlasts 128 MB of commits.
-
-| Inserts | `40001`s in PostgreSQL | Before | Now |
-|---|---|---|---|
-| 600 with both keys of one row | 23 | 23 | 23 |
-| 600 with one row's primary key and a free unique key | 23 | 23 | 23 |
-| 600 with the keys of two rows | 23 | 23 | 49 |
-| 1,000 for unchanged rows, from a snapshot 300 MB old, after 10 of 100,000 narrow rows were updated | 0 | 0 | 93 |
-
-The last count approaches all of them on a table that is written everywhere. Three schedules that had PostgreSQL's answer, for two rows and no rebuild, now record the needless failure.
-A row that is skipped for its primary key also costs a read of the secondary arbiters, up to the first that has its key. That was not timed.
-
 For the filter of written rows, at any level, each write sets a bit, each client has 520 more bytes, and `DO NOTHING` looks into the lock table once more for each row. That was not measured.
 
 A review found one gap, which is [W561](W561-a-conflict-told-of-a-commit-too-early.md). The same review raced 24 clients at all three levels, through 12 kills and 6 pauses of the writer. Each of 137,505 skipped rows had been there.
@@ -114,8 +121,6 @@ The next two show what must not fail. Of those that begin "a conflict on the pri
 "waits" show that an open write is still waited for. In the engine, `a_duplicate_found_behind_a_mere_lock_waits_for_its_commit` covers durability.
 With the filter, 6,000 generated schedules broke no rule, nor did 8,000 more in which every upsert was made a `DO NOTHING`.
 Those that begin "a conflict with two rows" cover the order of the keys, and those on "an open update" the wait.
-That on an update "from a very old snapshot", and the three on a rebuilt key that expect `40001`, fail without the cautious answers, and end with a retry.
-That on "a lock that was taken while it waited" and the next fail without `Wait::ForWriter`, and the one after them shows that a real deadlock is still found.
-Those marked W419 are still open, and have both answers. There is one for each case above.
+Those marked W419 are still open, and have both answers. There is one for each case above, and for a rebuilt primary key and a rebuilt older index there is one for each direction.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.

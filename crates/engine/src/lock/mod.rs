@@ -332,7 +332,7 @@ impl Locks {
     #[inline]
     fn try_acquire(&self, owner: &Arc<Owner>, request: Request, wait: Wait) -> Option<bool> {
         let outcome = match wait {
-            Wait::Block | Wait::ForWriter(_) => self.spin(owner, request, false),
+            Wait::Block => self.spin(owner, request, false),
             Wait::No => self.table.attempt(owner, request, Stance::Leave, false),
         };
         (!matches!(outcome, Outcome::Busy | Outcome::Behind)).then_some(outcome == Outcome::Granted)
@@ -346,10 +346,7 @@ impl Locks {
         wait: Wait,
     ) -> Result<bool> {
         match wait {
-            Wait::Block => Ok(self.wait(owner, request, name, None).await? == Outcome::Granted),
-            Wait::ForWriter(hash) => {
-                Ok(self.wait(owner, request, name, Some(hash)).await? == Outcome::Granted)
-            }
+            Wait::Block => Ok(self.wait(owner, request, name).await? == Outcome::Granted),
             Wait::No => Err(Error::LockNotAvailable),
         }
     }

@@ -36,8 +36,6 @@ pub enum LockName {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
     Block,
-    /// Blocks, but fails with `LockNotAvailable` once no holder can have written the row with this hash.
-    ForWriter(u64),
     /// Fails with `LockNotAvailable`, which harms nothing: SKIP LOCKED just goes on.
     No,
 }

@@ -89,7 +89,7 @@ impl Locks {
         let request = Request { session: true, ..row.request() };
         let is_new = match self.try_acquire(owner, request, Wait::Block) {
             Some(is_new) => is_new,
-            None => self.wait(owner, request, None, None).await? == Outcome::Granted,
+            None => self.wait(owner, request, None).await? == Outcome::Granted,
         };
         if is_new {
             owner.state.lock().reservations.push(request);

@@ -35,8 +35,6 @@ const RESERVER_PATIENCE: Duration = Duration::from_millis(600);
 pub(super) struct Waiting {
     pub request: Request,
     pub name: Option<LockName>,
-    /// The hash of the row, if only its writers are waited for.
-    for_writer: Option<u64>,
     /// Tells this wait from the owner's others.
     serial: u64,
 }
@@ -44,11 +42,6 @@ pub(super) struct Waiting {
 impl Waiting {
     pub fn is_for_reservation(&self) -> bool {
         self.name.is_none() && self.request.session
-    }
-
-    /// Whether this wait will end by itself if no other holder is in its way.
-    fn passes(&self, holder: Option<&Arc<Owner>>) -> bool {
-        self.for_writer.zip(holder).is_some_and(|(hash, holder)| !holder.written.may_have(hash))
     }
 }
 
@@ -109,11 +102,10 @@ impl Locks {
         owner: &Arc<Owner>,
         request: Request,
         name: Option<LockName>,
-        for_writer: Option<u64>,
     ) -> Result<Outcome> {
         self.counters.lock_waits.inc();
         let started = self.host.now();
-        let waiting = Waiting { request, name, for_writer, serial: 0 };
+        let waiting = Waiting { request, name, serial: 0 };
         if !waiting.is_for_reservation() {
             self.drop_reservations(owner);
         }
@@ -163,9 +155,6 @@ impl Locks {
                 }
             }
             if now >= next_check {
-                if for_writer.is_some() && self.has_only_lockers_ahead(owner, waiting) {
-                    return Err(Error::LockNotAvailable);
-                }
                 if name.is_none() {
                     self.revoke_lapsed(owner, request);
                 }
@@ -182,12 +171,6 @@ impl Locks {
         }
         queued.key = None;
         Ok(outcome)
-    }
-
-    fn has_only_lockers_ahead(&self, owner: &Owner, waiting: Waiting) -> bool {
-        let holders = self.table.blockers(owner.id, waiting.request, false);
-        let owners = self.owners.lock();
-        !holders.is_empty() && holders.iter().all(|id| waiting.passes(owners.get(id)))
     }
 
     /// Fails if a wait for a reservation should be given up. `last_holders` are those that were in
@@ -267,9 +250,6 @@ impl Locks {
                 continue;
             };
             for blocker in self.table.blockers(id, waiting.request, through_queues) {
-                if !through_queues && waiting.passes(owners.get(&blocker)) {
-                    continue;
-                }
                 if blocker == start {
                     let back = |(id, _): &(u32, u64)| reached.get(id).copied();
                     return Some(std::iter::successors(Some((id, waiting.serial)), back).collect());

@@ -51,7 +51,7 @@ impl Written {
         }
     }
 
-    pub(super) fn may_have(&self, hash: u64) -> bool {
+    fn may_have(&self, hash: u64) -> bool {
         let (at, bit) = place(hash);
         self.words[at].load(Acquire) & bit != 0
     }

@@ -207,17 +207,16 @@ impl Transaction {
         whole_tree.validate().is_err()
     }
 
-    /// Whether another transaction has written the row since the snapshot, even with the value that it
-    /// had. It needs no lock. False if this one has written it. Once those commits are forgotten, any
-    /// write to the row's leaf counts.
-    pub async fn may_be_rewritten(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
-        if self.owns(tree) || self.fixed.is_none() {
+    /// Whether another transaction is known to have written the row since the snapshot, even with the
+    /// value that it had. It needs no lock. False if this one has written it, or if that is forgotten.
+    pub async fn is_known_to_be_rewritten(&mut self, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if self.owns(tree) {
             return Ok(false);
         }
         let row = RowKey::new(tree, key);
         let Newest { source, .. } = self.read_newest(row, Need::Value).await?;
         self.depend_on(row, source);
-        Ok(self.learn_if_written(row, source) != Some(false))
+        Ok(self.learn_if_written(row, source) == Some(true))
     }
 
     /// [`Fixed::was_written`] for a row that may not be locked. The commit that is found can then be

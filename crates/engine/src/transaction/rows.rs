@@ -309,10 +309,8 @@ impl Transaction {
         if self.may_be_written_by_holder(row) != Some(true) || self.increments.has_since(row, 0) {
             return Ok(false);
         }
-        match self.take_lock(row, RowLock::Share, Wait::ForWriter(row.hash), None).await {
-            Ok(_) | Err(Error::LockNotAvailable) => self.unlock_rows(held),
-            Err(error) => return Err(error),
-        }
+        self.take_lock(row, RowLock::Share, Wait::Block, None).await?;
+        self.unlock_rows(held);
         Ok(true)
     }
 

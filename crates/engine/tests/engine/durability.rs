@@ -53,8 +53,8 @@ async fn news_of_a_rewritten_row_waits_for_its_commit() {
     volume.set_stalled(true);
     order_put(&writer, tree, "a").await.unwrap();
 
-    assert_eq!(late.may_be_rewritten(tree, b"b").await, Ok(false));
-    assert_eq!(late.may_be_rewritten(tree, b"a").await, Ok(true));
+    assert_eq!(late.is_known_to_be_rewritten(tree, b"b").await, Ok(false));
+    assert_eq!(late.is_known_to_be_rewritten(tree, b"a").await, Ok(true));
     let ticket = late.rollback();
     assert!(ticket.check().is_none());
     volume.set_stalled(false);
@@ -84,7 +84,7 @@ async fn news_of_a_row_that_is_rewritten_while_its_page_is_read_waits_for_that_c
             let mut is_rewritten = pin!(async {
                 match behind_a_lock {
                     true => late.find_duplicate(tree, b"a").await == Err(Error::Serialization),
-                    false => late.may_be_rewritten(tree, b"a").await.unwrap(),
+                    false => late.is_known_to_be_rewritten(tree, b"a").await.unwrap(),
                 }
             });
             assert!(futures::poll!(&mut is_rewritten).is_pending());

@@ -56,8 +56,8 @@ async fn a_write_of_the_same_value_conflicts_even_if_nothing_else_touches_its_pa
         put(&engine, tree, "a", "0").await;
         // Lets the commit leave the overlay.
         tree_with(&engine, &[]).await;
-        assert_eq!(late.may_be_rewritten(tree, b"a").await, Ok(true));
-        assert_eq!(late.may_be_rewritten(tree, b"b").await, Ok(false));
+        assert_eq!(late.is_known_to_be_rewritten(tree, b"a").await, Ok(true));
+        assert_eq!(late.is_known_to_be_rewritten(tree, b"b").await, Ok(false));
         let locked = late.lock_row(tree, b"a", RowLock::Update, Wait::No).await;
         assert_eq!(locked, Err(Error::ConcurrentUpdate));
     }

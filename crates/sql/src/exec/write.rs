@@ -225,33 +225,6 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Above READ COMMITTED, the row in an insert's way must be the one that the snapshot has.
-    async fn require_unchanged(
-        &mut self,
-        run: &mut Run<'_>,
-        conflict: &Conflict,
-        skips: bool,
-    ) -> Result<()> {
-        let (txn, snapshot) = (&mut run.cx.txn, run.state.snapshot());
-        let (tree, table) = (self.plan.target.layout.tree, self.plan.target.relation.oid);
-        let seen = txn.get(snapshot, conflict.tree, &conflict.key).await.sql()?;
-        let mut has_changed = seen.as_ref() != Some(&conflict.value);
-        if skips && conflict.tree != tree {
-            let latest = txn.latest().sql()?;
-            has_changed |= txn.get(snapshot, tree, &conflict.row_key).await.sql()?
-                != txn.get(&latest, tree, &conflict.row_key).await.sql()?;
-        }
-        // An update counts even if it left every value as it was. But PostgreSQL rewrites a table
-        // to change a column's type, and then takes all its rows for the transaction's own.
-        if !has_changed && skips && !run.cx.catalog.has_widened_a_column(table) {
-            has_changed = txn.may_be_rewritten(tree, &conflict.row_key).await.sql()?;
-        }
-        match has_changed {
-            true => Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate)),
-            false => Ok(()),
-        }
-    }
-
     /// `ON CONFLICT`. False if the other row went away before it could be locked.
     async fn resolve(
         &mut self,
@@ -272,16 +245,22 @@ impl<'a> Writer<'a> {
             {
                 return Ok(false);
             }
-            self.require_unchanged(run, conflict, update.is_none()).await?;
-        }
-        if update.is_none() && run.cx.txn.isolation() != Isolation::ReadCommitted {
-            let Scratch { writing, new, .. } = self.scratch;
-            let other =
-                self.plan.target.other_conflict(run, writing, new, &insert.arbiters, conflict);
-            if let Some(other) = other.await?
-                && !run.cx.txn.wrote_since(run.state.snapshot(), layout.tree, &other.row_key)
-            {
-                self.require_unchanged(run, &other, true).await?;
+            let seen = txn.get(snapshot, conflict.tree, &conflict.key).await.sql()?;
+            let mut has_changed = seen.as_ref() != Some(&conflict.value);
+            if checks_row {
+                let latest = txn.latest().sql()?;
+                has_changed |= txn.get(snapshot, layout.tree, &conflict.row_key).await.sql()?
+                    != txn.get(&latest, layout.tree, &conflict.row_key).await.sql()?;
+            }
+            // An update counts even if it left every value as it was. But PostgreSQL rewrites a table
+            // to change a column's type, and then takes all its rows for the transaction's own.
+            let table = self.plan.target.relation.oid;
+            if !has_changed && update.is_none() && !run.cx.catalog.has_widened_a_column(table) {
+                has_changed =
+                    txn.is_known_to_be_rewritten(layout.tree, &conflict.row_key).await.sql()?;
+            }
+            if has_changed {
+                return Err(engine_error(ledgerline_engine::Error::ConcurrentUpdate));
             }
         }
         let Some(ConflictUpdate { target, assignments, condition, .. }) = update else {
@@ -300,7 +279,6 @@ impl<'a> Writer<'a> {
         }
         // An upsert's lock goes by what it assigns, as in PostgreSQL.
         let lock = if target.assigns_key { RowLock::Update } else { target.lock };
-        let txn = &mut run.cx.txn;
         let locked = txn.lock_row(layout.tree, &conflict.row_key, lock, Wait::Block);
         let Some(value) = locked.await.sql()? else { return Ok(false) };
         if conflict.tree != layout.tree && !conflict.still_holds(txn).await? {

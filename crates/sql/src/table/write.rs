@@ -155,11 +155,7 @@ impl Target {
         }
         let first = run.cx.txn.next_stamp();
         let mut in_the_way = None;
-        if skips
-            && arbiters.contains(&tree)
-            && (Box::pin(run.cx.txn.wait_for_writer(tree, &writing.key)).await.sql()?
-                || run.cx.txn.is_merely_locked(tree, &writing.key))
-        {
+        if skips && arbiters.contains(&tree) && run.cx.txn.is_merely_locked(tree, &writing.key) {
             in_the_way = Box::pin(run.cx.txn.find_duplicate(tree, &writing.key)).await.sql()?;
         }
         if in_the_way.is_none() {
@@ -210,41 +206,6 @@ impl Target {
                 return Ok(Some(Box::new(Conflict { row_key, tree: index.tree, key, value })));
             }
             run.note_own_writes(first);
-        }
-        Ok(None)
-    }
-
-    /// Another committed row that PostgreSQL might have found in the way instead of `found`. It goes by
-    /// when each index was last rebuilt, and the primary key's place in that order is not recorded.
-    pub async fn other_conflict(
-        &self,
-        run: &mut Run<'_>,
-        writing: &mut Writing,
-        row: &[Value],
-        arbiters: &[TreeId],
-        found: &Conflict,
-    ) -> Result<Option<Box<Conflict>>> {
-        let (Writing { key: row_key, new_entry: key, .. }, tree) = (writing, self.layout.tree);
-        if arbiters.len() < 2 || !arbiters.contains(&tree) {
-            return Ok(None);
-        }
-        if found.tree != tree {
-            if found.row_key == *row_key {
-                return Ok(None);
-            }
-            let value = run.cx.txn.find_duplicate(tree, row_key).await.sql()?;
-            return Ok(value.map(|value| Conflict::by_primary_key(tree, row_key, value)));
-        }
-        for index in self.indexes.iter().filter(|index| arbiters.contains(&index.tree)) {
-            // PostgreSQL may never compute this entry, so a value that it rejects is no error.
-            if index.possible_entry(run, row, row_key, key).await? == Entry::Unique
-                && key.len() <= MAX_KEY_BYTES
-                && let Some(value) = run.cx.txn.find_duplicate(index.tree, key).await.sql()?
-            {
-                let other =
-                    Conflict { row_key: value.to_vec(), tree: index.tree, key: key.clone(), value };
-                return Ok((other.row_key != *row_key).then(|| Box::new(other)));
-            }
         }
         Ok(None)
     }
