@@ -437,6 +437,78 @@ impl Logical {
         is_volatile
     }
 
+    /// Whether it is volatile, but only in the outputs of subqueries that read no outer column and are
+    /// no batches. A join computes those once, as in PostgreSQL.
+    pub fn has_volatile_tables(&self) -> bool {
+        let mut pending = vec![self];
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            let mut is_volatile = false;
+            node.for_each_expr(|expr| is_volatile |= expr.is_volatile());
+            let is_output = match node {
+                // The planner stores a batch, so that a recheck finds the same rows in it.
+                Logical::Limit { .. } | Logical::Lock { .. } => return false,
+                Logical::Filter { .. } | Logical::Join { .. } => false,
+                Logical::Expand { calls, .. } => calls.iter().all(|call| call.on_demand),
+                _ => true,
+            };
+            if is_volatile && !(is_output && node.free().is_empty()) {
+                return false;
+            }
+        }
+        self.has_volatile_columns() && self.free().is_empty()
+    }
+
+    /// Whether it picks some rows and reads no outer column, yet could pick others if run again.
+    pub fn is_varying_batch(&self) -> bool {
+        // Plain outputs are no part of the batch, since a condition may have to guard them.
+        if let Logical::Compute { exprs, .. } = self
+            && !exprs.iter().any(|(_, expr)| expr.is_volatile())
+        {
+            return false;
+        }
+        let mut top = self;
+        while let Logical::Compute { input, .. } = top {
+            top = input;
+        }
+        if !top.picks_rows() {
+            return false;
+        }
+        let (mut is_volatile, mut pending) = (false, vec![self]);
+        while let Some(node) = pending.pop() {
+            pending.extend(node.inputs());
+            node.for_each_expr(|expr| is_volatile |= expr.is_volatile());
+        }
+        let is_sample = is_volatile && matches!(top, Logical::Limit { .. });
+        (is_sample || self.claims_rows()) && self.free().is_empty()
+    }
+
+    /// Whether it picks among rows that it locks. A lock passes over the rows that its statement has
+    /// written, so a second run would pick the next ones.
+    pub fn claims_rows(&self) -> bool {
+        let mut pending = vec![(self, false)];
+        while let Some((node, is_picked)) = pending.pop() {
+            let mut inputs = node.inputs();
+            match node {
+                Logical::Lock { .. } if is_picked => return true,
+                Logical::Cte { cte, .. }
+                    if !cte.params.is_empty() && cte.mentions.load(Ordering::Relaxed) <= 1 =>
+                {
+                    inputs.extend(cte.body.as_ref().map(|body| &body.query));
+                }
+                _ => {}
+            }
+            pending.extend(inputs.into_iter().map(|input| (input, is_picked || node.picks_rows())));
+        }
+        false
+    }
+
+    /// Whether what this operator gives for a row depends on the other rows.
+    fn picks_rows(&self) -> bool {
+        use Logical::*;
+        matches!(self, Limit { .. } | FirstOfRun { .. } | Window { .. } | Aggregate { .. })
+    }
+
     /// Every column that is made here or beneath, whether or not it is passed on.
     pub fn made(&self) -> ColumnSet {
         self.made_and_read().0

@@ -149,7 +149,10 @@ impl Planner<'_> {
             return Ok(subplan.clone());
         }
         self.depth += 1;
+        let is_exists = matches!(query.test, SubqueryTest::Exists);
+        let stores_batches = std::mem::replace(&mut self.stores_batches, is_exists);
         let node = self.plan_branch(&query.body)?;
+        self.stores_batches = stores_batches;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
         let subplan = Subplan { id, node, test, params, volatile: query.volatile };
