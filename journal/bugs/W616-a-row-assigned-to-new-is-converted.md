@@ -28,7 +28,10 @@ for features such as domains. PostgreSQL refuses all the rest: Ledgerline runs t
 1. **A wrong answer, now mostly mended.** After `new := (SELECT u FROM u)`, PostgreSQL's `new` has the type `u`. Here `pg_typeof(new)` differed, and of `which(t)` and `which(u)` the wrong one was called.
    A row's value holds its fields but not its type. So each of the two variables now has a tag in a slot of its own, on which every compiled statement that reads it depends, and such a row keeps its type.
    A `record` variable has no tag, so a row that comes from one has lost its type, unless it is the very row that `new` held. Then, and after null or an anonymous row like the table's, the tag says that the type is not known.
-   A statement that has read such a variable gets `0A000` for `pg_typeof` of a row, and for a call that is overloaded by row types.
+   A statement that has read such a variable gets `0A000` for `pg_typeof` of a row, and for a call that is overloaded for another table with the same columns.
+   At first any overload by row types was refused. A review found that this failed triggers that had worked, as with `r := old; new := r; PERFORM audit(new)`. A row's fields rule out an unlike table, so those run again.
+   Such a trigger is still refused if it asks for `pg_typeof` or the two tables are alike, even for another row in a statement that has read `new`. That was kept, as the old code silently called the wrong function for the other table's row.
+   If one statement meets rows of two types in `new`, it is compiled for each, where PostgreSQL keeps the function that it chose first, or fails.
    That doubt is lost by `EXECUTE … USING new` and by `old := new`, which still take the row for the table's. Refusing those would fail triggers that never ask for the type, as the undone fix did.
    If the other table is altered while the variable holds its row, using the row as that table's fails, and the row does not gain an added column as it does in PostgreSQL.
    Of 1,466 triggers and calls, 101 had succeeded with another answer than PostgreSQL's. Now 64 of those agree, 27 are refused and 10 are left. One that had worked is refused, after such an `ALTER`.
@@ -45,4 +48,5 @@ A trigger that PostgreSQL rejects, and that relied on the conversion or on the t
 `crates/server/tests/scripts/trigger_rows.sql` has PostgreSQL's output, and fails on the old code. So do the first two tests in `crates/server/tests/server/routine_corners.rs`.
 The end of `crates/server/tests/scripts/trigger_columns.sql` has assignments that must keep working.
 `trigger_row_types.sql` and `new_takes_the_type_of_another_tables_row` fail without the tag, and `the_type_of_a_new_that_was_given_a_record_is_refused` has the refusal.
+`a_row_from_a_record_chooses_among_overloads_for_unlike_tables` fails with the first, wider refusal.
 The last two tests in `routine_corners.rs` show what is open, and are expected to fail.

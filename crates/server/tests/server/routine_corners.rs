@@ -130,6 +130,19 @@ async fn the_type_of_a_new_that_was_given_a_record_is_refused() {
     assert!(replies.contains("(113), INSERT 0 1"), "{replies}");
 }
 
+#[tokio::test]
+async fn a_row_from_a_record_chooses_among_overloads_for_unlike_tables() {
+    let schema = "CREATE TABLE t (a int, b int); CREATE TABLE u (c text);
+        CREATE FUNCTION which(t) RETURNS int RETURN 1;
+        CREATE FUNCTION which(u) RETURNS int RETURN 2;
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+            r := (5, 6)::t; new := r; new.b := which(new); RETURN new;
+        END $$;
+        CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()";
+    let replies = replies(schema, "INSERT INTO t VALUES (0, 0) RETURNING a::text || b").await;
+    assert!(replies.contains("(51), INSERT 0 1"), "{replies}");
+}
+
 /// Known bug W616.
 #[tokio::test]
 #[should_panic(expected = "(11), INSERT 0 1")]

@@ -313,7 +313,7 @@ impl Binder<'_> {
 
         for (at, arg) in args.iter().enumerate().filter(|(_, it)| holds_rows(&it.ty)) {
             let mut wanted = candidates.iter().filter_map(|(_, it)| it.params.get(at));
-            if candidates.len() > 1 && wanted.any(|ty| holds_rows(ty) && ty.oid() != arg.ty.oid()) {
+            if candidates.len() > 1 && wanted.any(|ty| is_twin(ty, &arg.ty)) {
                 self.require_known_type(arg)?;
             }
         }
@@ -622,4 +622,12 @@ impl Binder<'_> {
 
 fn holds_rows(ty: &Type) -> bool {
     matches!(ty.element().unwrap_or(ty), Type::Composite(_))
+}
+
+/// Whether these are two row types, or arrays of them, that the fields of a row do not tell apart.
+fn is_twin(a: &Type, b: &Type) -> bool {
+    match (a.element().unwrap_or(a), b.element().unwrap_or(b)) {
+        (Type::Composite(a), Type::Composite(b)) => a.oid != b.oid && a.fields == b.fields,
+        _ => false,
+    }
 }
