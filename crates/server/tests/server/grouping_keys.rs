@@ -424,39 +424,37 @@ async fn volatile_keys_that_differ_in_an_alias_or_a_collation_are_computed_apart
     }
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_subquery_that_is_an_output_and_a_sort_key_runs_once() {
     assert_draws("SELECT (SELECT nextval('q')) FROM t ORDER BY (SELECT nextval('q'))", 1).await;
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_subquery_that_is_an_output_and_a_grouping_key_runs_once() {
     assert_draws("SELECT (SELECT nextval('q')) FROM t GROUP BY (SELECT nextval('q'))", 1).await;
 }
 
-/// Known bug W558.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
 async fn a_volatile_string_that_orders_a_window_is_computed_once() {
     let query =
         "SELECT rank() OVER w, count(*) OVER w FROM t WINDOW w AS (ORDER BY nextval('q')::text)";
     assert_draws(query, 1).await;
 }
 
-/// Known bug W556.
 #[tokio::test]
-#[should_panic(expected = "(calls 2)")]
+async fn a_volatile_key_that_may_or_may_not_be_another_is_refused() {
+    let (a, b) = (r#"md5(random()::text COLLATE "C")"#, "md5(random()::text)");
+    for rest in [format!("FROM t ORDER BY {b}"), format!(", rank() OVER (ORDER BY {b}) FROM t")] {
+        assert_answer(&format!("SELECT {a} {rest}"), "ERROR 0A000").await;
+    }
+}
+
+#[tokio::test]
 async fn a_volatile_key_of_a_locked_query_is_computed_once() {
     assert_draws("SELECT nextval('q') FROM t ORDER BY 1 FOR UPDATE", 1).await;
 }
 
-/// Known bug W556. It is computed again once the row is locked, in case the row has changed.
 #[tokio::test]
-#[should_panic(expected = "T, (3), SELECT 1")]
 async fn a_volatile_key_that_reads_a_locked_row_is_computed_once() {
     let sql = "CREATE SEQUENCE q; SELECT nextval('q') + n FROM t ORDER BY 1 FOR UPDATE";
     assert_answer(sql, "T, (2), SELECT 1").await;

@@ -9,7 +9,7 @@ use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
 use super::coerce::uncast;
 use super::limits::check_width;
-use super::select::{Clause, Staged, Targets};
+use super::select::{Clause, Staged, Targets, has_effects, is_target};
 use super::{Binder, Place, folded_keys, inner};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{JoinKind, Logical};
@@ -118,7 +118,7 @@ impl Binder<'_> {
     ) -> Result<Groups> {
         let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
         for node in &select.group_clause {
-            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
+            let sets = self.grouping_item(select, node, &mut groups.keys, targets)?;
             groups.sets = product(&groups.sets, &sets)?;
         }
         if select.group_distinct {
@@ -130,12 +130,13 @@ impl Binder<'_> {
 
     fn grouping_item(
         &mut self,
+        select: &SelectStmt,
         node: &Node,
         keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
-            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
+            nodes.iter().map(|node| self.grouping_item(select, node, keys, targets)).collect()
         };
         match inner(node)? {
             NodeEnum::RowExpr(row)
@@ -146,7 +147,7 @@ impl Binder<'_> {
             NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
                 let mut sets = Vec::new();
                 for node in &set.content {
-                    sets.extend(self.grouping_item(node, keys, targets)?);
+                    sets.extend(self.grouping_item(select, node, keys, targets)?);
                     check_set_count(sets.len())?;
                 }
                 Ok(sets)
@@ -175,8 +176,7 @@ impl Binder<'_> {
                     }
                     None => {
                         let key = self.expr_in(Place::plain("GROUP BY"), node)?;
-                        self.require_unhoisted(&key)?;
-                        key
+                        self.shared_key(select, targets, key)?
                     }
                 };
                 match key.find(&|expr| {
@@ -231,18 +231,23 @@ impl Binder<'_> {
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
             values.iter().map(|value| self.stage(&mut staged, value)).collect();
+        if values.iter().any(has_effects) {
+            // PostgreSQL computes the keys in the order of the select list, and any others last.
+            let output = |key: &Key| {
+                key.output.or_else(|| exprs.iter().position(|it| is_target(it, &key.value)))
+            };
+            staged.0.sort_by_cached_key(|(id, _)| {
+                let at = keys.iter().position(|key| key == id);
+                at.and_then(|at| output(&written[at])).unwrap_or(usize::MAX)
+            });
+        }
         query = query.compute(staged.0);
 
-        let mut number = None;
+        let (mut number, mut copies) = (None, None);
         if sets.len() > 1 {
             let id = *number.insert(self.new_column("grouping set"));
             let rows =
                 (1..=sets.len()).map(|at| vec![Expr::constant(at as i64, Type::Int8)]).collect();
-            query = query.join(
-                JoinKind::Inner,
-                Logical::Values { rows, columns: vec![id] },
-                Vec::new(),
-            );
             let mut masked = Vec::new();
             for (at, (key, value)) in keys.iter_mut().zip(&values).enumerate() {
                 let kept = by_set(id, &sets, |set| set.contains(&at).into(), Type::Bool);
@@ -250,7 +255,7 @@ impl Binder<'_> {
                 *key = self.new_column(&self.found.names[key.0].clone());
                 masked.push((*key, value.with_kind(Kind::Case, choice)));
             }
-            query = query.compute(masked);
+            copies = Some((Logical::Values { rows, columns: vec![id] }, masked));
         }
 
         let (mut calls, mut dependents) = (Vec::<(ColId, Expr)>::new(), Vec::new());
@@ -324,6 +329,10 @@ impl Binder<'_> {
             })?;
         }
         folding?;
+        if let Some((numbers, masked)) = copies {
+            query = self.stage_writing_inputs(query, &mut calls);
+            query = query.join(JoinKind::Inner, numbers, Vec::new()).compute(masked);
+        }
 
         let keys = distinct(keys.into_iter().chain(dependents).chain(number));
         let empty = sets.iter().enumerate().filter(|(_, set)| set.is_empty());
@@ -333,6 +342,33 @@ impl Binder<'_> {
                 .collect()
         });
         Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
+    }
+
+    /// Computes the aggregates' inputs that may write once for each row, before it is copied for each set.
+    fn stage_writing_inputs(&mut self, mut query: Logical, calls: &mut [(ColId, Expr)]) -> Logical {
+        let (mut filters, mut inputs) = (Vec::new(), Vec::new());
+        let writes = |it: &Expr| it.is_volatile() && it.may_write();
+        for (_, call) in calls.iter_mut().filter(|(_, call)| writes(call)) {
+            let mut args = call.args.clone();
+            let mut guard = None;
+            if matches!(&call.kind, Kind::Aggregate(it) if it.filtered)
+                && let Some(filter) = args.last_mut()
+            {
+                let id = self.new_column("filter");
+                let column = filter.stored_in(id);
+                filters.push((id, std::mem::replace(filter, column.clone())));
+                guard = Some(column);
+            }
+            for arg in args.iter_mut().filter(|arg| writes(arg)) {
+                let (id, null) = (self.new_column("input"), Expr::null(arg.ty.clone()));
+                let guarded = |guard| arg.with_kind(Kind::Case, vec![guard, arg.clone(), null]);
+                inputs.push((id, guard.clone().map_or_else(|| arg.clone(), guarded)));
+                *arg = arg.stored_in(id);
+            }
+            *call = call.with_kind(call.kind.clone(), args);
+        }
+        query = query.compute(filters);
+        query.compute(inputs)
     }
 
     /// Whether it reads no row, and PostgreSQL's planner makes something of it that matches no key: a

@@ -11,6 +11,8 @@ use pg_query::protobuf::{
 
 use super::group::{distinct, is_subquery};
 use super::limits::{check_depth, check_width};
+use super::pulled_up::Moved;
+use super::volatile_keys::varies;
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
@@ -25,6 +27,8 @@ pub struct Query {
 pub(super) struct Targets {
     pub names: Vec<String>,
     pub exprs: Vec<Expr>,
+    /// The volatile keys of any clause that are written like no earlier target or key.
+    pub volatile_keys: Vec<Expr>,
 }
 
 /// Expressions that an operator needs as columns.
@@ -48,6 +52,20 @@ pub(super) struct Locking {
     pub targets: Vec<LockTarget>,
     /// The items that a request has applied to.
     pub applied: Vec<String>,
+}
+
+/// `key` is from [`Binder::shared_key`], and so has its target's location if it is volatile.
+pub(super) fn is_target(target: &Expr, key: &Expr) -> bool {
+    target == key && (target.location == key.location || !varies(key))
+}
+
+pub(super) fn has_set(expr: &Expr) -> bool {
+    expr.find(&Expr::returns_set).is_some()
+}
+
+/// Whether another call could tell when it is computed, as none could of `random()`.
+pub(super) fn has_effects(expr: &Expr) -> bool {
+    expr.waits && expr.is_volatile()
 }
 
 pub(super) fn order_of(key: &SortBy) -> Result<Order> {
@@ -118,11 +136,11 @@ impl Binder<'_> {
             self.filtered_outputs(select)?
         };
         let (names, exprs) = outputs.into_iter().unzip();
-        let mut targets = Targets { names, exprs };
+        let mut targets = Targets { names, exprs, volatile_keys: Vec::new() };
 
         let mut order = Vec::new();
         for key in each!(select.sort_clause, SortBy) {
-            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            let at = self.target(select, required(&key.node)?, Clause::OrderBy, &mut targets)?;
             if !order.iter().any(|(other, _)| *other == at) {
                 order.push((at, order_of(key)?));
             }
@@ -136,7 +154,7 @@ impl Binder<'_> {
         }
         let mut distinct_on = Vec::new();
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
+            distinct_on.push(self.target(select, node, Clause::DistinctOn, &mut targets)?);
         }
         let mut groups = self.group_by(select, &mut targets)?;
         if let [only] = distinct_on[..] {
@@ -146,7 +164,8 @@ impl Binder<'_> {
         for output in targets.exprs.iter().filter(|_| select.having_clause.is_none()) {
             self.check_negation(&groups, output)?;
         }
-        let Targets { names, mut exprs } = targets;
+        self.share_window_keys(select, &mut targets)?;
+        let Targets { names, mut exprs, .. } = targets;
         let having = Place { aggregates: true, ..Place::plain("HAVING") };
         let count = exprs.len();
         exprs.extend(self.condition(having, select.having_clause.as_deref())?);
@@ -174,22 +193,26 @@ impl Binder<'_> {
             || select.limit_count.is_some()
             || select.limit_offset.is_some()
             || select.with_clause.is_some();
-        let groups_sets = groups.values_mut().any(|key| key.find(&Expr::returns_set).is_some());
+        let groups_sets = groups.values_mut().any(|key| has_set(key));
         if is_grouped {
             query = self.group_through_joins(query, groups, &mut exprs)?;
         }
         query = query.filter(exprs.split_off(count));
-        query = self.extract_windows(query, &mut exprs)?;
+        // A view that is being made depends on the columns that it names.
+        if exprs.iter().any(has_effects) && self.found.references.is_none() {
+            self.pull_up(&query, &mut exprs, Moved::Nulls)?;
+        }
+        query = self.extract_windows(select, query, &mut exprs)?;
         // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless any key has one.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
-        let mut sorted_by = order.iter().map(|(at, _)| at).chain(&distinct_on);
-        let sorts_sets = sorted_by.any(|&at| exprs[at].find(&Expr::returns_set).is_some());
-        if is_distinct || sorts_sets || groups_sets || order.is_empty() {
-            let is_last = is_distinct || order.is_empty() && distinct_on.is_empty();
-            query = match is_last {
-                true => self.extract_last_sets(query, &mut exprs)?,
-                false => self.extract_sets(query, &mut exprs)?,
-            };
+        let sorted_by: Vec<_> =
+            order.iter().map(|(at, _)| *at).chain(distinct_on.clone()).collect();
+        let mut sort_keys = Vec::new();
+        if is_distinct || sorted_by.is_empty() {
+            query = self.extract_last_sets(query, &mut exprs)?;
+        } else {
+            (query, sort_keys) =
+                self.before_sort(select, query, &mut exprs, &sorted_by, groups_sets)?;
         }
         if is_distinct {
             if exprs.len() > names.len() {
@@ -201,28 +224,24 @@ impl Binder<'_> {
             query = self.deduplicate(query, &mut exprs)?;
         }
 
-        // Locked rows may change, so their outputs are computed after the sort, and afresh.
+        // Locked rows may change, so their other outputs are computed after the sort, and afresh.
         let mut sorted = exprs.clone();
         let (mut query, keys) = self.sort(query, &mut sorted, order, &distinct_on)?;
         if locks {
-            for (expr, sorted) in exprs.iter_mut().zip(sorted) {
-                // Any other value could show that it was computed before a wait for the lock.
-                if matches!(expr.kind, Kind::Call(function) if function.name == "random") {
-                    *expr = sorted;
-                }
-            }
-            query = self.lock(query, select.locking_clause.is_empty())?;
+            query = self.lock(query, sort_keys, select.locking_clause.is_empty())?;
         } else {
             exprs = sorted;
         }
         query = self.extract_last_sets(query, &mut exprs)?;
-        // The rows that OFFSET skips have their effects too.
-        let mut staged = Staged::default();
-        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && it.is_volatile())
-        {
-            *expr = expr.stored_in(self.stage(&mut staged, expr));
+        // The rows that OFFSET skips have their effects too, and a stable call sees only the earlier ones.
+        let mut staged = Vec::new();
+        let order_shows = exprs.iter().any(|it| it.waits && varies(it));
+        let is_early = |it: &Expr| it.is_volatile() || order_shows && it.waits;
+        for expr in exprs.iter_mut().filter(|it| select.limit_offset.is_some() && is_early(it)) {
+            let id = self.new_column("?column?");
+            staged.push((id, std::mem::replace(expr, expr.stored_in(id))));
         }
-        let logical = self.limit(query.compute(staged.0), select, &keys)?;
+        let logical = self.limit(query.compute(staged), select, &keys)?;
         Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
     }
 
@@ -316,16 +335,24 @@ impl Binder<'_> {
     }
 
     /// Finds a sort key among the targets, or adds it.
-    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
+    fn target(
+        &mut self,
+        select: &SelectStmt,
+        node: &Node,
+        clause: Clause,
+        targets: &mut Targets,
+    ) -> Result<usize> {
         let at = match self.output_position(node, clause, targets)? {
             Some(at) => at,
             None => {
                 let expr = self.expr_in(Place::OUTPUT, node)?;
-                self.require_unhoisted(&expr)?;
-                targets.exprs.iter().position(|other| *other == expr).unwrap_or_else(|| {
-                    targets.exprs.push(expr);
-                    targets.exprs.len() - 1
-                })
+                let expr = self.shared_key(select, targets, expr)?;
+                targets.exprs.iter().position(|other| is_target(other, &expr)).unwrap_or_else(
+                    || {
+                        targets.exprs.push(expr);
+                        targets.exprs.len() - 1
+                    },
+                )
             }
         };
         check_width("target lists", targets.exprs.len())?;
@@ -378,33 +405,23 @@ impl Binder<'_> {
         mut query: Logical,
         exprs: &mut [Expr],
     ) -> Result<Logical> {
-        loop {
-            let is_innermost = |expr: &Expr| {
-                expr.returns_set()
-                    && expr.args.iter().all(|arg| arg.find(&Expr::returns_set).is_none())
-            };
-            let mut found = Vec::new();
-            if exprs.iter().flat_map(|expr| &expr.args).any(|arg| arg.find(&is_innermost).is_some())
-            {
-                found = self.extract_shared_sets(exprs, is_innermost)?;
-            } else {
-                self.extract(exprs, &mut found, is_innermost)?;
-            }
-            if found.is_empty() {
-                return Ok(query);
-            }
-            let calls = found.into_iter().map(|(id, call)| SetCall {
-                call,
-                columns: vec![id],
-                fields: None,
-                on_demand: true,
-            });
-            query = Logical::Expand {
-                input: Box::new(query),
-                calls: calls.collect(),
-                ordinality: None,
-            };
+        while exprs.iter().any(has_set) {
+            query = self.extract_innermost_sets(query, exprs)?;
         }
+        Ok(query)
+    }
+
+    fn extract_innermost_sets(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {
+        let is_innermost = |it: &Expr| it.returns_set() && !it.args.iter().any(has_set);
+        let mut found = Vec::new();
+        if exprs.iter().flat_map(|expr| &expr.args).any(has_set) {
+            found = self.extract_shared_sets(exprs, is_innermost)?;
+        } else {
+            self.extract(exprs, &mut found, is_innermost)?;
+        }
+        let call = |(id, call)| SetCall { call, columns: vec![id], fields: None, on_demand: true };
+        let calls = found.into_iter().map(call).collect();
+        Ok(Logical::Expand { input: Box::new(query), calls, ordinality: None })
     }
 
     /// Unless each set is a whole output, PostgreSQL makes like calls once, even if they are volatile.
@@ -445,13 +462,20 @@ impl Binder<'_> {
             && (!self.dropped_collate || one.location == other.location)
     }
 
-    /// If each set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
+    /// If each outermost set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
     /// once more when those end. Only a call that has effects can tell, and `random()` is none.
-    fn extract_last_sets(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {
-        let has_set = |expr: &Expr| expr.find(&Expr::returns_set).is_some();
+    pub(super) fn extract_last_sets(
+        &mut self,
+        mut query: Logical,
+        exprs: &mut [Expr],
+    ) -> Result<Logical> {
+        let is_nested = |expr: &Expr| expr.returns_set() && expr.args.iter().any(has_set);
+        while exprs.iter().any(|expr| expr.find(&is_nested).is_some()) {
+            query = self.extract_innermost_sets(query, exprs)?;
+        }
         let in_step = exprs.iter().any(Expr::returns_set)
             && !exprs.iter().flat_map(|expr| &expr.args).any(has_set)
-            && exprs.iter().any(|expr| !expr.returns_set() && expr.waits && expr.is_volatile());
+            && exprs.iter().any(|expr| !expr.returns_set() && has_effects(expr));
         if !in_step {
             return self.extract_sets(query, exprs);
         }
@@ -521,7 +545,12 @@ impl Binder<'_> {
         Ok((query, ids))
     }
 
-    fn lock(&mut self, query: Logical, is_inherited: bool) -> Result<Logical> {
+    fn lock(
+        &mut self,
+        query: Logical,
+        sort_keys: Vec<(ColId, Expr)>,
+        is_inherited: bool,
+    ) -> Result<Logical> {
         let Locking { requests, targets, applied } = std::mem::take(&mut self.level().locking);
         let mut names = requests.iter().filter_map(|(name, _)| name.as_ref());
         if let Some(name) = names.find(|name| !applied.contains(name)) {
@@ -536,7 +565,7 @@ impl Binder<'_> {
         Ok(if targets.is_empty() {
             query
         } else {
-            Logical::Lock { input: Box::new(query), targets, is_inherited }
+            Logical::Lock { input: Box::new(query), targets, sort_keys, is_inherited }
         })
     }
 

@@ -30,6 +30,12 @@ fn folded(cx: &Context, mut expr: Expr) -> Expr {
     if is_null_without_calls(&expr) {
         return expr.with_kind(Kind::Const(Value::Null), Vec::new());
     }
+    if let Some(tests) = field_by_field(cx, &expr) {
+        expr = tests;
+    }
+    if let Some(decisive) = decided_without_calls(&expr) {
+        return decisive.clone();
+    }
     let foldable = !expr.args.is_empty()
         && !expr.waits
         && expr.args.iter().all(|arg| arg.as_constant().is_some())
@@ -56,6 +62,30 @@ fn is_null_without_calls(expr: &Expr) -> bool {
         && expr.ty.oid() != Type::Record.oid()
         && expr.args.iter().any(|arg| arg.as_constant().is_some_and(Value::is_null))
         && expr.args.iter().any(Expr::is_volatile)
+}
+
+/// `(f(), g()) IS NULL` as a test of each field, since PostgreSQL stops at the first that fails.
+fn field_by_field(cx: &Context, expr: &Expr) -> Option<Expr> {
+    let (Kind::AllFieldsNull(is_null), [row]) = (&expr.kind, &expr.args[..]) else { return None };
+    if !(matches!(row.kind, Kind::Row(_)) && row.waits && row.is_volatile()) {
+        return None;
+    }
+    let tests = row.args.iter().map(|field| {
+        let test = folded(cx, Expr::test(Kind::Is(None), vec![field.clone()]));
+        if *is_null { test } else { folded(cx, test.negated()) }
+    });
+    Some(Expr::test(Kind::And, tests.collect()))
+}
+
+/// The constant that decides an `AND` or an `OR`, whose volatile operands PostgreSQL then skips.
+fn decided_without_calls(expr: &Expr) -> Option<&Expr> {
+    let decisive = match expr.kind {
+        Kind::And => false,
+        Kind::Or => true,
+        _ => return None,
+    };
+    let decides = |arg: &&Expr| arg.as_constant().and_then(Value::as_bool) == Some(decisive);
+    expr.args.iter().find(decides).filter(|_| expr.waits && expr.is_volatile())
 }
 
 /// `IN` or `NOT IN` a long list of constants, as a binary search.
@@ -104,6 +134,32 @@ fn drop_unread(query: &mut Logical, read: ColumnSet) {
             let read = read.and_read_by(&*on);
             drop_unread(right, read.clone());
             drop_unread(left, read.union(&right.free()));
+        }
+        Logical::Limit { input, ties: keys, .. } | Logical::FirstOfRun { input, keys } => {
+            drop_unread(input, read.union(&keys.iter().copied().collect()));
+        }
+        Logical::Sort { input, keys } => {
+            drop_unread(input, read.union(&keys.iter().map(|(id, _)| *id).collect()));
+        }
+        Logical::Aggregate { input, keys, calls, .. } => {
+            let keys: ColumnSet = keys.iter().copied().collect();
+            drop_unread(input, keys.and_read_by(calls.iter().map(|(_, call)| call)));
+        }
+        Logical::Window { input, partition, order, calls } => {
+            let keys = partition.iter().chain(order.iter().map(|(id, _)| id)).copied().collect();
+            drop_unread(input, read.union(&keys).and_read_by(calls.iter().map(|(_, call)| call)));
+        }
+        Logical::Expand { input, calls, .. } => {
+            drop_unread(input, read.and_read_by(calls.iter().map(|it| &it.call)));
+        }
+        // PostgreSQL keeps all of a longer list, and of a volatile one.
+        Logical::Values { rows, columns }
+            if rows.len() == 1 && !rows[0].iter().any(Expr::is_volatile) =>
+        {
+            for (value, _) in rows[0].iter_mut().zip(columns).filter(|(_, id)| !read.contains(**id))
+            {
+                *value = Expr::null(value.ty.clone());
+            }
         }
         _ => {}
     })

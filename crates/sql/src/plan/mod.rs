@@ -12,6 +12,7 @@ mod alternatives;
 mod barrier;
 mod effects;
 mod explain;
+mod gate;
 mod group;
 mod implication;
 mod increments;
@@ -258,8 +259,11 @@ impl<'c> Planner<'c> {
             }
             Logical::Filter { input, terms } => {
                 let above = need.hold_back(|_| true);
-                need.filters.splice(0..0, terms.iter().cloned());
-                (self.plan(input, need)?, above)
+                let mut rest = terms.clone();
+                let once = gate::take(&mut rest, &[input]);
+                need.filters.splice(0..0, rest);
+                let node = self.plan(input, need)?;
+                (self.gated(node, &once)?, above)
             }
             Logical::Compute { input, exprs } => return self.plan_compute(input, exprs, need),
             Logical::System { relation, columns } => (self.system(relation, columns), need.filters),
@@ -369,9 +373,10 @@ impl<'c> Planner<'c> {
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
-            Logical::Lock { input, targets, .. } => {
-                let above = need.hold_back(|_| true);
-                (self.plan_lock(input, targets, need)?, above)
+            Logical::Lock { input, targets, sort_keys, .. } => {
+                let keys = sort_keys.iter().map(|(id, _)| *id).collect();
+                let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
+                (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
         };
         self.filter(node, &filters)
@@ -455,8 +460,21 @@ impl<'c> Planner<'c> {
             expr.waits || expr.is_volatile() || expr.size() >= MAX_COPIED_NODES
         });
         let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
+        // Computing a slow column twice is better than writing for a row that is then dropped. As in
+        // PostgreSQL, that is not done for a filter that has a subquery.
+        let writes = exprs.iter().any(|(_, expr)| expr.visibly_writes());
+        let harmless = exprs.iter().filter(|(_, expr)| {
+            writes
+                && !(expr.is_volatile() || expr.visibly_writes())
+                && expr.size() < MAX_COPIED_NODES
+        });
+        let uncopied = costly.without(&harmless.map(|(id, _)| *id).collect());
         let above = need.hold_back(|filter| {
-            let copies = if filter.size() < MAX_COPIED_NODES { &costly } else { &made };
+            let copies = match filter.find(&|it| matches!(it.kind, Kind::Subquery(_))) {
+                _ if filter.size() >= MAX_COPIED_NODES => &made,
+                Some(_) => &costly,
+                None => &uncopied,
+            };
             !filter.columns().intersects(copies)
         });
         let value_of =
@@ -465,7 +483,9 @@ impl<'c> Planner<'c> {
         let ordered = need.keep_order_without(&made);
 
         let keep = need.columns.clone();
-        let used = exprs.iter().filter(|(id, expr)| keep.contains(*id) || expr.is_volatile());
+        let used = exprs
+            .iter()
+            .filter(|(id, expr)| keep.contains(*id) || expr.is_volatile() || expr.visibly_writes());
         let used: Vec<_> = used.map(|(id, it)| (*id, late::within_branches(it, input))).collect();
         need.columns = keep.and_read_by(used.iter().map(|(_, expr)| expr));
         let mut node = self.plan(input, need)?;
@@ -536,12 +556,19 @@ impl<'c> Planner<'c> {
         &mut self,
         input: &Logical,
         targets: &[LockTarget],
+        sort_keys: &[(ColId, Expr)],
         mut need: Need,
     ) -> Result<Node> {
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));
         recheck::test_early(&mut recheck);
+        // PostgreSQL makes a key's calls again even if no output shows it.
+        let with_effects = sort_keys.iter().filter(|(_, key)| key.waits && key.is_volatile());
+        need.columns.extend(with_effects.map(|(id, _)| *id));
+        let read_keys = sort_keys.iter().filter(|(id, _)| need.columns.contains(*id));
+        let notices_any_write = read_keys.clone().next().is_some();
+        recheck.extend(read_keys.map(|(id, key)| Recheck::Compute(*id, key.clone())));
         recheck::keep_needed(&mut recheck, &mut need.columns);
         need.columns.extend(targets.iter().map(|target| target.table.key));
         let node = self.plan(input, need)?;
@@ -557,6 +584,7 @@ impl<'c> Planner<'c> {
             };
             Ok(RowLocks {
                 unique_columns,
+                notices_any_write,
                 table: table.relation.name.clone(),
                 layout: Layout::of(&table.relation)?,
                 mode: *mode,

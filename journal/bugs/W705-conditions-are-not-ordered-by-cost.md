@@ -1,0 +1,21 @@
+# W705: conditions are not ordered by cost (open)
+
+## How it showed
+`SELECT FROM t WHERE pay(id) > 0 AND is_due(id)` pays every row. PostgreSQL 15 pays only the rows that are due, if `is_due` is a simple SQL function.
+
+## Cause
+PostgreSQL sorts a filter's terms by their estimated cost, after it has inlined such functions. Ledgerline tests first the terms without a user's function or a
+subquery, and the rest as they are written.
+
+## Attempt
+The attempt tested every volatile term last. That mended this form, and broke three that were right: a guard that is a PL/pgSQL function, a correlated
+subquery, and `IN (SELECT …)`. PostgreSQL tests each of those after the call, so payments that it makes were left out. The attempt was undone.
+To agree in all four, the planner would need PostgreSQL's inlining and its estimates.
+
+## Other choices that PostgreSQL makes by cost
+It may make a lateral call before an `EXISTS`, which Ledgerline tests first (see W701). It may compute all of a view's writing outputs for a join, where Ledgerline
+filters the view by a single outer row. And it may stop early where Ledgerline reads every row: over 10,000 rows, `SELECT min(id) … WHERE pay(id) > 0` made one call
+there, and `FROM due, pay(id) WHERE EXISTS (…) ORDER BY id LIMIT 2` made two, with no index for the `EXISTS`. Each made 10,000 here, also before W700. No fix was tried for these.
+
+## Test
+`a_cheaper_condition_is_tested_before_the_call` and `a_lateral_call_can_come_before_an_exists` in `crates/server/tests/server/writing_calls.rs` are expected to fail.
