@@ -57,7 +57,35 @@ is no such row, it goes the old way. So nothing is ever inserted without the loc
 A rollback to a savepoint makes the filter anew from the writes that are left, if those are at most 1,024. Beyond that each rollback would cost too much.
 It still waits needlessly in that case and in two more:
 - Another of the holder's writes has the same bit. The chance is 1% after 40 writes, and 50% after 2,800. A larger filter only moves those numbers.
-- The insert was already waiting for a writer, and a mere locker got the row before it. A cure must change how the lock table wakes its waiters, and was not built.
+- The insert was already waiting for a writer, and a mere locker got the row before it. A cure was built and undone, as told below.
+
+### A `40001` wherever the answer is in doubt: built, and undone
+Two cases above miss a `40001` and skip the row. A change made `DO NOTHING` fail in both.
+1. From a snapshot older than the last 128 MB of commits, any write to the row's leaf since the snapshot gave `40001`, as it does for an `UPDATE`. So did a commit
+   from just before the snapshot, if it had not yet reached the leaf.
+2. A rebuilt primary key leaves no trace, so the order of the keys is in doubt for every table. If the primary key and the first secondary arbiter with a conflict met two rows,
+   both were checked, and a committed change of either gave `40001`. Only one was waited for.
+
+That ended both missed failures, but added needless ones where the code had agreed with PostgreSQL. In the first three lines of this table, 5% of 1,000 rows were updated
+after each snapshot, and both upper levels gave the same counts. The first retry succeeded every time.
+
+| Inserts | `40001`s in PostgreSQL | Without the change | With it |
+|---|---|---|---|
+| 600 with both keys of one row | 23 | 23 | 23 |
+| 600 with one row's primary key and a free unique key | 23 | 23 | 23 |
+| 600 with the keys of two rows | 23 | 23 | 49 |
+| 1,000 for unchanged rows, from a snapshot 300 MB old, after 10 of 100,000 narrow rows were updated | 0 | 0 | 93 |
+
+The last count would approach all of them on a table that is written everywhere. Three schedules that had PostgreSQL's answer, for two rows and no rebuild, had to be changed to expect the failure.
+The change was undone because the old bug is the smaller one: it only skips a row whose key is indeed taken, and needs a very old snapshot or a rebuilt index.
+
+### Passing a lock that was granted during the wait: built, and undone
+The wait for a writer became a kind of its own in the lock table. It ended at its next check for deadlock, within a second, if no holder had the row's bit, and until then the search
+for a deadlock did not follow it to such a holder. The insert then read the newest committed row without a lock. That gave the schedule PostgreSQL's answer, and another schedule showed a real
+deadlock still being found. Eight clients raced inserts, deletes, updates and locks of six rows for 8 s: the 1,980 commits added up to the rows that were left, and no wait hung.
+
+No fault was seen in it. It was undone because it changed the search for deadlocks, on which every transaction relies, and nobody but its author had checked it.
+The bug that it ended is a needless wait, or at worst a `40P01` that can be retried.
 
 ### The cascade: one attempt, undone
 An update of a row that the transaction had written queued a check of its unchanged reference to the same table, as PostgreSQL does. That gave the schedule's `23503`.

@@ -62,7 +62,7 @@ scripts!(counted_calls shared_keys sorted_calls inserted_calls);
 scripts!(shared_sets grouped_sets);
 scripts!(routine_loops routine_rows);
 scripts!(routine_labels routine_writes routine_errors);
-scripts!(trigger_rows);
+scripts!(trigger_rows trigger_row_types);
 scripts!(failed_cursors routine_refusals);
 scripts!(claimed_batches);
 scripts!(interval_defaults);

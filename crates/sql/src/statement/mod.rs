@@ -36,6 +36,10 @@ pub trait Variables: Sync {
     fn is_cursor(&self, _slot: usize) -> bool {
         false
     }
+    /// The variable of which `name.field` is a field.
+    fn find_row(&self, name: &str) -> Option<Variable> {
+        self.find(None, name)
+    }
     /// Whether the variable in this slot is a trigger's `new` or `old`, and holds a row that is unlike
     /// its table's.
     fn acts_as_record(&self, _slot: usize) -> bool {
@@ -43,6 +47,11 @@ pub trait Variables: Sync {
     }
     /// Whether it is such a one, and `ty` is the row type of the trigger's table.
     fn has_left_type(&self, _slot: usize, _ty: &Type) -> bool {
+        false
+    }
+    /// Whether the statement has so far read a trigger's `new` or `old` of which it is not known what
+    /// type it would have in PostgreSQL.
+    fn has_read_untyped_row(&self) -> bool {
         false
     }
     /// Told of each variable that is used as one value, and not only for a field that is named.
