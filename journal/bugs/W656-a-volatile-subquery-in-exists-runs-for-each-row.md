@@ -7,23 +7,26 @@
 PostgreSQL makes a join of an `EXISTS` unless its own `WHERE` is volatile. Here a volatile call anywhere in it kept it a subquery. The fix of W650 stores only what has a `LIMIT`.
 
 ## Fix
-An `EXISTS` or `NOT EXISTS` that is a term of a `WHERE` becomes a join if its only volatile calls are outputs of subqueries that read no outer column. A join computes those once.
-A first form also joined `FROM q, f(q.id)`, and so called `f` for rows that PostgreSQL never reaches. That is left a subquery, as is whatever has a lock or a `LIMIT`.
-
-An `EXISTS` under an `OR` or in a select list cannot be a join, and PostgreSQL hashes it if it meets the outer row only in equalities. If those are on volatile outputs, its `FROM` is now stored.
-If one is on a plain column too, a write's condition is refused with `0A000`. Storing that was tried: it lost the index, and called the function for rows that PostgreSQL skips when there is one outer row.
+If an `EXISTS` meets the outer row only in equalities with volatile outputs, its `FROM` is stored, and so computed once. No index could serve such a search before either.
+Whatever has a lock or a `LIMIT`, or reads an outer column, as `FROM q, f(q.id)` does, is left as it was.
 
 ## Cost
-Such a subquery may now be computed whole, as in PostgreSQL, where an index used to find its rows. A join also computes it whole where PostgreSQL's nested loop stops at the first match, as the old code did.
-The refusal covers some writes that had happened to be right.
+The stored rows take memory or temporary space. Where PostgreSQL's plan for a few outer rows runs the subquery again for each, it is now run once.
 
 ## What stays open, and what was tried
-A first attempt stored the subquery like a batch, and broke an `EXISTS` with an `OFFSET 0` or a `HAVING`, which runs for each row in PostgreSQL. Those are now left alone (W660).
-A subquery that is searched by a plain column still runs for each row, unless it is joined. Storing it would replace an index look-up by a pass over all the rows, for each outer row.
-So does one with a volatile condition, or in an `EXISTS` that reads a query further out. A whole fix needs a hashed `EXISTS`, and PostgreSQL's choice by cost of when to use it.
-The recheck of a row that changed meanwhile also runs a joined subquery again (W328).
+A subquery that is searched by a plain column or by an inequality still runs for each row. So does one with a volatile condition, or in an `EXISTS` that reads a query further out.
+A whole fix needs PostgreSQL's choice by cost between a hash and a nested loop. Four things were built and undone.
+
+- **Storing every such subquery** broke an `EXISTS` with an `OFFSET 0` or a `HAVING`, which runs for each row in PostgreSQL (W660).
+- **Storing one that is searched by a plain column** lost the index, and called the function for rows that PostgreSQL skips when there is one outer row.
+- **Making a join of the `EXISTS`** mended more, but computed the whole subquery where PostgreSQL stops at a match or looks at one tenant's rows.
+  With `WHERE tenant = 1 AND EXISTS (SELECT FROM v WHERE v.tenant = t.tenant AND …)`, a function in the view ran for every tenant, and failed on another's row.
+  That remained when only an `EXISTS` with an equality was joined, and when that had to be on a volatile output.
+- **Refusing a write** that searches by both a volatile output and a plain column refused statements that had been right.
+
+The last two harmed any function that is volatile merely because it was not declared otherwise. An application is far likelier to have one of those than to search a subquery that draws numbers.
 
 ## Test
-`crates/server/tests/scripts/volatile_exists.sql` has PostgreSQL 15's output, which the old code does not give. `crates/server/tests/server/volatile_calls.rs` tests the refusal.
-Three of its tests are expected to fail: `a_volatile_condition_of_a_subquery_inside_exists_is_tested_once`,
-`a_volatile_subquery_that_an_exists_under_or_searches_by_a_plain_column_runs_once` and `a_joined_exists_stops_its_volatile_subquery_at_the_first_match`.
+`crates/server/tests/scripts/volatile_exists.sql` has PostgreSQL 15's output, which the old code does not give. In `crates/server/tests/server/volatile_calls.rs`, three tests fail with the join or the refusal:
+`an_exists_stops_its_volatile_subquery_at_the_first_match`, `an_exists_that_is_searched_by_a_plain_column_spares_the_other_rows` and
+`a_write_may_search_an_exists_under_or_by_a_volatile_output_and_a_plain_column`. The three that are marked W656 there are expected to fail.

@@ -444,7 +444,7 @@ impl Logical {
     }
 
     /// Whether it is volatile, but only in the outputs of subqueries that read no outer column and are
-    /// no batches. A join computes those once, as in PostgreSQL.
+    /// no batches. PostgreSQL may compute those once for all the rows around an `EXISTS`.
     pub fn has_volatile_tables(&self) -> bool {
         let mut pending = vec![self];
         while let Some(node) = pending.pop() {

@@ -206,10 +206,8 @@ async fn a_volatile_subquery_that_an_exists_under_or_searches_by_a_plain_column_
     assert_answer(sql, "T, (1), SELECT 1").await;
 }
 
-/// Known bug W656.
 #[tokio::test]
-#[should_panic(expected = "T, (50), SELECT 1")]
-async fn a_joined_exists_stops_its_volatile_subquery_at_the_first_match() {
+async fn an_exists_stops_its_volatile_subquery_at_the_first_match() {
     let sql = "SELECT n FROM generate_series(2, 3) n WHERE EXISTS (
         SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 50)) d WHERE d.id < n);
         SELECT lastval()";
@@ -228,10 +226,31 @@ async fn a_lateral_call_is_spared_the_rows_that_the_written_table_excludes() {
 }
 
 #[tokio::test]
-async fn a_write_is_refused_if_its_exists_would_draw_again_for_each_row() {
-    let sql = "DELETE FROM t WHERE id < 0 OR EXISTS (
-        SELECT FROM (SELECT id, nextval('s') AS n FROM t) d WHERE d.id = t.id AND d.n = t.id)";
-    assert_answer(sql, "0A000").await;
+async fn an_exists_that_is_searched_by_a_plain_column_spares_the_other_rows() {
+    let schema = "CREATE FUNCTION checked(n int) RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN ASSERT n = 1; RETURN n; END';
+        CREATE TABLE u AS SELECT n, n % 2 AS tenant FROM generate_series(1, 9) n;
+        CREATE VIEW v AS SELECT id, checked(id) FROM t";
+    let exists = "EXISTS (SELECT FROM v WHERE id = tenant AND checked = n)";
+    assert_answer(&format!("{schema}; DELETE FROM u WHERE tenant = 1 AND {exists}"), "DELETE 1")
+        .await;
+}
+
+#[tokio::test]
+async fn a_write_may_search_an_exists_under_or_by_a_volatile_output_and_a_plain_column() {
+    let sql = "DELETE FROM t WHERE id < 0 OR EXISTS (SELECT FROM
+        (SELECT id, id + 0 * nextval('s') AS n FROM t) d WHERE d.id = t.id AND d.n = t.id)";
+    assert_answer(sql, "DELETE 2").await;
+}
+
+/// Known bug W656.
+#[tokio::test]
+#[should_panic(expected = "T, (0), SELECT 1")]
+async fn a_volatile_subquery_that_an_exists_searches_by_a_plain_column_too_runs_once() {
+    let sql = "SELECT count(*) FROM generate_series(600, 1, -1) n WHERE EXISTS (
+        SELECT FROM (SELECT id, nextval('s') FROM t WHERE id = 1) d
+        WHERE d.id = n - n + 1 AND d.nextval = n)";
+    assert_answer(sql, "T, (1), SELECT 1").await;
 }
 
 /// Known bug W656.

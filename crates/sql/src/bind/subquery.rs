@@ -203,7 +203,7 @@ pub(super) fn inner_join(left: Logical, right: Logical, mut on: Vec<Expr>) -> Lo
 }
 
 /// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
-/// needs no index to be quick, and computes a volatile subquery in its `FROM` once.
+/// needs no index to be quick.
 pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
     /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
     const MAX_JOINS: usize = 100;
@@ -217,15 +217,9 @@ pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
         };
         match &test.kind {
             _ if joins.len() == MAX_JOINS => plain.push(term.clone()),
-            Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) => {
+            Kind::Subquery(sub) if matches!(sub.test, SubqueryTest::Exists) && !sub.volatile => {
                 match sub.body.query.without_needless_limit() {
-                    Logical::Filter { input, terms }
-                        if test.columns().intersects(&made)
-                            && (!sub.volatile
-                                || sub.shares_tables
-                                    && input.has_volatile_tables()
-                                    && !terms.iter().any(Expr::is_volatile)) =>
-                    {
+                    Logical::Filter { input, terms } if test.columns().intersects(&made) => {
                         joins.push((kind, (**input).clone(), terms.clone()));
                     }
                     _ => plain.push(term.clone()),

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Comparison, Result, SqlError, Type, Value, Volatility};
+use ledgerline_value::{Comparison, Result, Type, Value, Volatility};
 
 use super::{Planner, Subplan};
 use crate::Context;
@@ -120,13 +120,11 @@ fn uncorrelated(expr: &Expr) -> Option<(Arc<Subquery>, Vec<Expr>)> {
     })
 }
 
-/// An `EXISTS` that PostgreSQL would hash, and so compute once, and that is searched by a volatile output.
+/// An `EXISTS` that PostgreSQL would hash, and so compute once, and that is searched only by volatile outputs.
 struct Hashed {
     table: Logical,
     /// The equalities with the outer row.
     keys: Vec<Expr>,
-    /// Whether one is on a plain column. An index may serve that, and spare the other rows their calls.
-    has_plain_key: bool,
 }
 
 fn as_hashed(query: &Subquery) -> Option<Hashed> {
@@ -149,8 +147,9 @@ fn as_hashed(query: &Subquery) -> Option<Hashed> {
     if !keys.iter().all(is_key) || !keys.iter().any(|key| reads(key, &volatile)) {
         return None;
     }
+    // An index may serve a plain column, and spare the other rows their calls.
     let has_plain_key = keys.iter().any(|key| reads(key, &inner) && !reads(key, &volatile));
-    Some(Hashed { table: (**input).clone().filter(rest), keys, has_plain_key })
+    (!has_plain_key).then(|| Hashed { table: (**input).clone().filter(rest), keys })
 }
 
 /// The columns that a volatile call gives, and those that are computed from them.
@@ -260,17 +259,13 @@ impl Planner<'_> {
         let is_exists = matches!(query.test, SubqueryTest::Exists);
         let stores_batches = std::mem::replace(&mut self.stores_batches, is_exists);
         let node = match as_hashed(query) {
-            Some(Hashed { table, keys, has_plain_key: false }) => {
+            Some(Hashed { table, keys }) => {
                 let read = ColumnSet::read_by(&keys).without(&query.body.query.free());
                 let node = self.plan_batch(&table, read)?;
                 let node = self.filter(node, &keys)?;
                 self.project(node, Vec::new())?
             }
-            Some(_) if self.written.is_some() => {
-                let feature = "finding rows to write by an EXISTS that is searched by both a volatile output and a plain column";
-                return Err(SqlError::unsupported(feature));
-            }
-            _ => self.plan_branch(&query.body)?,
+            None => self.plan_branch(&query.body)?,
         };
         self.stores_batches = stores_batches;
         self.depth -= 1;
