@@ -21,7 +21,7 @@ In any statement, the batches that an `EXISTS` stores now include those that `DI
 W658 mends a batch that ran for each row of a third table, and spares a function some calls that this fix had added.
 
 ## Cost
-A volatile lateral function whose result is equated with the written table runs for all the rows of its input, even if a condition on the written table would have spared some.
+A volatile lateral function whose result is equated with the written table runs for all the rows of its input, except where W658 lets a condition on the written table spare some.
 Inside an `EXISTS`, a lateral batch is still picked for each outer row. That is slow, and with `SKIP LOCKED` it can take further rows that another transaction releases meanwhile.
 
 ## Test

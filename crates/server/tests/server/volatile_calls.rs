@@ -216,7 +216,29 @@ async fn an_exists_stops_its_volatile_subquery_at_the_first_match() {
 
 /// Known bug W658.
 #[tokio::test]
-#[should_panic(expected = "T, (2), SELECT 1")]
+#[should_panic(expected = "T, (60), SELECT 1")]
+async fn a_lateral_call_is_made_once_for_an_input_with_many_rows_to_write() {
+    let sql =
+        "INSERT INTO chain SELECT n, n % 2 + 1 FROM generate_series(1, 60) n; ANALYZE chain, t;
+        CREATE FUNCTION draw(int) RETURNS SETOF int LANGUAGE sql AS $$SELECT nextval('s')::int$$;
+        DELETE FROM chain USING t, draw(t.id) drawn
+            WHERE drawn = chain.id AND chain.previous = t.id AND chain.id > 0;
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W658.
+#[tokio::test]
+#[should_panic(expected = "T, (3), SELECT 1")]
+async fn a_lateral_call_is_not_made_if_there_is_nothing_to_write() {
+    let sql = "INSERT INTO chain SELECT n, 1 FROM generate_series(1, 60) n; ANALYZE chain, t;
+        DELETE FROM chain USING t, LATERAL (SELECT t.id + 0 * nextval('s') AS id) found
+            WHERE found.id = chain.id AND chain.previous = 2;
+        SELECT nextval('s')";
+    assert_answer(sql, "T, (1), SELECT 1").await;
+}
+
+#[tokio::test]
 async fn a_lateral_call_is_spared_the_rows_that_the_written_table_excludes() {
     let sql = "DELETE FROM chain USING t, LATERAL (SELECT t.id + 0 * nextval('s') AS id) found
         WHERE found.id = chain.id AND chain.previous = t.id AND chain.previous = 1;

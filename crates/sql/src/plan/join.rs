@@ -250,9 +250,13 @@ impl Planner<'_> {
                 let on = take_if(&mut terms.to_vec(), |read| {
                     read.intersects(&side.made) && !read.intersects(&unknown)
                 });
+                // A function may have effects, so the inputs that a condition excludes get no call.
+                let excludes_inputs =
+                    !on.is_empty() && !side.filters.is_empty() && !batch.query.claims_rows();
                 // A side with one row for each of the batch's inputs only spares it some runs.
                 if self.score(side, on, Some(&Need::default()))? > 1.0 {
-                    let waits = side.made.contains(written) || finds(batch, side, terms);
+                    let waits = !excludes_inputs
+                        && (side.made.contains(written) || finds(batch, side, terms));
                     let (batch, side) = (batch.made.clone(), side.made.clone());
                     repeats.push(Repeat { batch, side, waits });
                 }
