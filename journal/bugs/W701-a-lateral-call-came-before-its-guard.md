@@ -14,10 +14,20 @@ PostgreSQL always does that for a condition on one table. For `EXISTS` it goes b
 The first form of this fix put one filter over all the items before the call. If those were not joined to each other, as in `FROM a, b, pay(a.id)`, the planner
 had to pair all their rows: it paid once for each pair, and a join of 10,000 rows went from 0.1 s to more than 8 s. Such items now get their terms one by one.
 
+A review found three more queries that had been right before the fix:
+- A filter over the call and a table after it hid them from the planner. `FROM bill, pay(bill.id), receipt, customer` with a guard paid all 1,000 bills,
+  where one customer's two were asked for. A join that has the call now stays open, unless a guard reads a lateral item that a later call follows.
+- Two tables that share only a tenant, and that a later table links, were paired first. That was quadratic, and a volatile guard ran for each pair.
+- The `WHERE` went ahead of an inner join's `ON`, so a division that the `ON` guarded failed. The terms of the `ON` now move with it, and stay first,
+  unless they are volatile or have a subquery.
+
+An attempt to give every join's terms to its items one by one was undone: an `EXISTS` then failed for rows that the join drops.
+
 ## What it costs
 Where PostgreSQL calls first, the old order happened to agree with it, and now the rows that an `EXISTS` leaves out are not paid. An error in the `EXISTS` can
 also be raised for a row that a later join would have dropped. The fix stays, since the old bug was worse: it paid again the very rows that the guard was written
 to leave out, and PostgreSQL's own order changes with its statistics. An `EXISTS` that reads two items which no equality joins is still tested after the call.
+A guard on a table that only a range joins, as in `due.id > mark.id`, can be tested for all its rows, without the index. The call is still made only for the joined rows.
 These differences are listed under W705.
 
 ## Test

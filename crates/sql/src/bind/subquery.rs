@@ -138,10 +138,23 @@ fn joins_writing_call(query: &Logical) -> bool {
         || with_stack(|| joins_writing_call(left) || joins_writing_call(right))
 }
 
+/// Whether the planner might test it after a lateral call.
+fn is_guard(term: &Expr) -> bool {
+    term.waits || term.is_volatile()
+}
+
+/// Whether such a term reads the last item of a join, and that item is lateral.
+fn guards_last(query: &Logical, terms: &[Expr]) -> bool {
+    let Logical::Join { left, right, .. } = query else { return false };
+    let made = right.made();
+    right.free().intersects(&left.made())
+        && terms.iter().any(|term| is_guard(term) && term.columns().intersects(&made))
+}
+
 /// Takes the terms that read only what comes before such an item, and applies them there. The planner
 /// does so for most, but it would test an `EXISTS` or a volatile term after the call.
 fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
-    if !(terms.iter().any(|term| term.waits || term.is_volatile()) && joins_writing_call(&query)) {
+    if !(terms.iter().any(is_guard) && joins_writing_call(&query)) {
         return query;
     }
     let all = query.made();
@@ -150,14 +163,25 @@ fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
 
 /// `all` is what the whole of `FROM` makes. `is_inside` says that this is only a part of it.
 fn guard_sides(query: Logical, terms: &mut Vec<Expr>, all: &ColumnSet, is_inside: bool) -> Logical {
-    let Logical::Join { kind, left, right, on } = query else { return query };
+    let Logical::Join { kind, left, right, mut on } = query else { return query };
+    if kind == JoinKind::Inner {
+        // These stay ahead of the `WHERE`, whose casts and divisions they may guard.
+        let stays = |term: &Expr| {
+            term.is_volatile() || term.find(&|it| matches!(it.kind, Kind::Subquery(_))).is_some()
+        };
+        terms.splice(0..0, on.extract_if(.., |term| !stays(term)));
+    }
+    let calls_next = right.may_write();
     let mut apply = |side: Logical| {
-        // A filter over unrelated items would make the planner pair all their rows, and call for each pair.
-        if has_cross_join(&side, terms) {
-            return Box::new(with_stack(|| guard_sides(side, terms, all, true)));
-        }
         let own = side.made();
         let others = all.without(&own);
+        // A filter over unrelated items would make the planner pair all their rows, and call for each pair.
+        let pairs_rows = has_cross_join(&side, terms) || is_linked_through(&side, terms, &others);
+        // One over the call itself could make it come before a later join that drops most rows.
+        let hides_call = joins_writing_call(&side) && !(calls_next && guards_last(&side, terms));
+        if pairs_rows || hides_call {
+            return Box::new(with_stack(|| guard_sides(side, terms, all, true)));
+        }
         let is_own = |read: ColumnSet| read.intersects(&own) && !read.intersects(&others);
         let taken: Vec<_> = terms.extract_if(.., |term| is_own(term.columns())).collect();
         Box::new(with_stack(|| filtered(side, &taken)))
@@ -179,6 +203,19 @@ fn has_cross_join(query: &Logical, terms: &[Expr]) -> bool {
     };
     !(right.free().intersects(&of_left) || on.iter().chain(terms).any(ties))
         || with_stack(|| has_cross_join(left, terms) || has_cross_join(right, terms))
+}
+
+/// Whether it joins two sides that are each joined to `others`, and that no guard reads together.
+/// An equality between them may then be as loose as a shared tenant.
+fn is_linked_through(query: &Logical, terms: &[Expr], others: &ColumnSet) -> bool {
+    let Logical::Join { kind: JoinKind::Inner, left, right, .. } = query else { return false };
+    let (of_left, of_right) = (left.made(), right.made());
+    let reads = |term: &Expr, a, b| term.columns().intersects(a) && term.columns().intersects(b);
+    let is_linked = |side| terms.iter().any(|term| reads(term, side, others));
+    let mut guards = terms.iter().filter(|term| is_guard(term));
+    !guards.any(|term| reads(term, &of_left, &of_right))
+        && (is_linked(&of_left) && is_linked(&of_right)
+            || with_stack(|| [left, right].iter().any(|it| is_linked_through(it, terms, others))))
 }
 
 /// Applies an inner join's `ON`, whose terms guard a lateral call as those of a `WHERE` do.
