@@ -53,3 +53,26 @@ async fn a_subquery_that_is_the_subject_of_between_runs_twice() {
 async fn a_row_that_leaves_a_frame_is_computed_again() {
     assert_calls("SELECT sum(pay(id)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t", 4).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "3 calls")]
+async fn min_stops_at_the_first_row_of_an_index() {
+    assert_calls("SELECT min(id) FROM t WHERE pay(id) > 0", 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "100 calls")]
+async fn a_limit_stops_a_lateral_call_beside_an_exists() {
+    let sql = "INSERT INTO t SELECT generate_series(4, 100); CREATE TABLE u AS SELECT id FROM t;
+        SELECT FROM t, pay(id) WHERE EXISTS (SELECT FROM u WHERE u.id = t.id) ORDER BY id LIMIT 2";
+    assert_calls(sql, 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1002 calls")]
+async fn a_range_from_another_table_limits_a_volatile_guard() {
+    let sql = "INSERT INTO t SELECT generate_series(4, 1000);
+        CREATE TABLE mark AS SELECT 3 AS id; ANALYZE t, mark;
+        SELECT FROM mark, t, pay(t.id) WHERE t.id < mark.id AND pay(t.id) > 0";
+    assert_calls(sql, 4).await;
+}
