@@ -109,12 +109,15 @@ fn keeps_seen_version(
 ) -> Result<bool> {
     let mut changed =
         target.columns.iter().filter(|&&(column, at)| !identical(&row[at], &newest[column]));
+    let (snapshot, tree) = (run.state.snapshot(), target.layout.tree);
     if changed.clone().next().is_none() {
-        return Ok(true);
+        // A sort key's function may read a column that `row` does not have.
+        return Ok(!target.notices_any_write
+            || run.cx.txn.has_key_update_since(snapshot, tree, key).sql()? == Some(false));
     } else if changed.any(|(column, _)| target.unique_columns.contains(column)) {
         return Ok(false);
     }
-    let updated = run.cx.txn.has_key_update_since(run.state.snapshot(), target.layout.tree, key);
+    let updated = run.cx.txn.has_key_update_since(snapshot, tree, key);
     Ok(!updated.sql()?.ok_or(Error::ConcurrentUpdate).sql()?)
 }
 
