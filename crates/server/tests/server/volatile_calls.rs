@@ -1,5 +1,5 @@
 //! How often a function is called, and in what order. Each test expects PostgreSQL 15's answer or a
-//! refusal. Those that are expected to fail show the known bugs W592, W593, W640 and W656.
+//! refusal. Those that are expected to fail show the known bugs W592, W593, W640, W656 and W741.
 
 use crate::node::Node;
 
@@ -230,4 +230,26 @@ async fn two_like_sets_are_one_call_beside_a_collate() {
 #[should_panic(expected = "T, (true), SELECT 1")]
 async fn between_refuses_a_set() {
     assert_answer("SELECT (generate_series(1, 1) BETWEEN 1 AND 2)::text", "42804").await;
+}
+
+#[tokio::test]
+async fn a_filter_on_a_locked_querys_volatile_key_takes_no_row_from_another_call() {
+    let sql = "CREATE SEQUENCE k; SELECT b FROM
+        (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1 FOR UPDATE) q WHERE a > 2";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W741.
+#[tokio::test]
+#[should_panic(expected = "ERROR 55P03")]
+async fn a_filter_with_a_subquery_keeps_a_lock_off_other_rows() {
+    let node = Node::writer();
+    let holder = node.client().await;
+    let schema = "CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2);
+        CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END'";
+    holder.batch_execute(schema).await.unwrap();
+    holder.batch_execute("BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE").await.unwrap();
+    let sql = "SELECT * FROM (SELECT twice(id) m FROM t FOR UPDATE NOWAIT) q WHERE m IN (SELECT 4)";
+    let replies = node.raw().await.query(sql).await;
+    assert!(replies.contains("T, (4), SELECT 1"), "{replies}");
 }

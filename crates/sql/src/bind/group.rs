@@ -76,7 +76,7 @@ fn reads_merged_key(subquery: &Expr, keys: &[Key]) -> bool {
         .any(|value| value.find(&is_key).is_some())
 }
 
-pub(super) fn is_subquery(expr: &Expr) -> bool {
+pub(crate) fn is_subquery(expr: &Expr) -> bool {
     matches!(expr.kind, Kind::Subquery(_))
 }
 

@@ -47,6 +47,8 @@ pub use spelling::{spell, spell_stored};
 pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition};
 pub use write::lacks_arbiter;
 
+pub(crate) use self::group::is_subquery;
+pub(crate) use self::volatile_keys::varies;
 use crate::catalog::{ColumnId, FIRST_USER_OID, Oid, Privileges, Relation, SearchPath};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};

@@ -39,7 +39,7 @@ enum Part {
 }
 
 /// Whether two copies of it could have different values.
-pub(super) fn varies(value: &Expr) -> bool {
+pub(crate) fn varies(value: &Expr) -> bool {
     let is_volatile = |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.volatile);
     value.is_volatile() || value.find(&is_volatile).is_some()
 }

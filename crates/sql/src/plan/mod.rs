@@ -37,6 +37,7 @@ use rustc_hash::FxHashMap;
 pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
 use crate::Context;
+use crate::bind::{is_subquery, varies};
 use crate::catalog::Relation;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
@@ -370,7 +371,7 @@ impl<'c> Planner<'c> {
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
             Logical::Lock { input, targets, sort_keys, .. } => {
-                let keys = sort_keys.iter().map(|(id, _)| *id).collect();
+                let keys = volatile_sort_keys(query);
                 let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
                 (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
@@ -456,9 +457,21 @@ impl<'c> Planner<'c> {
             expr.waits || expr.is_volatile() || expr.size() >= MAX_COPIED_NODES
         });
         let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
+        // A stable call is worth copying if it keeps a lock off rows that are not returned. PostgreSQL
+        // copies it too, unless the filter has a subquery, which it may join instead.
+        let locks = matches!(input, Logical::Lock { .. });
+        let kept = exprs.iter().filter(|(_, it)| varies(it) || it.size() >= MAX_COPIED_NODES);
+        let kept: ColumnSet = kept.map(|(id, _)| *id).collect();
+        // A filter on a volatile sort key stays above the lock, and takes no row from another call.
+        let has_effects = exprs.iter().any(|(_, it)| it.waits && it.is_volatile());
+        let keys = if has_effects { volatile_sort_keys(input) } else { ColumnSet::default() };
         let above = need.hold_back(|filter| {
-            let copies = if filter.size() < MAX_COPIED_NODES { &costly } else { &made };
-            !filter.columns().intersects(copies)
+            let copies = match filter.size() {
+                MAX_COPIED_NODES.. => &made,
+                _ if locks && filter.find(&is_subquery).is_none() => &kept,
+                _ => &costly,
+            };
+            !filter.columns().intersects(copies) && !filter.columns().intersects(&keys)
         });
         let value_of =
             |id| exprs.iter().find(|(made, _)| *made == id).map(|(_, expr)| expr.clone());
@@ -578,4 +591,10 @@ impl<'c> Planner<'c> {
         let recheck = self.lower_rechecks(&recheck, &node)?;
         Ok(node.wrap(|input| Op::Lock { input, targets, recheck }))
     }
+}
+
+/// Those of a query that locks rows, and none of another.
+fn volatile_sort_keys(query: &Logical) -> ColumnSet {
+    let Logical::Lock { sort_keys, .. } = query else { return ColumnSet::default() };
+    sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect()
 }
