@@ -533,3 +533,37 @@ async fn a_key_that_a_literal_null_reduces_to_another_is_refused() {
         assert_answer(&format!("SELECT {output} FROM t GROUP BY {keys}"), answer).await;
     }
 }
+
+#[tokio::test]
+async fn a_whole_row_must_be_a_key_or_have_its_primary_key_grouped() {
+    let keyed = "CREATE TABLE k (id int PRIMARY KEY, x int); INSERT INTO k VALUES (1, 2)";
+    for (sql, answer) in [
+        ("SELECT wide FROM wide GROUP BY n", "ERROR 42803"),
+        ("SELECT to_json(w.*) FROM t LEFT JOIN wide w ON true GROUP BY w.n", "ERROR 42803"),
+        ("SELECT k::text FROM k GROUP BY ROLLUP (id, x)", "ERROR 42803"),
+        ("SELECT k::text FROM k GROUP BY id", "SELECT 1"),
+        ("SELECT wide::text FROM wide GROUP BY wide", "SELECT 1"),
+        ("SELECT count(wide), ROW(n)::wide, ROW((wide).*)::wide FROM wide GROUP BY n", "SELECT 1"),
+        ("SELECT j::text FROM (wide JOIN wide b USING (n)) j GROUP BY n", "SELECT 1"),
+    ] {
+        assert_answer(&format!("{keyed}; {sql}"), answer).await;
+    }
+}
+
+#[tokio::test]
+async fn a_field_of_a_missing_row_is_in_the_group_of_other_nulls() {
+    for field in ["(w).n", "(w).*", "n(w)"] {
+        let sql = format!(
+            "INSERT INTO t VALUES (2); UPDATE wide SET n = NULL;
+            SELECT {field} FROM t LEFT JOIN wide w ON t.n = 1 GROUP BY w.n"
+        );
+        assert_answer(&sql, "T, (), SELECT 1").await;
+    }
+}
+
+/// Known bug W742.
+#[tokio::test]
+#[should_panic(expected = "ERROR 42803")]
+async fn a_subquery_reads_a_whole_row_that_is_a_key() {
+    assert_answer("SELECT (SELECT wide::text) AS x FROM wide GROUP BY wide", "SELECT 1").await;
+}

@@ -414,7 +414,7 @@ impl Binder<'_> {
         mut args: Vec<Expr>,
     ) -> Result<Option<Expr>> {
         if let ([row], "") = (&args[..], schema)
-            && let Some(field) = field_of(row, name)
+            && let Some(field) = field_of(self.for_fields(row), name)
         {
             self.note_named_field(&row.ty, name);
             return Ok(Some(field));

@@ -338,7 +338,8 @@ impl Binder<'_> {
                 NodeEnum::AIndices(_) => self.subscript(value, &subscripts)?,
                 NodeEnum::String(name) => {
                     self.note_named_field(&value.ty, &name.sval);
-                    field_of(&value, &name.sval).ok_or_else(|| no_field(&value.ty, &name.sval))?
+                    field_of(self.for_fields(&value), &name.sval)
+                        .ok_or_else(|| no_field(&value.ty, &name.sval))?
                 }
                 _ => return Err(SqlError::unsupported("row expansion via \"*\" here")),
             };

@@ -453,13 +453,13 @@ impl Binder<'_> {
         items.iter_mut().for_each(|item| item.qualified_only = true);
         items.retain(|item| !item.name.is_empty() && join.alias.is_none());
         if let Some(alias) = &join.join_using_alias {
-            items
-                .push(Item { qualified_only: true, ..Item::new(&alias.aliasname, merged.clone()) });
+            let item = Item::new(&alias.aliasname, merged.clone());
+            items.push(Item { qualified_only: true, is_join: true, ..item });
         }
         merged.extend(rest.into_iter().flatten());
         let aliases = join.alias.as_ref().map_or(0, |alias| alias.colnames.len());
         self.note_by_position(merged.iter().take(aliases).map(|(_, column)| column));
-        items.push(aliased(Item::new("", merged), join.alias.as_ref())?);
+        items.push(aliased(Item { is_join: true, ..Item::new("", merged) }, join.alias.as_ref())?);
         Ok(Source { query: query.compute(computed), items })
     }
 

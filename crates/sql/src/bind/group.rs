@@ -9,6 +9,7 @@ use pg_query::protobuf::{GroupingSetKind, Node, SelectStmt};
 
 use super::coerce::uncast;
 use super::limits::check_width;
+use super::scope::Item;
 use super::select::{Clause, Staged, Targets, has_effects, is_target};
 use super::{Binder, Place, folded_keys, inner};
 use crate::expr::{ColId, Expr, Kind};
@@ -88,6 +89,13 @@ fn has_opposite(test: &Expr) -> bool {
 pub(super) fn distinct(ids: impl IntoIterator<Item = ColId>) -> Vec<ColId> {
     let mut seen = crate::expr::ColumnSet::default();
     ids.into_iter().filter(|id| seen.insert(*id)).collect()
+}
+
+fn ungrouped(item: &str, column: &str) -> SqlError {
+    error!(
+        GROUPING_ERROR,
+        "column \"{item}.{column}\" must appear in the GROUP BY clause or be used in an aggregate function"
+    )
 }
 
 fn check_set_count(count: usize) -> Result<()> {
@@ -310,6 +318,7 @@ impl Binder<'_> {
                         negated.push(std::ptr::from_ref(&node.args[0]));
                         Ok(None)
                     }
+                    Kind::Row(_) | Kind::Case => self.check_whole_row(node, &fixed).map(|()| None),
                     Kind::Aggregate(_) => Ok(Some(node.stored_in(self.intern(&mut calls, node)))),
                     Kind::Grouping => {
                         self.count_nodes(sets.len())?;
@@ -406,6 +415,22 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// A whole row that is no key needs its table's primary key among the keys, even if all its columns
+    /// are there. Earlier builds did not ask for that, so their views are still read.
+    fn check_whole_row(&mut self, row: &Expr, keys: &[ColId]) -> Result<()> {
+        if self.stored_uses.is_some() || !self.level().whole_rows.contains(&row.location) {
+            return Ok(());
+        }
+        let item = self.level().items.iter().find(|it| !it.is_join && it.whole_row() == *row);
+        let Some(Item { name, columns, .. }) = item.cloned() else { return Ok(()) };
+        match columns.first().and_then(|(_, column)| column.as_column()) {
+            Some(id) if self.require_dependent(id, keys).is_err() => {
+                Err(ungrouped(&name, "*").at(row.location))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A column that is not a key may be read if its table's primary key is among the keys.
     fn require_dependent(&mut self, id: ColId, keys: &[ColId]) -> Result<()> {
         let table = self.found.tables.iter().find(|table| table.columns.contains(&id));
@@ -425,11 +450,7 @@ impl Binder<'_> {
             if let Some((name, _)) =
                 item.columns.iter().find(|(_, column)| column.as_column() == Some(id))
             {
-                bail!(
-                    GROUPING_ERROR,
-                    "column \"{}.{name}\" must appear in the GROUP BY clause or be used in an aggregate function",
-                    item.name
-                );
+                return Err(ungrouped(&item.name, name));
             }
         }
         bail!(

@@ -46,6 +46,8 @@ pub(super) struct Level {
     pub has_grouping_sets: bool,
     /// Each `tableoid` that is named in a subquery of the clauses that read grouping sets.
     pub inner_oids: Vec<Expr>,
+    /// Where a name stands for a whole row, which is otherwise like a `ROW` of its columns.
+    pub whole_rows: Vec<i32>,
     /// Set for the clauses that read grouping sets, in which `n` and `n::bigint` are two keys.
     pub keeps_casts: bool,
     /// Whether PostgreSQL would keep this `SELECT` apart from a statement that reads it: its select list
@@ -70,6 +72,8 @@ pub(super) struct Item {
     pub row_type: Option<Type>,
     /// For a function that returns no row type, whose name is then its one value.
     pub is_scalar: bool,
+    /// For a join, whose whole row PostgreSQL takes for the list of its columns.
+    pub is_join: bool,
     /// Its `tableoid`, if it is a relation.
     pub oid: Option<Oid>,
     /// On the nullable side of an outer join: a column that is null when the whole row is.
@@ -95,7 +99,7 @@ impl Item {
         }
     }
 
-    fn whole_row(&self) -> Expr {
+    pub fn whole_row(&self) -> Expr {
         if self.is_scalar {
             return self.columns[0].1.clone();
         }
@@ -158,13 +162,27 @@ fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
 }
 
 impl Binder<'_> {
+    /// A whole row without the test of its presence. Its fields need none, since an outer join that
+    /// finds no row makes the columns null.
+    pub(super) fn for_fields<'e>(&self, record: &'e Expr) -> &'e Expr {
+        let mut items = self.levels.iter().flat_map(|level| &level.items);
+        match (&record.kind, &record.args[..]) {
+            (Kind::Case, [Expr { kind: Kind::Column(id), .. }, row, _])
+                if items.any(|item| item.presence == Some(*id)) =>
+            {
+                row
+            }
+            _ => record,
+        }
+    }
+
     /// All the fields of a record, each of which may hold a copy of the record's expression.
     pub(super) fn expand_record(&mut self, record: &Expr) -> Result<Outputs> {
         let Type::Composite(ty) = &record.ty else {
             bail!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty);
         };
         let fields = ty.fields.iter().enumerate().map(|(at, field)| {
-            let value = field_at(record, at, field);
+            let value = field_at(self.for_fields(record), at, field);
             // SQL that is stored with the star must go on having just these fields.
             self.note_named_field(&record.ty, &field.name);
             self.count_nodes(value.size())?;
@@ -184,6 +202,7 @@ impl Binder<'_> {
             merged: Merged::default(),
             has_grouping_sets: false,
             inner_oids: Vec::new(),
+            whole_rows: Vec::new(),
             keeps_casts: false,
             is_staged: false,
             first_id: self.found.names.len(),
@@ -315,6 +334,9 @@ impl Binder<'_> {
         let found = self.resolve_column(reference)?;
         self.note_references([&found]);
         self.note_column(reference, [&found]);
+        if let (Kind::Row(_) | Kind::Case, Some(level)) = (&found.kind, self.levels.last_mut()) {
+            level.whole_rows.push(reference.location);
+        }
         if found.as_column().is_none() && strings(&reference.fields).last() == Some(&"tableoid") {
             self.table_oids.extend(found.as_constant().cloned());
             for level in self.levels.iter_mut().rev().skip(1).filter(|level| level.keeps_casts) {
