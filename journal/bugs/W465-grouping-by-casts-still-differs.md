@@ -64,6 +64,10 @@ W554 mended the negations and subqueries whose columns are keys, and refuses two
 A `COALESCE` that a literal decides, as the key `coalesce(1, n)`, is now imitated as a `CASE` is. Of 811 generated reports with a `COALESCE` as a key, that mended 348 and spoiled none.
 Another 51 still differ, as when the literal has to be converted from an integer to `numeric`. `a_total_has_the_value_of_a_coalesce_that_a_literal_decides` fails without it.
 
+A second copy of a volatile subquery that is a key was null in a subtotal too. If the set has the subquery's columns as keys, that copy is now run from them, as W554 does for other subqueries and as PostgreSQL does.
+Of 1,026 generated reports with such a key, that mended 455 and spoiled none, and 327 still differ. `a_copy_of_a_volatile_subquery_that_is_a_key_is_run_from_its_columns` shows it.
+Where the set lacks those columns, PostgreSQL takes some row, which is the open bug. `a_total_has_the_value_of_a_volatile_subquery_that_is_a_key` shows that, and is expected to fail.
+
 Four more refusals were built, and compared with PostgreSQL on generated reports of just their forms. All were dropped, since each refused many that are right, and Ledgerline's other answers are those that SQL asks for.
 
 | Refused, if a set leaves the key out | Had differed | Had been right |

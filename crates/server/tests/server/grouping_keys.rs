@@ -535,6 +535,23 @@ async fn a_key_that_a_literal_null_reduces_to_another_is_refused() {
 }
 
 #[tokio::test]
+async fn a_copy_of_a_volatile_subquery_that_is_a_key_is_run_from_its_columns() {
+    let sql =
+        "SELECT b FROM (SELECT (SELECT n + 0 * random()) a, (SELECT n + 0 * random()) b FROM t
+        GROUP BY n, ROLLUP (1)) q";
+    assert_answer(sql, "T, (1), (1), SELECT 2").await;
+}
+
+/// Known bug W465. PostgreSQL runs the second copy over some row.
+#[tokio::test]
+#[should_panic(expected = "T, (2), (), SELECT 2")]
+async fn a_total_has_the_value_of_a_volatile_subquery_that_is_a_key() {
+    let key = "(SELECT n + 0 * random())";
+    let sql = format!("SELECT {key} + 1 FROM t GROUP BY ROLLUP ({key}) ORDER BY 1");
+    assert_answer(&sql, "T, (2), (2), SELECT 2").await;
+}
+
+#[tokio::test]
 async fn a_whole_row_must_be_a_key_or_have_its_primary_key_grouped() {
     let keyed = "CREATE TABLE k (id int PRIMARY KEY, x int); INSERT INTO k VALUES (1, 2)";
     for (sql, answer) in [

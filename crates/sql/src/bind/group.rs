@@ -382,7 +382,9 @@ impl Binder<'_> {
             _ => it.returns_set() || reads_merged_key(it, keys),
         };
         let value = &keys[at].value;
-        value.find(&is_lacking).is_none() && !value.is_volatile()
+        // PostgreSQL runs each copy of a subquery apart, even if it is volatile.
+        let may_repeat = !value.is_volatile() || value.find(&is_subquery).is_some();
+        value.find(&is_lacking).is_none() && may_repeat
     }
 
     /// Where a set lacks the key that an output negates, PostgreSQL shows the value of some row.
