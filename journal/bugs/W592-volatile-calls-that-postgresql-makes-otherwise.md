@@ -41,6 +41,7 @@ The fifth form's attempt failed, and was undone. It declared all of one statemen
 - The fifth is refused with `0A000` if both defaults name one sequence and the table has two rows.
 - Beside `FOR UPDATE`, stable outputs are computed with a sort key that has effects. Beside `OFFSET`, all calls are made in the order of the select list, and so are the keys of `GROUP BY`.
   Of some 1,100 to 1,400 generated queries with each clause, those that differed fell from about 200, 280 and 150 to about 90, 80 and 40.
+- A volatile subquery that reads the row is run before the sort, unless the query has a lock, a `LIMIT` or another volatile output. Of 1,170 generated queries, that mended 29 and spoiled none.
 
 These cost what PostgreSQL pays: beside a sort key that has effects, and with no `LIMIT`, stable calls are made before the sort.
 
@@ -53,9 +54,12 @@ These cost what PostgreSQL pays: beside a sort key that has effects, and with no
 - A volatile output of a query that locks rows. PostgreSQL computes it before the lock, so also for a row that is then skipped, and again for a row that changed. Ledgerline computes it once, after the lock.
   Doing as PostgreSQL does was built, and undone. In 3,000 schedules of two sessions it mended about 80 counts of calls, but 8 right answers became wrong: beneath an outer `FOR UPDATE`, a subquery showed a value
   from before the wait beside the new row. That could probably be mended too, but a mistake there shows an old balance, which is worse than a gap in a sequence.
-- A volatile subquery in a sorted query's select list, which PostgreSQL runs before the sort, and a sort key that reads no column, which it does not sort by. These are most of the 3% to 8% of
-  generated queries that still differ, with or without `FOR UPDATE`, `OFFSET` and `GROUP BY`. Nothing was built for them.
-  About one in a thousand that was right before the later fixes now differs, by its subqueries, or by a set beside a window or a group.
+- A volatile subquery that reads no column of the sorted query, which PostgreSQL runs before the sort. Doing so was built, and undone. Of 1,170 generated queries it mended 11 more than the fix for the other subqueries,
+  but spoiled 7, most of them sorted by the primary key: PostgreSQL then reads the index, has no sort, and makes the calls in the order of the select list.
+- A sort key that reads no column, which PostgreSQL does not sort by. Dropping such a sort was built, and undone. It mended 7 of 1,177 generated queries, but `WITH TIES` then gave one row for three,
+  and a hidden key's call was lost, and its error with it. Both could be guarded against, for a sort that orders nothing.
+- Without a lock, an outer filter on a volatile sort key takes rows from the other volatile outputs, whose calls PostgreSQL makes for every row. Nothing was built for it. W741 mended it beside a lock.
+- About one generated query in a thousand that was right before the later fixes now differs, by its subqueries, or by a set beside a window or a group.
 
 ## Test
 `crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail.

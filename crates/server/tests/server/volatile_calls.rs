@@ -179,12 +179,50 @@ async fn a_volatile_output_is_computed_for_a_row_that_is_skipped_as_locked() {
     assert!(replies.contains("T, (2), SELECT 1"), "{replies}");
 }
 
-/// Known bug W592.
 #[tokio::test]
-#[should_panic(expected = "T, (3), (3), SELECT 2")]
 async fn a_volatile_subquery_is_run_before_the_sort() {
     let sql = "SELECT (SELECT nextval('s') + id) FROM t ORDER BY -id";
     assert_answer(sql, "T, (4), (2), SELECT 2").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), (3), SELECT 2")]
+async fn a_volatile_subquery_that_reads_no_row_is_run_before_the_sort() {
+    let sql = "SELECT a FROM (SELECT nextval('s') a, (SELECT nextval('s')) b FROM t ORDER BY -id) q
+        WHERE (b > 0 OR random() < 2)";
+    assert_answer(sql, "T, (2), (3), SELECT 2").await;
+}
+
+#[tokio::test]
+async fn a_filter_on_a_locked_querys_volatile_key_takes_no_row_from_another_call() {
+    let sql = "CREATE SEQUENCE k; SELECT b FROM
+        (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1 FOR UPDATE) q WHERE a > 2";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), SELECT 1")]
+async fn a_filter_on_a_volatile_key_takes_no_row_from_another_call() {
+    let sql = "CREATE SEQUENCE k; SELECT b FROM
+        (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1) q WHERE a > 2";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W741.
+#[tokio::test]
+#[should_panic(expected = "ERROR 55P03")]
+async fn a_filter_with_a_subquery_keeps_a_lock_off_other_rows() {
+    let node = Node::writer();
+    let holder = node.client().await;
+    let schema = "CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2);
+        CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END'";
+    holder.batch_execute(schema).await.unwrap();
+    holder.batch_execute("BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE").await.unwrap();
+    let sql = "SELECT * FROM (SELECT twice(id) m FROM t FOR UPDATE NOWAIT) q WHERE m IN (SELECT 4)";
+    let replies = node.raw().await.query(sql).await;
+    assert!(replies.contains("T, (4), SELECT 1"), "{replies}");
 }
 
 /// Known bug W592.
@@ -230,26 +268,4 @@ async fn two_like_sets_are_one_call_beside_a_collate() {
 #[should_panic(expected = "T, (true), SELECT 1")]
 async fn between_refuses_a_set() {
     assert_answer("SELECT (generate_series(1, 1) BETWEEN 1 AND 2)::text", "42804").await;
-}
-
-#[tokio::test]
-async fn a_filter_on_a_locked_querys_volatile_key_takes_no_row_from_another_call() {
-    let sql = "CREATE SEQUENCE k; SELECT b FROM
-        (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1 FOR UPDATE) q WHERE a > 2";
-    assert_answer(sql, "T, (2), SELECT 1").await;
-}
-
-/// Known bug W741.
-#[tokio::test]
-#[should_panic(expected = "ERROR 55P03")]
-async fn a_filter_with_a_subquery_keeps_a_lock_off_other_rows() {
-    let node = Node::writer();
-    let holder = node.client().await;
-    let schema = "CREATE TABLE t (id int); INSERT INTO t VALUES (1), (2);
-        CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END'";
-    holder.batch_execute(schema).await.unwrap();
-    holder.batch_execute("BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE").await.unwrap();
-    let sql = "SELECT * FROM (SELECT twice(id) m FROM t FOR UPDATE NOWAIT) q WHERE m IN (SELECT 4)";
-    let replies = node.raw().await.query(sql).await;
-    assert!(replies.contains("T, (4), SELECT 1"), "{replies}");
 }
