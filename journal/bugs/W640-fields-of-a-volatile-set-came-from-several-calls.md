@@ -15,7 +15,10 @@ A first attempt lacked the second and third conditions, and changed 14 right ans
 
 ## What remains
 The last two conditions are wider than PostgreSQL's, so such calls are still made twice. Binding drops a `COLLATE`, and does not know by then which outputs are keys, and to merge too much is worse.
-The comparison also showed an older difference, for which no fix was tried: `BETWEEN` accepts a set-returning call, which PostgreSQL refuses with `42804`.
+Dropping each condition was built, tried on about 975 generated queries, and undone. Without the one on whole outputs, 16 were mended and 10 spoiled, as by merging two keys of a `DISTINCT`.
+Without the one on `COLLATE`, 97 were mended and 82 spoiled, since `f('a' COLLATE "C")` and `f('a')` became one call.
+
+The comparison also showed that `BETWEEN` accepted a set-returning call. It now fails with `42804`, as in PostgreSQL, except in a stored view. `between_refuses_a_set` shows that.
 
 ## Cost
 A statement that has several such calls, and a literal in a volatile one, is planned anew for each value of its literals.

@@ -263,9 +263,7 @@ async fn two_like_sets_are_one_call_beside_a_collate() {
     assert_answer(sql, "T, (1), SELECT 1").await;
 }
 
-/// Known bug W640.
 #[tokio::test]
-#[should_panic(expected = "T, (true), SELECT 1")]
 async fn between_refuses_a_set() {
     assert_answer("SELECT (generate_series(1, 1) BETWEEN 1 AND 2)::text", "42804").await;
 }

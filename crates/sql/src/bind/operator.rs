@@ -166,6 +166,7 @@ impl Binder<'_> {
             AexprBetween | AexprBetweenSym => ([">=", "<="], Kind::And, Kind::Or),
             _ => (["<", ">"], Kind::Or, Kind::And),
         };
+        let is_stored = self.stored_uses.is_some();
         let mut range = |[low, high]: [&Node; 2]| -> Result<Expr> {
             let first = self.as_if_written_again(&left)?;
             let above = self.binary(names[0], first, is_row, low)?;
@@ -173,6 +174,11 @@ impl Binder<'_> {
             Ok(Expr::test(inner.clone(), vec![above, self.binary(names[1], second, is_row, high)?]))
         };
         let forwards = range(bounds)?;
+        // Earlier builds accepted a set, so their views are still read.
+        if forwards.find(&Expr::returns_set).is_some() && !is_stored {
+            let construct = if matches!(inner, Kind::And) { "AND" } else { "OR" };
+            bail!(DATATYPE_MISMATCH, "argument of {construct} must not return a set");
+        }
         if matches!(kind, AexprBetween | AexprNotBetween) {
             return Ok(forwards);
         }
