@@ -17,7 +17,7 @@ and groups only by `o` now fails with `42803`, as that query does in PostgreSQL.
 
 ## What remains
 Some queries that PostgreSQL rejects are still accepted: a primary key counts through a plain view or subquery, a `ROW` of all columns stands for the whole row, and a subquery may read a row whose columns are all keys.
-A subquery cannot read a whole row that is itself the key, and fails with `42803`. Both are because a subquery takes its outer values column by column. No fix was built for that.
+A subquery cannot read a whole row that is itself the key, and fails with `42803`. That is because a subquery takes its outer values column by column. No fix was built for these.
 
 ## Test
 `a_whole_row_must_be_a_key_or_have_its_primary_key_grouped` and `a_field_of_a_missing_row_is_in_the_group_of_other_nulls` in `crates/server/tests/server/grouping_keys.rs` show the fix.

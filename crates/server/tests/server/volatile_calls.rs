@@ -199,6 +199,10 @@ async fn a_filter_on_a_locked_querys_volatile_key_takes_no_row_from_another_call
     let sql = "CREATE SEQUENCE k; SELECT b FROM
         (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1 FOR UPDATE) q WHERE a > 2";
     assert_answer(sql, "T, (2), SELECT 1").await;
+    let sql =
+        "CREATE SEQUENCE k; SELECT b FROM (SELECT nextval('k') a, nextval('k') c, nextval('s') b
+        FROM t ORDER BY 1 FOR UPDATE) q WHERE c > 1";
+    assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
 /// Known bug W592.

@@ -371,7 +371,7 @@ impl<'c> Planner<'c> {
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
             Logical::Lock { input, targets, sort_keys, .. } => {
-                let keys = volatile_sort_keys(query);
+                let keys = volatile_sort_keys(query).unwrap_or_default();
                 let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
                 (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
@@ -459,12 +459,13 @@ impl<'c> Planner<'c> {
         let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
         // A stable call is worth copying if it keeps a lock off rows that are not returned. PostgreSQL
         // copies it too, unless the filter has a subquery, which it may join instead.
-        let locks = matches!(input, Logical::Lock { .. });
+        let sort_keys = volatile_sort_keys(input);
+        let locks = sort_keys.is_some();
         let kept = exprs.iter().filter(|(_, it)| varies(it) || it.size() >= MAX_COPIED_NODES);
         let kept: ColumnSet = kept.map(|(id, _)| *id).collect();
         // A filter on a volatile sort key stays above the lock, and takes no row from another call.
         let has_effects = exprs.iter().any(|(_, it)| it.waits && it.is_volatile());
-        let keys = if has_effects { volatile_sort_keys(input) } else { ColumnSet::default() };
+        let keys = sort_keys.filter(|_| has_effects).unwrap_or_default();
         let above = need.hold_back(|filter| {
             let copies = match filter.size() {
                 MAX_COPIED_NODES.. => &made,
@@ -593,8 +594,21 @@ impl<'c> Planner<'c> {
     }
 }
 
-/// Those of a query that locks rows, and none of another.
-fn volatile_sort_keys(query: &Logical) -> ColumnSet {
-    let Logical::Lock { sort_keys, .. } = query else { return ColumnSet::default() };
-    sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect()
+/// `None` unless the query locks rows. A key that is selected twice counts with its copy.
+fn volatile_sort_keys(query: &Logical) -> Option<ColumnSet> {
+    match query {
+        Logical::Lock { sort_keys, .. } => {
+            Some(sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect())
+        }
+        Logical::Compute { input, exprs } if matches!(**input, Logical::Lock { .. }) => {
+            let mut keys = volatile_sort_keys(input)?;
+            for (id, copy) in exprs {
+                if keys.contains(copy.as_column()?) {
+                    keys.insert(*id);
+                }
+            }
+            Some(keys)
+        }
+        _ => None,
+    }
 }
