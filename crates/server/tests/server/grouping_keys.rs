@@ -533,3 +533,54 @@ async fn a_key_that_a_literal_null_reduces_to_another_is_refused() {
         assert_answer(&format!("SELECT {output} FROM t GROUP BY {keys}"), answer).await;
     }
 }
+
+#[tokio::test]
+async fn a_copy_of_a_volatile_subquery_that_is_a_key_is_run_from_its_columns() {
+    let sql =
+        "SELECT b FROM (SELECT (SELECT n + 0 * random()) a, (SELECT n + 0 * random()) b FROM t
+        GROUP BY n, ROLLUP (1)) q";
+    assert_answer(sql, "T, (1), (1), SELECT 2").await;
+}
+
+/// Known bug W465. PostgreSQL runs the second copy over some row.
+#[tokio::test]
+#[should_panic(expected = "T, (2), (), SELECT 2")]
+async fn a_total_has_the_value_of_a_volatile_subquery_that_is_a_key() {
+    let key = "(SELECT n + 0 * random())";
+    let sql = format!("SELECT {key} + 1 FROM t GROUP BY ROLLUP ({key}) ORDER BY 1");
+    assert_answer(&sql, "T, (2), (2), SELECT 2").await;
+}
+
+#[tokio::test]
+async fn a_whole_row_must_be_a_key_or_have_its_primary_key_grouped() {
+    let keyed = "CREATE TABLE k (id int PRIMARY KEY, x int); INSERT INTO k VALUES (1, 2)";
+    for (sql, answer) in [
+        ("SELECT wide FROM wide GROUP BY n", "ERROR 42803"),
+        ("SELECT to_json(w.*) FROM t LEFT JOIN wide w ON true GROUP BY w.n", "ERROR 42803"),
+        ("SELECT k::text FROM k GROUP BY ROLLUP (id, x)", "ERROR 42803"),
+        ("SELECT k::text FROM k GROUP BY id", "SELECT 1"),
+        ("SELECT wide::text FROM wide GROUP BY wide", "SELECT 1"),
+        ("SELECT count(wide), ROW(n)::wide, ROW((wide).*)::wide FROM wide GROUP BY n", "SELECT 1"),
+        ("SELECT j::text FROM (wide JOIN wide b USING (n)) j GROUP BY n", "SELECT 1"),
+    ] {
+        assert_answer(&format!("{keyed}; {sql}"), answer).await;
+    }
+}
+
+#[tokio::test]
+async fn a_field_of_a_missing_row_is_in_the_group_of_other_nulls() {
+    for field in ["(w).n", "(w).*", "n(w)"] {
+        let sql = format!(
+            "INSERT INTO t VALUES (2); UPDATE wide SET n = NULL;
+            SELECT {field} FROM t LEFT JOIN wide w ON t.n = 1 GROUP BY w.n"
+        );
+        assert_answer(&sql, "T, (), SELECT 1").await;
+    }
+}
+
+/// Known bug W742.
+#[tokio::test]
+#[should_panic(expected = "ERROR 42803")]
+async fn a_subquery_reads_a_whole_row_that_is_a_key() {
+    assert_answer("SELECT (SELECT wide::text) AS x FROM wide GROUP BY wide", "SELECT 1").await;
+}

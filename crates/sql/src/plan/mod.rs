@@ -38,6 +38,7 @@ use rustc_hash::FxHashMap;
 pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
 use crate::Context;
+use crate::bind::{is_subquery, varies};
 use crate::catalog::Relation;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
@@ -374,7 +375,7 @@ impl<'c> Planner<'c> {
                 (Node::leaf(op, columns, 100.0), need.filters)
             }
             Logical::Lock { input, targets, sort_keys, .. } => {
-                let keys = sort_keys.iter().map(|(id, _)| *id).collect();
+                let keys = volatile_sort_keys(query).unwrap_or_default();
                 let above = need.hold_back(|filter| !filter.columns().intersects(&keys));
                 (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
@@ -469,13 +470,23 @@ impl<'c> Planner<'c> {
                 && expr.size() < MAX_COPIED_NODES
         });
         let uncopied = costly.without(&harmless.map(|(id, _)| *id).collect());
+        // A stable call is worth copying if it keeps a lock off rows that are not returned. PostgreSQL
+        // copies it too, unless the filter has a subquery, which it may join instead.
+        let sort_keys = volatile_sort_keys(input);
+        let locks = sort_keys.is_some();
+        let kept = exprs.iter().filter(|(_, it)| varies(it) || it.size() >= MAX_COPIED_NODES);
+        let kept: ColumnSet = kept.map(|(id, _)| *id).collect();
+        // A filter on a volatile sort key stays above the lock, and takes no row from another call.
+        let has_effects = exprs.iter().any(|(_, it)| it.waits && it.is_volatile());
+        let keys = sort_keys.filter(|_| has_effects).unwrap_or_default();
         let above = need.hold_back(|filter| {
-            let copies = match filter.find(&|it| matches!(it.kind, Kind::Subquery(_))) {
-                _ if filter.size() >= MAX_COPIED_NODES => &made,
-                Some(_) => &costly,
-                None => &uncopied,
+            let copies = match filter.size() {
+                MAX_COPIED_NODES.. => &made,
+                _ if filter.find(&is_subquery).is_some() => &costly,
+                _ if locks => &kept,
+                _ => &uncopied,
             };
-            !filter.columns().intersects(copies)
+            !filter.columns().intersects(copies) && !filter.columns().intersects(&keys)
         });
         let value_of =
             |id| exprs.iter().find(|(made, _)| *made == id).map(|(_, expr)| expr.clone());
@@ -596,5 +607,24 @@ impl<'c> Planner<'c> {
         let targets = locks.collect::<Result<_>>()?;
         let recheck = self.lower_rechecks(&recheck, &node)?;
         Ok(node.wrap(|input| Op::Lock { input, targets, recheck }))
+    }
+}
+
+/// `None` unless the query locks rows. A key that is selected twice counts with its copy.
+fn volatile_sort_keys(query: &Logical) -> Option<ColumnSet> {
+    match query {
+        Logical::Lock { sort_keys, .. } => {
+            Some(sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect())
+        }
+        Logical::Compute { input, exprs } if matches!(**input, Logical::Lock { .. }) => {
+            let mut keys = volatile_sort_keys(input)?;
+            for (id, copy) in exprs {
+                if keys.contains(copy.as_column()?) {
+                    keys.insert(*id);
+                }
+            }
+            Some(keys)
+        }
+        _ => None,
     }
 }
