@@ -18,7 +18,7 @@ But `acknowledge-loss` on the copy would erase disks that hold the commits.
 
 ## Fix
 The fault tells the referee where the copy stands. The referee passes over a value only if it has just that epoch, number of cuts and layout version, and the store has gone on from its cuts to a later epoch.
-A claim, a cut or a layout on the copy is judged as before, so a seed may yet meet the neighbouring case. Nothing is drawn and nobody waits, so no seed's timing changes.
+[W724](W724-a-deposed-writer-changed-the-layout-of-an-old-copy.md) added later layouts with the same voters. A claim, a cut or any other layout on the copy is judged as before, so a seed may yet meet the neighbouring case. Nothing is drawn and nobody waits, so no seed's timing changes.
 
 The false alarm is open. The claimant cannot know that the copy is old, as its write may be on its way before the restore.
 

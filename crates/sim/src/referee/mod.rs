@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_meta::Version;
+use ledgerline_protocol::layout::Segment;
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::{Layout, NodeId};
@@ -40,8 +41,8 @@ pub struct Referee {
     recorded: Option<(Version, Arc<VolumeState>)>,
     /// The store has gone back to an old copy, and counts its versions again.
     versions_repeat: bool,
-    /// Where each old copy stood that database nodes were left to refuse.
-    old_copies: Vec<Revision>,
+    /// Where each old copy stood that database nodes were left to refuse, and its voters.
+    old_copies: Vec<(Revision, Vec<Segment>)>,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
@@ -55,6 +56,10 @@ struct Lease {
     process: Process,
     epoch: Epoch,
     until: Duration,
+}
+
+fn voters(layout: &Layout) -> Vec<Segment> {
+    layout.groups.iter().flatten().map(|seat| seat.voter).collect()
 }
 
 impl Referee {
@@ -89,14 +94,22 @@ impl Referee {
     }
 
     /// For a copy from before the last cut that stands in for the store for a while. Its holder may not
-    /// yet know that it is deposed, and write its marks there.
+    /// yet know that it is deposed, and write its marks or name a newcomer there. It must have the present layout.
     pub fn expect_old_copy(&mut self, revision: Revision) {
-        self.old_copies.push(revision);
+        let layout = &self.recorded().expect("it was copied").layout;
+        assert_eq!(layout.version, revision.layout_version);
+        self.old_copies.push((revision, voters(layout)));
     }
 
     /// Versions rise by random steps, so a write to an old copy can look like the latest.
     fn is_of_old_copy(&self, state: &VolumeState) -> bool {
-        self.old_copies.contains(&Revision::of(state))
+        let found = Revision::of(state);
+        let goes_on_from = |(copy, its_voters): &(Revision, Vec<Segment>)| {
+            (found.epoch, found.cuts) == (copy.epoch, copy.cuts)
+                && found.layout_version >= copy.layout_version
+                && voters(&state.layout) == *its_voters
+        };
+        self.old_copies.iter().any(goes_on_from)
             && self.recorded().is_some_and(|known| {
                 known.epoch > state.epoch && known.history.cuts().starts_with(state.history.cuts())
             })

@@ -8,12 +8,13 @@ use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
+use ledgerline_protocol::layout::Layout;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
     VolumeState,
 };
-use ledgerline_protocol::rollback::LostCommits;
+use ledgerline_protocol::rollback::{LostCommits, Revision};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::referee::metadata::Unsure;
 use ledgerline_sim::wire::Sent;
@@ -172,6 +173,47 @@ fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
         assert!(stage.last_cut() >= acknowledged);
         assert!(!stage.of_kind(Kind::Database).iter().any(knows));
     });
+}
+
+/// A copy from before a failover stands in for the store, and a late write of its holder changes the layout there.
+fn change_the_layout_of_an_old_copy(change: impl Fn(&mut Layout)) {
+    play(six_nodes, async |stage| {
+        let meta = stage.named("meta");
+        let (old_image, mut old) = (meta.drive().image(), stored_volume(stage).await);
+        stage.restart(&[stage.writer().unwrap()]);
+        stage
+            .until("there is a failover", || stage.epoch() > old.epoch && stage.is_serving())
+            .await;
+
+        meta.power_off();
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.referee().forget_versions();
+        stage.referee().expect_old_copy(Revision::of(&old));
+        stage.boot(&meta);
+        stage.wait(2 * SECOND).await;
+        old.layout.version += 1;
+        change(&mut old.layout);
+        meta::update(&*stage.bystander, VOLUME_KEY, |_| Some(old.clone())).await.unwrap();
+        stage.longest_commit(2 * SECOND).await;
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.heal_and_audit().await;
+    });
+}
+
+/// W724.
+#[test]
+fn the_referee_passes_over_a_later_layout_with_the_same_voters_on_an_old_copy() {
+    change_the_layout_of_an_old_copy(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "a cut was taken back")]
+fn the_referee_objects_to_other_voters_on_an_old_copy() {
+    change_the_layout_of_an_old_copy(|layout| layout.groups[0].swap(0, 1));
 }
 
 /// A known limit: a deposed claimant's cut lands on a copy of the store that still names it (W504).
