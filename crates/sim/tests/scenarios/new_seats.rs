@@ -134,6 +134,40 @@ fn a_withheld_commit_is_released_when_the_store_returns() {
     });
 }
 
+/// No seat changes and every group keeps five copies, but the successor has only just started (W725).
+async fn fail_over_to_a_new_process_while_three_nodes_are_silent(stage: &Stage) -> Lsn {
+    stage.commit().await;
+    stage.power_off(&[0, 1, 2].map(|group| stage.voters(group).remove(2 * group as usize)));
+    let writer = stage.writer().unwrap();
+    stage.restart(&stage.replicas());
+    stage.wait(SECOND).await;
+    writer.power_off();
+    stage.until("there is a successor", || stage.writer().is_some_and(|it| it != writer)).await;
+    stage.append([0])
+}
+
+#[test]
+fn a_successor_that_has_just_started_waits_no_longer_than_a_watch_lasts() {
+    play(disjoint_groups, async |stage| {
+        let lsn = fail_over_to_a_new_process_while_three_nodes_are_silent(stage).await;
+        assert!(stage.within(11 * SECOND, || stage.is_kept(lsn)).await);
+    });
+}
+
+/// A known limit: it cannot tell that its predecessor was not waiting (W725).
+#[test]
+#[should_panic(expected = "commits wait for the store")]
+fn a_successor_that_has_just_started_commits_without_the_store() {
+    play(disjoint_groups, async |stage| {
+        let lsn = fail_over_to_a_new_process_while_three_nodes_are_silent(stage).await;
+        stage.named("meta").power_off();
+        assert!(
+            stage.within(60 * SECOND, || stage.is_kept(lsn)).await,
+            "commits wait for the store"
+        );
+    });
+}
+
 /// A known limit: the withheld batch is in the successor's cut, where a read or a retry by its key finds it (W723).
 #[test]
 #[should_panic(expected = "the volume opens without commits that were shown")]
