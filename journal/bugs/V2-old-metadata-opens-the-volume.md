@@ -134,5 +134,6 @@ Two more keep the registration, as the first script did, and put the store back 
 Each needs the restore within the same ten seconds. `old_metadata_is_refused_by_a_replica_that_was_removed_as_it_was_cut_off` in `new_seats.rs` shows the removed database node, and is expected to fail. The rest were reasoned, and not run.
 
 - The writer knows database nodes by their registered names. It does not wait for one that has been removed, or has yet to register, or whose name another process now has. A storage node that is removed counts as gone.
+  So emptying the store ends the wait too: in a script, the writer put it back and committed two seconds later.
 - A watch leaves out the seats of an unfinished recovery. If they are over ten seconds old when the cut is recorded, only the replica's map speaks against an older copy, and another claimant can count that copy up past it.
 - A successor [shows the commits that its predecessor withheld](W723-a-successor-shows-a-withheld-commit.md).
