@@ -21,6 +21,10 @@ A review found three more queries that had been right before the fix:
 - The `WHERE` went ahead of an inner join's `ON`, so a division that the `ON` guarded failed. The terms of the `ON` now move with it, and stay first,
   unless they are volatile or have a subquery.
 
+A later review found that `FROM t, f(t.id) r, u WHERE u.id = r AND NOT EXISTS (…)` called `f` for each pair of `t` and `u`: 150 times where PostgreSQL and the old code
+call it 3 times. An `EXISTS` without a unique key raises the estimate of `t`, so `u` was joined first. If a table is found only by a lateral item's result, a term with a subquery
+now stays where it was before this fix. So it is tested after the call again, and the rows that it leaves out are still paid in that shape.
+
 An attempt to give every join's terms to its items one by one was undone: an `EXISTS` then failed for rows that the join drops.
 
 ## What it costs
@@ -28,7 +32,12 @@ Where PostgreSQL calls first, the old order happened to agree with it, and now t
 also be raised for a row that a later join would have dropped. The fix stays, since the old bug was worse: it paid again the very rows that the guard was written
 to leave out, and PostgreSQL's own order changes with its statistics. An `EXISTS` that reads two items which no equality joins is still tested after the call.
 A guard on a table that only a range joins, as in `due.id > mark.id`, can be tested for all its rows, without the index. The call is still made only for the joined rows.
+The estimates that a guard changes can also change the order of the joins. The call is made for each pair if a table of many rows is written after it and is joined to nothing,
+or is found by its result while the `EXISTS` is in the call's own `ON`. A volatile guard can be tested for all the rows of its table if that is joined by `IN` or `OR`, or by an
+equality with a table that is written after the call and has no condition. The old code agreed with PostgreSQL in these. They were left, as the old plan pays the rows that the guard leaves out.
 These differences are listed under W705.
 
 ## Test
 `crates/server/tests/scripts/guarded_lateral_calls.sql`, whose expected output is PostgreSQL's. It fails without the fix.
+`a_table_that_is_found_by_the_result_does_not_repeat_the_call` in `crates/server/tests/server/writing_calls.rs` fails if the `EXISTS` always moves.
+`an_exists_guards_a_call_whose_result_finds_a_table` and `an_unrelated_table_does_not_repeat_a_guarded_call` there are expected to fail.

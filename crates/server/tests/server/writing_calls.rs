@@ -76,3 +76,30 @@ async fn a_range_from_another_table_limits_a_volatile_guard() {
         SELECT FROM mark, t, pay(t.id) WHERE t.id < mark.id AND pay(t.id) > 0";
     assert_calls(sql, 4).await;
 }
+
+const RECEIPTS: &str = "CREATE TABLE receipt (id int PRIMARY KEY); CREATE TABLE paid (id int);
+    INSERT INTO receipt SELECT generate_series(1, 50); CREATE INDEX ON paid (id)";
+
+#[tokio::test]
+async fn a_table_that_is_found_by_the_result_does_not_repeat_the_call() {
+    let sql = "SELECT FROM t, pay(t.id) p, receipt
+        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "3 calls")]
+async fn an_exists_guards_a_call_whose_result_finds_a_table() {
+    let sql = "INSERT INTO paid VALUES (1); ANALYZE t, paid, receipt;
+        SELECT FROM t, pay(t.id) p, receipt
+        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "150 calls")]
+async fn an_unrelated_table_does_not_repeat_a_guarded_call() {
+    let sql = "SELECT FROM t, pay(t.id), receipt
+        WHERE NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
+}

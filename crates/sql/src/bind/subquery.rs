@@ -152,7 +152,11 @@ fn is_guard(term: &Expr) -> bool {
     term.waits || term.is_volatile()
 }
 
-/// Whether such a term reads the last item of a join, and that item is lateral.
+fn has_subquery(term: &Expr) -> bool {
+    term.find(&|it| matches!(it.kind, Kind::Subquery(_))).is_some()
+}
+
+/// Whether a guard reads the last item of a join, and that item is lateral.
 fn guards_last(query: &Logical, terms: &[Expr]) -> bool {
     let Logical::Join { left, right, .. } = query else { return false };
     let made = right.made();
@@ -166,18 +170,38 @@ fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
     if !(terms.iter().any(is_guard) && joins_writing_call(&query)) {
         return query;
     }
-    let all = query.made();
-    guard_sides(query, terms, &all, false)
+    let (all, results) = (query.made(), lateral_results(&query));
+    guard_sides(query, terms, &all, &results, false)
 }
 
-/// `all` is what the whole of `FROM` makes. `is_inside` says that this is only a part of it.
-fn guard_sides(query: Logical, terms: &mut Vec<Expr>, all: &ColumnSet, is_inside: bool) -> Logical {
+/// The columns that its lateral items make.
+fn lateral_results(query: &Logical) -> ColumnSet {
+    let Logical::Join { left, right, .. } = query else { return ColumnSet::default() };
+    let is_lateral = right.free().intersects(&left.made());
+    with_stack(|| {
+        lateral_results(left).union(&if is_lateral { right.made() } else { lateral_results(right) })
+    })
+}
+
+/// Whether it reads some of both, and is neither volatile nor has a subquery.
+fn links(term: &Expr, a: &ColumnSet, b: &ColumnSet) -> bool {
+    let read = term.columns();
+    read.intersects(a) && read.intersects(b) && !(term.is_volatile() || has_subquery(term))
+}
+
+/// `all` is what the whole of `FROM` makes, and `results` what its lateral items do. `is_inside` says
+/// that this is only a part of it.
+fn guard_sides(
+    query: Logical,
+    terms: &mut Vec<Expr>,
+    all: &ColumnSet,
+    results: &ColumnSet,
+    is_inside: bool,
+) -> Logical {
     let Logical::Join { kind, left, right, mut on } = query else { return query };
     if kind == JoinKind::Inner {
         // These stay ahead of the `WHERE`, whose casts and divisions they may guard.
-        let stays = |term: &Expr| {
-            term.is_volatile() || term.find(&|it| matches!(it.kind, Kind::Subquery(_))).is_some()
-        };
+        let stays = |term: &Expr| term.is_volatile() || has_subquery(term);
         terms.splice(0..0, on.extract_if(.., |term| !stays(term)));
     }
     let calls_next = right.may_write();
@@ -189,10 +213,17 @@ fn guard_sides(query: Logical, terms: &mut Vec<Expr>, all: &ColumnSet, is_inside
         // One over the call itself could make it come before a later join that drops most rows.
         let hides_call = joins_writing_call(&side) && !(calls_next && guards_last(&side, terms));
         if pairs_rows || hides_call {
-            return Box::new(with_stack(|| guard_sides(side, terms, all, true)));
+            return Box::new(with_stack(|| guard_sides(side, terms, all, results, true)));
         }
         let is_own = |read: ColumnSet| read.intersects(&own) && !read.intersects(&others);
-        let taken: Vec<_> = terms.extract_if(.., |term| is_own(term.columns())).collect();
+        let tables = others.without(results);
+        // An `EXISTS` raises the side's estimate. A table that is found only by the call's result
+        // would then be joined first, and the call made for each pair.
+        let call_finds_table = terms.iter().any(|term| links(term, results, &tables))
+            && !terms.iter().any(|term| links(term, &own, &tables));
+        let stays = |term: &Expr| call_finds_table && has_subquery(term) && !term.is_volatile();
+        let taken: Vec<_> =
+            terms.extract_if(.., |term| is_own(term.columns()) && !stays(term)).collect();
         Box::new(with_stack(|| filtered(side, &taken)))
     };
     let left = apply(*left);
