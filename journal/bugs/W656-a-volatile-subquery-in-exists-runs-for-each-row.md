@@ -12,6 +12,8 @@ Whatever has a lock or a `LIMIT`, or reads an outer column, as `FROM q, f(q.id)`
 
 ## Cost
 The stored rows take memory or temporary space. Where PostgreSQL's plan for a few outer rows runs the subquery again for each, it is now run once.
+A stored `UNION ALL` can also be computed further than it is needed. With `id = 2 AND EXISTS (SELECT FROM (SELECT id FROM u UNION ALL SELECT f(50)) b, t a WHERE b.id = t.id AND a.id = b.id)`,
+`f` is called once, where PostgreSQL and the old code stop at a match in the first branch and never call it. The rows are the same. For many outer rows the old code repeated the call, so the fix stays.
 
 ## What stays open, and what was tried
 A subquery that is searched by a plain column or by an inequality still runs for each row. So does one with a volatile condition, or in an `EXISTS` that reads a query further out.
@@ -30,3 +32,4 @@ The last two harmed any function that is volatile merely because it was not decl
 `crates/server/tests/scripts/volatile_exists.sql` has PostgreSQL 15's output, which the old code does not give. In `crates/server/tests/server/volatile_calls.rs`, three tests fail with the join or the refusal:
 `an_exists_stops_its_volatile_subquery_at_the_first_match`, `an_exists_that_is_searched_by_a_plain_column_spares_the_other_rows` and
 `a_write_may_search_an_exists_under_or_by_a_volatile_output_and_a_plain_column`. The three that are marked W656 there are expected to fail.
+So is `an_exists_stops_before_the_call_in_a_later_branch` in `crates/server/tests/server/writing_calls.rs`.

@@ -14,5 +14,8 @@ they hold. Other queries keep their plans. It costs one search of the input whil
 Three kinds of term are not tested first, because PostgreSQL does not do so: the `HAVING` of a `ROLLUP` or a `CUBE`, an outer join's condition that has been moved
 into a join beneath it, and the terms beside a constant null. The first form of this fix tested them, and so left out a call, raised an error or made a call.
 
+A division by zero beside a constant null, as in `WHERE 6 / n <> 2 AND NULL`, can now go unnoticed in a query that calls such a function. A generated query gave no rows
+where PostgreSQL and the old code fail with `22012`. It is listed under W705.
+
 ## Test
 `crates/server/tests/scripts/guards_without_rows.sql`, whose expected output is PostgreSQL's. It fails without the fix.

@@ -35,6 +35,8 @@ A guard on a table that only a range joins, as in `due.id > mark.id`, can be tes
 The estimates that a guard changes can also change the order of the joins. The call is made for each pair if a table of many rows is written after it and is joined to nothing,
 or is found by its result while the `EXISTS` is in the call's own `ON`. A volatile guard can be tested for all the rows of its table if that is joined by `IN` or `OR`, or by an
 equality with a table that is written after the call and has no condition. The old code agreed with PostgreSQL in these. They were left, as the old plan pays the rows that the guard leaves out.
+An error can be lost as well. Two of some 19,000 generated queries had a division by zero in one condition, and another condition that drops every row. They now give no rows,
+where PostgreSQL and the old code divide first and fail with `22012`. SQL promises no order of conditions, so no fix was tried.
 These differences are listed under W705.
 
 ## Test

@@ -103,3 +103,23 @@ async fn an_unrelated_table_does_not_repeat_a_guarded_call() {
         WHERE NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
     assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
 }
+
+/// Known bug W656.
+#[tokio::test]
+#[should_panic(expected = "1 calls")]
+async fn an_exists_stops_before_the_call_in_a_later_branch() {
+    let sql = "SELECT FROM t WHERE id = 2 AND EXISTS (
+        SELECT FROM (SELECT id FROM t UNION ALL SELECT pay(50)) b, t a
+        WHERE b.id = t.id AND a.id = b.id)";
+    assert_calls(sql, 0).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no error")]
+async fn a_division_by_zero_is_noticed_beside_a_null() {
+    let sql = "CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        SELECT FROM (SELECT 0 AS n FROM f(1)) d WHERE 6 / n <> 2 AND NULL";
+    let node = Node::writer();
+    let replies = node.raw().await.query(sql).await;
+    assert!(replies.contains("22012"), "no error: {replies}");
+}
