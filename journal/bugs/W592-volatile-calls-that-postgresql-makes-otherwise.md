@@ -41,7 +41,6 @@ The fifth form's attempt failed, and was undone. It declared all of one statemen
 - The fifth is refused with `0A000` if both defaults name one sequence and the table has two rows.
 - Beside `FOR UPDATE`, stable outputs are computed with a sort key that has effects. Beside `OFFSET`, all calls are made in the order of the select list, and so are the keys of `GROUP BY`.
   Of some 1,100 to 1,400 generated queries with each clause, those that differed fell from about 200, 280 and 150 to about 90, 80 and 40.
-- A volatile subquery that reads the row is run before the sort, unless the query has a lock, a `LIMIT` or another volatile output. Of 1,170 generated queries, that mended 29 and spoiled none.
 
 These cost what PostgreSQL pays: beside a sort key that has effects, and with no `LIMIT`, stable calls are made before the sort.
 
@@ -54,7 +53,10 @@ These cost what PostgreSQL pays: beside a sort key that has effects, and with no
 - A volatile output of a query that locks rows. PostgreSQL computes it before the lock, so also for a row that is then skipped, and again for a row that changed. Ledgerline computes it once, after the lock.
   Doing as PostgreSQL does was built, and undone. In 3,000 schedules of two sessions it mended about 80 counts of calls, but 8 right answers became wrong: beneath an outer `FOR UPDATE`, a subquery showed a value
   from before the wait beside the new row. That could probably be mended too, but a mistake there shows an old balance, which is worse than a gap in a sequence.
-- A volatile subquery that reads no column of the sorted query, which PostgreSQL runs before the sort. Doing so was built, and undone. Of 1,170 generated queries it mended 11 more than the fix for the other subqueries,
+- A volatile subquery that reads the row of a sorted query, which PostgreSQL runs before the sort if all rows are wanted. Doing so was built, and undone. It mended 29 of 1,170 generated queries,
+  but PostgreSQL puts a costly subquery off beneath an outer `LIMIT` and in a cursor, which binding does not know of. One `FETCH` then made three payments where PostgreSQL makes one, and a row beyond the `LIMIT` raised an error.
+  That is worse than another order of a sequence's numbers. `a_sorted_cursor_runs_a_volatile_subquery_only_for_the_rows_fetched` guards against it.
+- A volatile subquery that reads no column of the sorted query, which PostgreSQL runs before the sort. Doing so was built, and undone. Of 1,170 generated queries it mended 11 more than the attempt above,
   but spoiled 7, most of them sorted by the primary key: PostgreSQL then reads the index, has no sort, and makes the calls in the order of the select list.
 - A sort key that reads no column, which PostgreSQL does not sort by. Dropping such a sort was built, and undone. It mended 7 of 1,177 generated queries, but `WITH TIES` then gave one row for three,
   and a hidden key's call was lost, and its error with it. Both could be guarded against, for a sort that orders nothing.

@@ -180,6 +180,16 @@ async fn a_volatile_output_is_computed_for_a_row_that_is_skipped_as_locked() {
 }
 
 #[tokio::test]
+async fn a_sorted_cursor_runs_a_volatile_subquery_only_for_the_rows_fetched() {
+    let sql = "CREATE FUNCTION pay(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN nextval('s'); END$$;
+        DECLARE c CURSOR FOR SELECT (SELECT pay(id)) FROM t ORDER BY -id;
+        FETCH 1 FROM c; SELECT 'calls: ' || currval('s')";
+    assert_answer(sql, "(calls: 1)").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (3), (3), SELECT 2")]
 async fn a_volatile_subquery_is_run_before_the_sort() {
     let sql = "SELECT (SELECT nextval('s') + id) FROM t ORDER BY -id";
     assert_answer(sql, "T, (4), (2), SELECT 2").await;

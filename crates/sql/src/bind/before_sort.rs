@@ -56,7 +56,8 @@ impl Binder<'_> {
         let (early, late): (Vec<_>, Vec<_>) = (0..exprs.len()).partition(is_early);
         let mut values: Vec<_> = early.iter().map(|&at| exprs[at].clone()).collect();
         let has_volatile_key = keys.iter().any(|&at| exprs[at].is_volatile());
-        let order_shows = key_has_effects || values.iter().any(has_effects);
+        let order_shows =
+            key_has_effects || select.sort_clause.is_empty() && values.iter().any(has_effects);
         query = self.extract_last_sets(query, &mut values)?;
 
         let (mut staged, mut sort_keys) = (Vec::new(), Vec::new());
