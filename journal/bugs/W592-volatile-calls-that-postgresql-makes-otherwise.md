@@ -60,7 +60,10 @@ These cost what PostgreSQL pays: beside a sort key that has effects, and with no
   but spoiled 7, most of them sorted by the primary key: PostgreSQL then reads the index, has no sort, and makes the calls in the order of the select list.
 - A sort key that reads no column, which PostgreSQL does not sort by. Dropping such a sort was built, and undone. It mended 7 of 1,177 generated queries, but `WITH TIES` then gave one row for three,
   and a hidden key's call was lost, and its error with it. Both could be guarded against, for a sort that orders nothing.
-- Without a lock, an outer filter on a volatile sort key takes rows from the other volatile outputs, whose calls PostgreSQL makes for every row. Nothing was built for it. W741 mended it beside a lock.
+- Without a lock, an outer filter on a volatile sort key takes rows from the other volatile outputs, whose calls PostgreSQL makes for every row. Nothing was built for it. W741 mended it beside a lock, if there is no `LIMIT`.
+- A filter outside a subquery that has a `LIMIT` takes rows from its volatile outputs, so that `pay(id)` is not called for a row that is then dropped. PostgreSQL calls it for every row within the limit.
+  A filter on a plain column always did so. One on a stable call does since the fix of W702, and one on a locked query's volatile key since that of W556. Nothing was built for it: holding the filter back
+  could pay too many rows where the `LIMIT` is a deeper subquery's, which is W702 again. `a_filter_outside_a_limit_takes_no_row_from_a_call` is expected to fail.
 - About one generated query in a thousand that was right before the later fixes now differs, by its subqueries, or by a set beside a window or a group.
 
 ## Test

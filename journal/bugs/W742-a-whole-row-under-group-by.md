@@ -14,6 +14,7 @@ Of 3,875 generated queries, 494 differed before and 165 do now, and none that wa
 ## Cost
 A stored view with such a whole row is still read, but a dump of it cannot be restored, and a function's query gets the error. A stored view that reads `(o).a` of a nullable side
 and groups only by `o` now fails with `42803`, as that query does in PostgreSQL.
+One form that PostgreSQL accepts is now refused with `42803`: the whole row of a subquery or a `WITH` on a nullable side, converted to a table's type, in a query that is grouped by all its columns.
 
 ## What remains
 Some queries that PostgreSQL rejects are still accepted: a primary key counts through a plain view or subquery, a `ROW` of all columns stands for the whole row, and a subquery may read a row whose columns are all keys.

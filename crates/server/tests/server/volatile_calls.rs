@@ -224,6 +224,17 @@ async fn a_filter_on_a_volatile_key_takes_no_row_from_another_call() {
     assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "(paid: 1)")]
+async fn a_filter_outside_a_limit_takes_no_row_from_a_call() {
+    let sql = "CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END';
+        CREATE FUNCTION pay(int) RETURNS void LANGUAGE sql AS 'INSERT INTO chain (id) VALUES ($1)';
+        SELECT * FROM (SELECT twice(id) k, pay(id) FROM t ORDER BY id LIMIT 2) q WHERE k > 2;
+        SELECT 'paid: ' || count(*) FROM chain";
+    assert_answer(sql, "(paid: 2)").await;
+}
+
 /// Known bug W741.
 #[tokio::test]
 #[should_panic(expected = "ERROR 55P03")]
