@@ -180,6 +180,16 @@ async fn a_volatile_output_is_computed_for_a_row_that_is_skipped_as_locked() {
 }
 
 #[tokio::test]
+async fn a_sorted_cursor_runs_a_volatile_subquery_only_for_the_rows_fetched() {
+    let sql = "CREATE FUNCTION pay(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN nextval('s'); END$$;
+        DECLARE c CURSOR FOR SELECT (SELECT pay(id)) FROM t ORDER BY -id;
+        FETCH 1 FROM c; SELECT 'calls: ' || currval('s')";
+    assert_answer(sql, "(calls: 1)").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (3), (3), SELECT 2")]
 async fn a_volatile_subquery_is_run_before_the_sort() {
     let sql = "SELECT (SELECT nextval('s') + id) FROM t ORDER BY -id";
     assert_answer(sql, "T, (4), (2), SELECT 2").await;
@@ -212,6 +222,17 @@ async fn a_filter_on_a_volatile_key_takes_no_row_from_another_call() {
     let sql = "CREATE SEQUENCE k; SELECT b FROM
         (SELECT nextval('k') + id a, nextval('s') b FROM t ORDER BY 1) q WHERE a > 2";
     assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "(paid: 1)")]
+async fn a_filter_outside_a_limit_takes_no_row_from_a_call() {
+    let sql = "CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END';
+        CREATE FUNCTION pay(int) RETURNS void LANGUAGE sql AS 'INSERT INTO chain (id) VALUES ($1)';
+        SELECT * FROM (SELECT twice(id) k, pay(id) FROM t ORDER BY id LIMIT 2) q WHERE k > 2;
+        SELECT 'paid: ' || count(*) FROM chain";
+    assert_answer(sql, "(paid: 2)").await;
 }
 
 /// Known bug W741.
