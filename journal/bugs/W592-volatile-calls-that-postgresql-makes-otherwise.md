@@ -62,8 +62,13 @@ These cost what PostgreSQL pays: beside a sort key that has effects, and with no
   and a hidden key's call was lost, and its error with it. Both could be guarded against, for a sort that orders nothing.
 - Without a lock, an outer filter on a volatile sort key takes rows from the other volatile outputs, whose calls PostgreSQL makes for every row. Nothing was built for it. W741 mended it beside a lock, if there is no `LIMIT`.
 - A filter outside a subquery that has a `LIMIT` takes rows from its volatile outputs, so that `pay(id)` is not called for a row that is then dropped. PostgreSQL calls it for every row within the limit.
-  A filter on a plain column always did so. One on a stable call does since the fix of W702, and one on a locked query's volatile key since that of W556. Nothing was built for it: holding the filter back
-  could pay too many rows where the `LIMIT` is a deeper subquery's, which is W702 again. `a_filter_outside_a_limit_takes_no_row_from_a_call` is expected to fail.
+  A filter on a plain column always did so, and still does. One on a stable call did after the fix of W702, and one on a locked query's volatile key after that of W556. Those two are mended:
+  the binder marks a `LIMIT` whose own query's outputs have effects, and the planner then keeps such a filter above them. `a_filter_outside_a_limit_takes_no_row_from_a_call` fails without that.
+  Holding back every filter was built first, and undone. Of 4,000 generated queries it left 466 wrong, where the narrow mend leaves 1,043, but it spoiled 17. In most of them a `LATERAL` subquery's filter read
+  the outer row, and all the calls were made again for each such row: 12 payments for PostgreSQL's 3. The narrow mend brings that old fault back for a lateral filter on a slow column, which W702's fix had hidden.
+- Two forms were right before the fixes of W556 and W741, and were found by that comparison. Nothing was built for them. If `FOR UPDATE` reaches its table only through a subquery that locks or has a `LIMIT`,
+  the query counts as having no lock, so an outer filter on its volatile key takes rows from its other calls. And a filter on the volatile key of a deeper locked subquery is held above the calls of the query around that,
+  which are then made for rows that PostgreSQL leaves out.
 - About one generated query in a thousand that was right before the later fixes now differs, by its subqueries, or by a set beside a window or a group.
 
 ## Test

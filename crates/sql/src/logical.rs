@@ -86,6 +86,8 @@ pub enum Logical {
         offset: Option<Expr>,
         /// The sort keys, for `WITH TIES`.
         ties: Vec<ColId>,
+        /// Whether the same query's outputs, which are computed above this, have effects.
+        owes_calls: bool,
     },
     /// The top of a `security_barrier` view, or of an `EXCEPT` whose equal values may differ. Only plain
     /// comparisons may be moved beneath it: they leak nothing, and cannot tell such values apart.

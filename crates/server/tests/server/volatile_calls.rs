@@ -224,15 +224,69 @@ async fn a_filter_on_a_volatile_key_takes_no_row_from_another_call() {
     assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
-/// Known bug W592.
 #[tokio::test]
-#[should_panic(expected = "(paid: 1)")]
 async fn a_filter_outside_a_limit_takes_no_row_from_a_call() {
     let sql = "CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END';
         CREATE FUNCTION pay(int) RETURNS void LANGUAGE sql AS 'INSERT INTO chain (id) VALUES ($1)';
         SELECT * FROM (SELECT twice(id) k, pay(id) FROM t ORDER BY id LIMIT 2) q WHERE k > 2;
         SELECT 'paid: ' || count(*) FROM chain";
     assert_answer(sql, "(paid: 2)").await;
+}
+
+#[tokio::test]
+async fn a_filter_on_a_locked_and_limited_querys_volatile_key_takes_no_row_from_another_call() {
+    let sql = "CREATE SEQUENCE k; SELECT b FROM (SELECT nextval('k') + id a, nextval('s') b
+        FROM t ORDER BY 1 LIMIT 2 FOR UPDATE) q WHERE a > 2";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+#[tokio::test]
+async fn a_filter_still_guards_a_call_whose_limit_is_a_deeper_subquerys() {
+    let sql = "CREATE FUNCTION twice(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 * 2; END';
+        CREATE FUNCTION pay(int) RETURNS void LANGUAGE sql AS 'INSERT INTO chain (id) VALUES ($1)';
+        SELECT * FROM (SELECT twice(id) k, pay(id) FROM (SELECT id FROM t LIMIT 2) few) q WHERE k > 2;
+        SELECT 'paid: ' || count(*) FROM chain";
+    assert_answer(sql, "(paid: 1)").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), SELECT 1")]
+async fn a_filter_on_a_plain_column_outside_a_limit_takes_no_row_from_a_call() {
+    let sql = "SELECT b FROM (SELECT id, nextval('s') b FROM t ORDER BY id LIMIT 2) q WHERE id > 1";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (4), SELECT 1")]
+async fn a_lateral_filter_does_not_repeat_the_calls_beside_a_limit() {
+    let sql =
+        "CREATE FUNCTION same(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE FUNCTION pay(int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN nextval('s'); END$$;
+        SELECT * FROM t u, LATERAL (SELECT * FROM
+            (SELECT same(id) k, pay(id) FROM t ORDER BY id LIMIT 2) q WHERE k = u.id) x;
+        SELECT lastval()";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (1), SELECT 1")]
+async fn a_filter_on_a_volatile_key_takes_no_row_from_a_call_if_the_lock_is_on_a_limited_subquery()
+{
+    let sql = "CREATE SEQUENCE k; SELECT b FROM (SELECT nextval('k') + id a, nextval('s') b
+        FROM (SELECT id FROM t LIMIT 2) few ORDER BY 1 LIMIT 2 FOR UPDATE) q WHERE a > 2";
+    assert_answer(sql, "T, (2), SELECT 1").await;
+}
+
+/// Known bug W592.
+#[tokio::test]
+#[should_panic(expected = "T, (2), SELECT 1")]
+async fn a_filter_on_a_deeper_locked_querys_volatile_key_guards_a_call() {
+    let sql = "CREATE SEQUENCE k; SELECT b FROM (SELECT a, nextval('s') b
+        FROM (SELECT nextval('k') + id a FROM t ORDER BY 1 FOR UPDATE) locked) q WHERE a > 2";
+    assert_answer(sql, "T, (1), SELECT 1").await;
 }
 
 /// Known bug W741.

@@ -241,7 +241,8 @@ impl Binder<'_> {
             let id = self.new_column("?column?");
             staged.push((id, std::mem::replace(expr, expr.stored_in(id))));
         }
-        let logical = self.limit(query.compute(staged), select, &keys)?;
+        let owes_calls = exprs.iter().any(|it| it.waits && varies(it));
+        let logical = self.limit(query.compute(staged), select, &keys, owes_calls)?;
         Ok(Query { logical, outputs: names.into_iter().zip(exprs).collect() })
     }
 
@@ -569,7 +570,13 @@ impl Binder<'_> {
         })
     }
 
-    fn limit(&mut self, query: Logical, select: &SelectStmt, keys: &[ColId]) -> Result<Logical> {
+    fn limit(
+        &mut self,
+        query: Logical,
+        select: &SelectStmt,
+        keys: &[ColId],
+        owes_calls: bool,
+    ) -> Result<Logical> {
         let mut bound = |name, node: &Option<Box<Node>>| {
             let Some(node) = node else { return Ok(None) };
             let expr = self.expr_in(Place::plain(name), node)?;
@@ -597,7 +604,7 @@ impl Binder<'_> {
             );
         }
         let ties = if with_ties { keys.to_vec() } else { Vec::new() };
-        Ok(Logical::Limit { input: Box::new(query), count, offset, ties })
+        Ok(Logical::Limit { input: Box::new(query), count, offset, ties, owes_calls })
     }
 
     /// Makes text of the outputs that have no type yet.

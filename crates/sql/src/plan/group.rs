@@ -114,7 +114,8 @@ impl Planner<'_> {
             let input = Box::new(Logical::Scan(table.clone()).filter(need.filters));
             let input = Box::new(Logical::Sort { input, keys: need.order });
             let count = Some(Expr::constant(1, ledgerline_value::Type::Int8));
-            let query = Logical::Limit { input, count, offset: None, ties: Vec::new() };
+            let query =
+                Logical::Limit { input, count, offset: None, ties: Vec::new(), owes_calls: false };
             branches.push(Branch { query, columns: columns.clone() });
         }
         let need = Need::columns(columns.iter().copied().collect());

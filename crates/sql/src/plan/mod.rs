@@ -344,7 +344,7 @@ impl<'c> Planner<'c> {
                 let slots = node.slots(keys);
                 (node.wrap(|input| Op::FirstOfRun(input, slots)), above)
             }
-            Logical::Limit { input, count, offset, ties } => {
+            Logical::Limit { input, count, offset, ties, .. } => {
                 let above = need.hold_back(|_| false);
                 (self.plan_limit(input, [count, offset], ties, need.columns)?, above)
             }
@@ -478,11 +478,13 @@ impl<'c> Planner<'c> {
         let kept: ColumnSet = kept.map(|(id, _)| *id).collect();
         // A filter on a volatile sort key stays above the lock, and takes no row from another call.
         let has_effects = exprs.iter().any(|(_, it)| it.waits && it.is_volatile());
-        let keys = sort_keys.filter(|_| has_effects).unwrap_or_default();
+        // Nor does one on a slow column, if the calls' own `LIMIT` has picked their rows.
+        let is_limited = owes_calls(input);
+        let keys = sort_keys.filter(|_| has_effects || is_limited).unwrap_or_default();
         let above = need.hold_back(|filter| {
             let copies = match filter.size() {
                 MAX_COPIED_NODES.. => &made,
-                _ if filter.find(&is_subquery).is_some() => &costly,
+                _ if is_limited || filter.find(&is_subquery).is_some() => &costly,
                 _ if locks => &kept,
                 _ => &uncopied,
             };
@@ -610,13 +612,27 @@ impl<'c> Planner<'c> {
     }
 }
 
+/// Whether a `LIMIT` picked these rows for its own query's calls.
+fn owes_calls(query: &Logical) -> bool {
+    match query {
+        Logical::Limit { owes_calls, .. } => *owes_calls,
+        Logical::Compute { input, exprs } => {
+            exprs.iter().all(|(_, it)| it.as_column().is_some()) && owes_calls(input)
+        }
+        _ => false,
+    }
+}
+
 /// `None` unless the query locks rows. A key that is selected twice counts with its copy.
 fn volatile_sort_keys(query: &Logical) -> Option<ColumnSet> {
     match query {
         Logical::Lock { sort_keys, .. } => {
             Some(sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect())
         }
-        Logical::Compute { input, exprs } if matches!(**input, Logical::Lock { .. }) => {
+        Logical::Limit { input, owes_calls: true, .. } => volatile_sort_keys(input),
+        Logical::Compute { input, exprs }
+            if matches!(**input, Logical::Lock { .. } | Logical::Limit { .. }) =>
+        {
             let mut keys = volatile_sort_keys(input)?;
             for (id, copy) in exprs {
                 if keys.contains(copy.as_column()?) {
