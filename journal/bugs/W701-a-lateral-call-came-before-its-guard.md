@@ -43,3 +43,4 @@ These differences are listed under W705.
 `crates/server/tests/scripts/guarded_lateral_calls.sql`, whose expected output is PostgreSQL's. It fails without the fix.
 `a_table_that_is_found_by_the_result_does_not_repeat_the_call` in `crates/server/tests/server/writing_calls.rs` fails if the `EXISTS` always moves.
 `an_exists_guards_a_call_whose_result_finds_a_table` and `an_unrelated_table_does_not_repeat_a_guarded_call` there are expected to fail.
+So are `an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table` and the four tests whose names end in `limits_a_volatile_guard`.

@@ -22,4 +22,4 @@ A subquery cannot read a whole row that is itself the key, and fails with `42803
 
 ## Test
 `a_whole_row_must_be_a_key_or_have_its_primary_key_grouped` and `a_field_of_a_missing_row_is_in_the_group_of_other_nulls` in `crates/server/tests/server/grouping_keys.rs` show the fix.
-There, `a_subquery_reads_a_whole_row_that_is_a_key` is expected to fail.
+There, `a_subquery_reads_a_whole_row_that_is_a_key` and `an_outer_joined_subquerys_row_is_converted_if_all_its_columns_are_keys` are expected to fail.

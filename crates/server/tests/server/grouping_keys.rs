@@ -584,3 +584,11 @@ async fn a_field_of_a_missing_row_is_in_the_group_of_other_nulls() {
 async fn a_subquery_reads_a_whole_row_that_is_a_key() {
     assert_answer("SELECT (SELECT wide::text) AS x FROM wide GROUP BY wide", "SELECT 1").await;
 }
+
+/// Known bug W742.
+#[tokio::test]
+#[should_panic(expected = "ERROR 42803")]
+async fn an_outer_joined_subquerys_row_is_converted_if_all_its_columns_are_keys() {
+    let sql = "SELECT w::wide::text FROM t LEFT JOIN (SELECT n FROM wide) w ON true GROUP BY w.n";
+    assert_answer(sql, "T, ((1)), SELECT 1").await;
+}

@@ -104,6 +104,40 @@ async fn an_unrelated_table_does_not_repeat_a_guarded_call() {
     assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "150 calls")]
+async fn an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table() {
+    let sql = "SELECT FROM t JOIN pay(t.id) p ON NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)
+        JOIN receipt ON receipt.id = p";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
+}
+
+const MARK: &str = "INSERT INTO t SELECT generate_series(4, 1000);
+    CREATE TABLE mark AS SELECT 3 AS id; ANALYZE t, mark";
+
+#[tokio::test]
+#[should_panic(expected = "1002 calls")]
+async fn a_join_by_in_limits_a_volatile_guard() {
+    let sql = "SELECT FROM mark, t, pay(t.id)
+        WHERE t.id IN (mark.id, mark.id + 1) AND pay(t.id) > 0";
+    assert_calls(&format!("{MARK}; {sql}"), 4).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1002 calls")]
+async fn a_join_by_or_limits_a_volatile_guard() {
+    let sql = "SELECT FROM mark, t, pay(t.id)
+        WHERE (t.id = mark.id OR t.id = mark.id + 1) AND pay(t.id) > 0";
+    assert_calls(&format!("{MARK}; {sql}"), 4).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "1001 calls")]
+async fn an_equality_with_a_later_table_limits_a_volatile_guard() {
+    let sql = "SELECT FROM t, pay(t.id), mark WHERE t.id = mark.id AND pay(t.id) > 0";
+    assert_calls(&format!("{MARK}; {sql}"), 2).await;
+}
+
 /// Known bug W656.
 #[tokio::test]
 #[should_panic(expected = "1 calls")]
