@@ -13,5 +13,5 @@ went wrong. [`docs/performance.md`](../docs/performance.md) has the current figu
 | Running it | [Trying the doors and the guide from outside](strangers.md), [pinning the formats](formats.md), [checking tables online](verify.md), [health as a client sees it](health.md) |
 | The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
 | The ledger beyond memory | [Blind writes](blind-writes.md), and under Storage and The engine: one read a page, scheduling reads, what the cache keeps, loading |
-| Bugs | [One entry for each that was mended](bugs), and the bugs in [the work that did not land](unlanded-work.md), commit `75bfca7`, and in [its SQL](unlanded-work-sql.md) |
+| Bugs | [An entry for each, mended or open](bugs), named by its id. U12 is with U13, W131 with W130, W142 with W140, W192 with W190, and W262 with W260. Also the bugs in [the work that did not land](unlanded-work.md), commit `75bfca7`, and in [its SQL](unlanded-work-sql.md) |
 | Evidence | [The simulator](simulator.md), [old disks in the seeds](old-disks-in-the-seeds.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md), [the SQL bugs of work that was not taken](unlanded-work-sql.md), [those in the work that did not land](unlanded-work.md) |

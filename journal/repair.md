@@ -52,6 +52,8 @@ healthy windows have seconds with a p99 of 30 to 75 ms; neither is explained.
 | An empty disk and two copies that are behind | waits | waited; open 1.3 s after the rest were started |
 | Every process killed and started again | comes back | commits after 1.3 s |
 
+The first two times are from before the [wait for a silent database node](bugs/V2-old-metadata-opens-the-volume.md#the-ten-seconds), which adds about 11 s.
+
 Killing processes keeps the kernel's cache. Real power cuts are in [the audit](../docs/promises.md).
 
 ## What was wrong

@@ -9,7 +9,7 @@ Each window call had its own copy of its keys, and volatile copies were never me
 
 ## Fix
 Volatile keys that are written alike have one column in all windows, which the outputs and the windows' arguments read, as in PostgreSQL. That was undone for keys with a string or a subquery (W558).
-A locked query keeps the sorted value if it is just `random()` (W557). W556 is the rest.
+A locked query keeps the sorted value if it is just `random()` (W557). W556 was the rest. W556 and W558 have been mended since.
 
 ## Cost
 None.

@@ -11,7 +11,7 @@ The fix of W555 kept the sorted value of any volatile key that reads no column. 
 The sorted value is kept only if the key is just `random()`.
 
 ## Cost
-Other keys, such as `nextval('q')`, are computed twice as before, which was W556. Its fix has replaced this one.
+Other keys, such as `nextval('q')`, were computed twice as before, which was W556. Its fix has replaced this one.
 
 ## Test
 "a volatile sort key is computed again for a row that changed during the wait" in `crates/server/tests/schedules/queues.txt`.

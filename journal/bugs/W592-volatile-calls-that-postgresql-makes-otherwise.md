@@ -1,4 +1,4 @@
-# W592: five volatile calls that PostgreSQL makes otherwise (open)
+# W592: five volatile calls that PostgreSQL makes otherwise (partly open)
 
 ## How it showed
 The comparison that found W590 also counted calls of `nextval`.

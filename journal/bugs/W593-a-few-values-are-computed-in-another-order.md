@@ -1,4 +1,4 @@
-# W593: a few of a written row's values are computed in another order (open)
+# W593: a few of a written row's values are computed in another order (partly open)
 
 ## How it showed
 The review of W590 compared some 600 writes with PostgreSQL 15. These differed. Only a sequence or another side effect can show it.

@@ -19,3 +19,4 @@ where PostgreSQL and the old code fail with `22012`. It is listed under W705.
 
 ## Test
 `crates/server/tests/scripts/guards_without_rows.sql`, whose expected output is PostgreSQL's. It fails without the fix.
+`a_division_by_zero_is_noticed_beside_a_null` in `crates/server/tests/server/writing_calls.rs` shows the lost error, and is expected to fail.

@@ -32,3 +32,4 @@ and to agree with its default would take its choice of plans. No change to the p
 ## Test
 `a_cheaper_condition_is_tested_before_the_call`, `a_lateral_call_can_come_before_an_exists`, `min_stops_at_the_first_row_of_an_index`,
 `a_limit_stops_a_lateral_call_beside_an_exists` and `a_range_from_another_table_limits_a_volatile_guard` in `crates/server/tests/server/writing_calls.rs` are expected to fail.
+[W700](W700-a-guard-that-reads-no-row-came-after-the-call.md) and [W701](W701-a-lateral-call-came-before-its-guard.md) name the tests of what their fixes left or brought.
