@@ -35,6 +35,10 @@ A guard on a table that only a range joins, as in `due.id > mark.id`, can be tes
 The estimates that a guard changes can also change the order of the joins. The call is made for each pair if a table of many rows is written after it and is joined to nothing,
 or is found by its result while the `EXISTS` is in the call's own `ON`. A volatile guard can be tested for all the rows of its table if that is joined by `IN` or `OR`, or by an
 equality with a table that is written after the call and has no condition. The old code agreed with PostgreSQL in these. They were left, as the old plan pays the rows that the guard leaves out.
+A table that is found by the result also repeats the call if a further table, written after the call, is joined to the call's input, since the `EXISTS` then still moves.
+`FROM t, pay(t.id) p, receipt, payee` with `payee.id = t.id` makes 150 calls where PostgreSQL and the old code make 3. With `payee` joined before the call, it makes 3. Nothing was built for it.
+The `EXISTS` is left after the call even where it has a unique key. There the first fix agreed with PostgreSQL, and now the rows that it leaves out are paid again, as in the old code,
+or raise an error in the call's arguments. That was kept because such a row is paid once too often, where moving the `EXISTS` can pay every row once for each row of another table.
 An error can be lost as well. Two of some 19,000 generated queries had a division by zero in one condition, and another condition that drops every row. They now give no rows,
 where PostgreSQL and the old code divide first and fail with `22012`. SQL promises no order of conditions, so no fix was tried.
 These differences are listed under W705.
@@ -43,4 +47,5 @@ These differences are listed under W705.
 `crates/server/tests/scripts/guarded_lateral_calls.sql`, whose expected output is PostgreSQL's. It fails without the fix.
 `a_table_that_is_found_by_the_result_does_not_repeat_the_call` in `crates/server/tests/server/writing_calls.rs` fails if the `EXISTS` always moves.
 `an_exists_guards_a_call_whose_result_finds_a_table` and `an_unrelated_table_does_not_repeat_a_guarded_call` there are expected to fail.
-So are `an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table` and the four tests whose names end in `limits_a_volatile_guard`.
+So are `an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table` and the four tests whose names end in `limits_a_volatile_guard`,
+as well as `an_exists_on_a_unique_key_guards_a_call_whose_result_finds_a_table` and `a_later_join_to_the_input_does_not_repeat_a_call_whose_result_finds_a_table`.

@@ -33,6 +33,7 @@ These are the calls that were counted on both systems. No fix was built, since e
 
 The second line cannot be had without the first. The call would have to come before the lock is asked for, when it is not known what will become of the row.
 If the row then changes, the value is stale, and the function must be called again. And a row that is skipped is one that another worker is paying.
+If `pay` itself updates its row of `due`, PostgreSQL skips every row after calling for it: `SELECT pay(id) FROM due … LIMIT 5 FOR UPDATE` paid all 160 open rows there and returned none. Ledgerline pays and returns 5.
 
 A correlated `pay(id) IN (…)` is of the same kind as `> ALL`: PostgreSQL calls once for each row that it compares, and so not at all if there is none.
 Ledgerline calls once, also then.

@@ -157,3 +157,22 @@ async fn a_division_by_zero_is_noticed_beside_a_null() {
     let replies = node.raw().await.query(sql).await;
     assert!(replies.contains("22012"), "no error: {replies}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "3 calls")]
+async fn an_exists_on_a_unique_key_guards_a_call_whose_result_finds_a_table() {
+    let sql = "CREATE TABLE settled (id int PRIMARY KEY); INSERT INTO settled VALUES (1);
+        SELECT FROM t, pay(t.id) p, receipt
+        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM settled WHERE settled.id = t.id)";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "150 calls")]
+async fn a_later_join_to_the_input_does_not_repeat_a_call_whose_result_finds_a_table() {
+    let sql = "CREATE TABLE payee (id int PRIMARY KEY); INSERT INTO payee VALUES (1), (2), (3);
+        SELECT FROM t, pay(t.id) p, receipt, payee
+        WHERE receipt.id = p AND payee.id = t.id
+            AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
+    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
+}
