@@ -404,22 +404,40 @@ fn three_copies_suffice_for_a_replica_that_has_outlived_a_restore_and_an_operato
 /// the later layout that storage nodes had told it of (W578).
 #[test]
 fn old_metadata_is_refused_by_a_replica_that_has_heard_of_a_later_layout_only_from_storage() {
-    play(six_nodes, async |stage| count_up_a_copy_that_a_replica_found_old(stage, true).await);
+    for is_awaited in [true, false] {
+        play(six_nodes, async |stage| {
+            count_up_a_copy_that_a_replica_found_old(stage, true, is_awaited).await;
+        });
+    }
 }
 
 /// No claim of the replica reads the old copy, so a look alone must end its watch (W578, W730).
 #[test]
 fn old_metadata_is_refused_by_a_replica_that_found_it_old_only_in_a_look() {
-    play(six_nodes, async |stage| count_up_a_copy_that_a_replica_found_old(stage, false).await);
+    for is_awaited in [true, false] {
+        play(six_nodes, async |stage| {
+            count_up_a_copy_that_a_replica_found_old(stage, false, is_awaited).await;
+        });
+    }
 }
 
-async fn count_up_a_copy_that_a_replica_found_old(stage: &Stage, may_claim: bool) {
+/// If the replica `is_awaited`, the commit waits until its watch has lapsed, which alone makes it doubt.
+async fn count_up_a_copy_that_a_replica_found_old(
+    stage: &Stage,
+    may_claim: bool,
+    is_awaited: bool,
+) {
     let (meta, kept) = (stage.named("meta"), stage.commit().await);
     let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
     stage.wait(2 * SECOND).await;
     let old_image = meta.drive().image();
     let inside = Vec::from_iter(replaced.iter().chain([&replica]).map(|node| node.id()));
     stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+    if !is_awaited {
+        let key = format!("{DATABASE_PREFIX}{}", replica.name());
+        let registered = stage.bystander.get(&key).await.unwrap().unwrap();
+        _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
+    }
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
     stage.commit().await;
     let witnessed = stage.recorded().unwrap().layout.version;
