@@ -15,3 +15,5 @@ by which a deposed writer could get a fourth copy. That, a claim and a cut on th
 ## Test
 `the_referee_passes_over_a_later_layout_with_the_same_voters_on_an_old_copy`, in `crates/sim/tests/scenarios/rollback.rs`, failed before. `the_referee_objects_to_other_voters_on_an_old_copy` shows what is still caught.
 The seed passes at `2538abaa` with this change. It is not kept, since later changes of timing lead it past the case.
+The referee would now also pass over such a write by a node that knows the copy to be old, which R13 forbids. `a_writer_sends_no_layout_to_a_store_that_it_has_found_old`, in the same file,
+counts those writes itself, and fails without the guard in `record` (`volume/src/recorder.rs`).

@@ -22,7 +22,7 @@ use ledgerline_simhost::{DiskImage, Fate};
 use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 use crate::stewardship::empty_the_store;
 
 async fn registration(stage: &Stage, node: &Node) -> Registration {
@@ -214,6 +214,48 @@ fn the_referee_passes_over_a_later_layout_with_the_same_voters_on_an_old_copy() 
 #[should_panic(expected = "a cut was taken back")]
 fn the_referee_objects_to_other_voters_on_an_old_copy() {
     change_the_layout_of_an_old_copy(|layout| layout.groups[0].swap(0, 1));
+}
+
+/// An old copy counts its versions again, so the one that the writer expects may come to name another value.
+/// The referee passes over a newcomer that is named there (W724).
+#[test]
+fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
+    play(spare_nodes, async |stage| {
+        let meta = stage.named("meta");
+        let (old_image, old) = (meta.drive().image(), stored_volume(stage).await);
+        stage.restart(&[stage.writer().unwrap()]);
+        stage
+            .until("there is a failover", || stage.epoch() > old.epoch && stage.is_serving())
+            .await;
+        stage.wait(2 * SECOND).await;
+
+        meta.power_off();
+        let (current_image, writer) = (meta.drive().image(), stage.writer().unwrap());
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.boot(&meta);
+        stage
+            .until("it sees the restore", || writer.status().unwrap().old_metadata.is_some())
+            .await;
+        let writes = Arc::new(AtomicUsize::new(0));
+        let counted = writes.clone();
+        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
+            counted.fetch_add(usize::from(key == VOLUME_KEY), Relaxed);
+            None
+        }));
+        let lost = stage.voters(0).remove(0);
+        lost.power_off();
+        stage.longest_commit(20 * SECOND).await;
+        assert_eq!(writes.load(Relaxed), 0, "it writes to a copy that it knows to be old");
+
+        // The repair was due, and waited only for the right store.
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.boot(&meta);
+        stage.until("the node is replaced", || stage.segments_on(&lost) == 0).await;
+        assert!(writes.load(Relaxed) > 0 && stage.writer() == Some(writer));
+        stage.heal_and_audit().await;
+    });
 }
 
 /// A known limit: a deposed claimant's cut lands on a copy of the store that still names it (W504).
