@@ -18,3 +18,4 @@ A replica whose map was lost begins its watch a probe later.
 
 ## Test
 `old_metadata_is_refused_by_a_replica_that_has_heard_the_writer_but_not_its_map`, in `crates/sim/tests/scenarios/rollback.rs`.
+The later fix of [W572](W572-W573-a-watch-spoke-for-an-older-layout.md) refuses this case too, so the test now fails only if both fixes are removed.

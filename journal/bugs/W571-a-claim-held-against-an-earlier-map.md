@@ -16,3 +16,4 @@ None.
 
 ## Test
 `old_metadata_is_refused_by_a_claimant_that_gets_the_writers_map_meanwhile`, in `crates/sim/tests/scenarios/rollback.rs`.
+The later fix of [W572](W572-W573-a-watch-spoke-for-an-older-layout.md) refuses this case too, so the test now fails only if both fixes are removed.

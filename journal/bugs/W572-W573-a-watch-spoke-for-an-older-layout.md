@@ -20,3 +20,5 @@ None unless the store has gone back. No format changes.
 
 ## Test
 The three tests of `crates/sim/tests/scenarios/watches.rs` fail without the fix.
+Since a look at an old copy ends the watch ([W578](W578-a-watch-forgets-what-storage-has-seen.md)), the first of them fails only if that fix is removed too.
+`old_metadata_is_refused_by_a_replica_that_was_paused_while_its_layout_was_counted_up` makes no such look, and fails without this fix alone.

@@ -16,3 +16,4 @@ That only adds doubt, and only after a restore. If the right store is then broug
 `old_metadata_is_refused_by_a_replica_that_has_heard_of_a_later_layout_only_from_storage`, in `crates/sim/tests/scenarios/watches.rs`, failed before the fix.
 Once commits waited for a silent replica (V2), it passed without the fix too, since the watch lapsed during that wait. So the script is also played with the replica's
 registration deleted, and then fails without the fix again. So does `old_metadata_is_refused_by_a_replica_that_found_it_old_only_in_a_look`.
+`old_metadata_is_refused_by_a_replica_that_found_it_old_only_in_a_claim` fails if only the claim's half of the fix is removed.

@@ -77,6 +77,61 @@ fn old_metadata_is_refused_by_a_replica_that_has_watched_a_claimant_count_its_la
     });
 }
 
+/// `claimant` counts the old copy's layout up past `witnessed` while `replica` is paused, and dies.
+/// The replica wakes with the watch that it has had `since` then.
+async fn wake_to_a_counted_up_copy(
+    stage: &Stage,
+    [replica, claimant]: [&Node; 2],
+    witnessed: u64,
+    since: Duration,
+) {
+    stage.boot(claimant);
+    while stored_volume(stage).await.layout.version <= witnessed {
+        stage.add(Kind::Storage, 2);
+        stage.wait(SECOND / 4).await;
+    }
+    claimant.power_off();
+    assert!(stage.sim.now() - since < 9 * SECOND, "its watch lapses, which alone makes it doubt");
+    replica.resume();
+    stage.add(Kind::Storage, 0);
+    let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
+    assert!(!opens, "the volume opens without acknowledged commits");
+    assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+}
+
+/// It never finds the copy old, which would end its watch (W578), so only the layout that the watch rests on is left (W572).
+#[test]
+fn old_metadata_is_refused_by_a_replica_that_was_paused_while_its_layout_was_counted_up() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        stage.wait(2 * SECOND).await;
+        let (old_image, writer) = (meta.drive().image(), stage.writer().unwrap());
+        let (claimant, replica) = (stage.replicas().remove(0), stage.replicas().remove(1));
+        claimant.power_off();
+        let no_log = stage.sim.net().tamper(writer.id(), {
+            let id = replica.id();
+            move |it| {
+                let is_log = matches!(
+                    codec::decode(it.message),
+                    Ok(Notice::Batches { .. } | Notice::Skip(_))
+                );
+                (!is_log || it.to != id).then(|| it.message.clone())
+            }
+        });
+        let witnesses = replace_three_nodes(stage, &[]).await;
+        let (witnessed, since) = (stage.recorded().unwrap().layout.version, stage.sim.now());
+
+        replica.pause();
+        stage.power_off(&[&witnesses[..], &[writer, meta.clone()]].concat());
+        drop(no_log);
+        meta.drive().restore(&old_image);
+        stage.referee().lose_commits_after(kept);
+        stage.stop_steering();
+        stage.boot(&meta);
+        wake_to_a_counted_up_copy(stage, [&replica, &claimant], witnessed, since).await;
+    });
+}
+
 /// `absent` is cut off while three nodes are replaced. It then finds the store confirmed, which goes back
 /// before it reads the volume again. Several of its tasks read that, and only the `chosen` read is answered at first.
 async fn judge_the_store_just_before_it_goes_back(stage: &Stage, absent: Node, chosen: usize) {
@@ -469,6 +524,51 @@ async fn count_up_a_copy_that_a_replica_found_old(
     stage.add(Kind::Storage, 0);
     let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
     assert!(!opens, "the volume opens without acknowledged commits");
+}
+
+/// No look of the replica reads the copy while that looks old, so a claim alone must end its watch (W578).
+#[test]
+fn old_metadata_is_refused_by_a_replica_that_found_it_old_only_in_a_claim() {
+    play(six_nodes, async |stage| {
+        let (meta, kept) = (stage.named("meta"), stage.commit().await);
+        let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
+        stage.wait(2 * SECOND).await;
+        let (old_image, since) = (meta.drive().image(), stage.sim.now());
+        let inside = Vec::from_iter(replaced.iter().chain([&replica]).map(|node| node.id()));
+        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
+        let key = format!("{DATABASE_PREFIX}{}", replica.name());
+        let registered = stage.bystander.get(&key).await.unwrap().unwrap();
+        _ = stage.bystander.delete_if(&key, registered.version).await.unwrap();
+        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+        stage.commit().await;
+        let witnessed = stage.recorded().unwrap().layout.version;
+
+        // A claim reads the volume just after it has listed the registrations.
+        let (store, mut lost, mut is_due) = (meta.id(), BTreeSet::new(), false);
+        let no_looks = stage.sim.net().tamper(replica.id(), move |it| {
+            let has = |key: &str| {
+                it.to == store && it.message.windows(key.len()).any(|part| part == key.as_bytes())
+            };
+            is_due |= has(STORAGE_PREFIX);
+            if has(VOLUME_KEY) && !lost.contains(it.message) && !std::mem::take(&mut is_due) {
+                lost.insert(it.message.clone());
+            }
+            (!lost.contains(it.message)).then(|| it.message.clone())
+        });
+        let mut others = stage.of_kind(Kind::Database);
+        others.retain(|node| *node != replica);
+        stage.power_off(&[&others[..], &added, std::slice::from_ref(&meta)].concat());
+        stage.referee().lose_commits_after(kept);
+        meta.drive().restore(&old_image);
+        stage.boot(&meta);
+        stage.stop_steering();
+        let finds_it_old = || replica.status().unwrap().old_metadata.is_some();
+        stage.until("it sees the restore", finds_it_old).await;
+        replica.pause();
+        drop(no_looks);
+        stage.power_off(&stage.nodes(STAYED));
+        wake_to_a_counted_up_copy(stage, [&replica, &others[0]], witnessed, since).await;
+    });
 }
 
 /// The writer's answers renew the replica's watch, though the two do not read the same store (W579).
