@@ -27,7 +27,7 @@ a floor.
 All nine targets were run again at 1ac11e9d, which found W360, and for ten minutes each at 72e8d532, on a busy machine, which found nothing.
 In ten minutes each at fa07e496, eight found nothing. `expressions` stopped halfway on a timeout: a cast of a string of 158 MB to
 `integer` failed, and the error that quotes it cannot be cancelled. That is the open part of [U16](bugs/U16-cancel-waits-for-one-pass.md).
-Five minutes each on the product code of 1952ce6f found nothing.
+Five minutes each on the product code of 1952ce6f, and again on that of 8feba3c6, found nothing.
 
 Mutated SQL of 3 KB found nothing. Some ninety statements written by hand to be large, deep or
 self-referring found five bugs, and suggested a sixth.

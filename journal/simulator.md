@@ -108,7 +108,9 @@ These used fresh seeds on a busy machine, with old disks, old metadata and rebui
 | 935f9a23 | 11,999 | W506 |
 | 173db90f | 12,000 | None |
 | 1952ce6f | 8,000 | None |
+| 8feba3c6 | 12,000 | None |
 
 W501 and W505 are mended. W502, W504 and W506 are in the README's known issues.
 At 1a0b020e all 27 planted bugs were caught, each within 1,201 seeds, and the audit caught bugs 14 and 17 to 21, each in its first run.
-The simulator caught all 27 again on the product code of 173db90f.
+The simulator caught all 27 again on the product code of 173db90f. On that of 8feba3c6 it caught all 27, each within 400 seeds, and the audit caught its six in their first runs.
+Outside these runs, seed 778 showed W730 at 3269fc7b, which is open, and seed 34006090 showed W724, the referee's own fault.
