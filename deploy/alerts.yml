@@ -68,6 +68,24 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "An old snapshot keeps storage from folding {{ $value | humanize1024 }}B of log" }
 
+      - alert: ArchiveBehind
+        expr: ledgerline_archive_lag_milliseconds / 1000 > 5
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The backup is {{ $value | humanizeDuration }} behind" }
+
+      - alert: ArchiveGap
+        expr: ledgerline_archive_open_gap == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The latest commits cannot be restored until the archive has new bases" }
+
+      - alert: ArchiveUpkeepFailing
+        expr: increase(ledgerline_archive_failed_upkeep_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot merge or collect the archive's objects" }
+
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
         for: 30s

@@ -82,6 +82,8 @@ impl Cluster {
                 http_address: None,
                 own_store: None,
                 limits,
+                archive: None,
+                origins: None,
             };
             return host.clone().spawn(async move {
                 _ = ledgerline_storage::start(host, disk, meta, config).await;

@@ -1,29 +1,17 @@
 //! The one binary: every role of a node, and every operator's tool.
+//!
+#![doc = include_str!("../README.md")]
 
 // Its printing macros ignore a closed pipe, where the standard ones of the same names panic.
 #[macro_use(eprint, eprintln, print, println)]
 extern crate anstream;
 
-mod admin;
 mod allocator;
-mod audit;
-mod cli;
-mod clients;
+mod commands;
 mod config;
-mod console;
-mod control;
-mod demo;
-mod http;
-mod local;
-mod log_queue;
-mod logging;
-mod metadata;
 mod node;
-mod offline;
-mod secrets;
+mod process;
 mod status;
-mod switchover;
-mod verify;
 
 use std::process::ExitCode;
 
@@ -39,10 +27,10 @@ fn main() -> ExitCode {
     // statement does not.
     ledgerline_server::install_panic_hook();
 
-    match cli::run(cli::parse()) {
+    match commands::run(commands::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            logging::before_last_words();
+            node::logging::before_last_words();
             eprintln!("error: {error:#}");
             match error.downcast_ref() {
                 Some(StartError::Namesake { .. } | StartError::Copied { .. }) => {

@@ -1,4 +1,8 @@
-//! One budget for all the memory that a node's clients can make it hold. README.md has the rules.
+//! One budget for all the memory that a node's clients can make it hold.
+//!
+#![doc = include_str!("../README.md")]
+// The simulator runs this crate, so nothing in it may reach around `Host` (clippy.toml).
+#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod meter;
 
@@ -72,6 +76,11 @@ impl Account {
         &self.budget
     }
 
+    /// The sum of its charges.
+    pub fn bytes(&self) -> usize {
+        *self.bytes.lock()
+    }
+
     /// A charge of no bytes yet.
     pub fn charge(self: &Arc<Self>) -> Charge {
         Charge { account: self.clone(), bytes: 0 }
@@ -79,7 +88,7 @@ impl Account {
 
     pub fn charge_for(self: &Arc<Self>, bytes: usize) -> Result<Charge, Exhausted> {
         let mut charge = self.charge();
-        charge.resize(bytes, self.budget.limit()).map(|()| charge)
+        charge.set(bytes).map(|()| charge)
     }
 }
 

@@ -3,45 +3,48 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_host::Instant;
+use ledgerline_host::{Backoff, Instant};
 use ledgerline_log::GroupId;
 
-use crate::NodeId;
-use crate::layout::{Seat, Seats};
+use crate::layout::{Member, Members};
 use crate::message::{Assign, Assigned, AssignmentId};
 use crate::metadata::VolumeState;
+use crate::placement::scramble;
 use crate::roster::Contact;
+use crate::{BootNumber, NodeId};
 
-const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// A node stores its assignment before it confirms it, which a slow disk may take long to do.
+const RESENDS: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(2));
 
 #[derive(Clone, Debug)]
 struct Assignment {
-    /// Of the last layout that changed this node's part, so that a repair in one corner of a large
-    /// fleet costs no message to the rest.
+    /// Names the last layout that changed this node's part, so that a repair in one corner of a
+    /// large fleet costs no message to the rest.
     id: AssignmentId,
     segments: Vec<Assigned>,
     addresses: Vec<(NodeId, String)>,
-    /// When it was last sent, and to which boot.
-    sent: Option<(Instant, u64)>,
+    /// The boot to which it was last sent, and when it may be sent to that one again.
+    sent: Option<(BootNumber, Instant, Backoff)>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Assignments {
     nodes: BTreeMap<NodeId, Assignment>,
     /// Each group's seats, and the first layout of this epoch since which they have been so.
-    groups: Vec<(Seats, AssignmentId)>,
+    groups: Vec<(Members, AssignmentId)>,
 }
 
 impl Assignments {
-    /// Only ever from a recorded state: a node deletes what its assignment leaves out.
+    /// Works out each node's assignment. `state` must have been recorded, since a node deletes what
+    /// its assignment leaves out.
     pub fn set_layout(&mut self, state: &VolumeState) {
         let layout = &state.layout;
         let mut lists: BTreeMap<NodeId, Vec<Assigned>> =
             layout.nodes.keys().map(|&id| (id, Vec::new())).collect();
-        for (group, seats) in layout.iter() {
-            for seat in seats {
-                for segment in seat.segments() {
-                    let everyone = seats.iter().flat_map(Seat::segments).map(|peer| peer.node);
+        for (group, members) in layout.iter() {
+            for member in members {
+                for segment in member.segments() {
+                    let everyone = members.iter().flat_map(Member::segments).map(|peer| peer.node);
                     let mut peers: Vec<NodeId> =
                         everyone.filter(|&peer| peer != segment.node).collect();
                     peers.sort_by_key(|peer| {
@@ -50,7 +53,7 @@ impl Assignments {
                     let assigned = Assigned {
                         group,
                         segment: segment.id,
-                        voting: segment == seat.voter,
+                        voting: segment == member.voter,
                         peers,
                     };
                     lists.entry(segment.node).or_default().push(assigned);
@@ -58,12 +61,12 @@ impl Assignments {
             }
         }
         let id = AssignmentId { epoch: state.epoch, layout_version: layout.version };
-        let since = |(group, seats): (GroupId, &Seats)| {
+        let since = |(group, members): (GroupId, &Members)| {
             self.groups
                 .get(group.index())
                 .copied()
-                .filter(|it| it.0 == *seats)
-                .unwrap_or((*seats, id))
+                .filter(|it| it.0 == *members)
+                .unwrap_or((*members, id))
         };
         self.groups = layout.iter().map(since).collect();
         let mut before = std::mem::take(&mut self.nodes);
@@ -82,13 +85,14 @@ impl Assignments {
 
     /// Whether a voter of `group` has stored an assignment with the group's seats as they are recorded.
     pub fn knows_seats(&self, group: GroupId, node: NodeId, contact: &Contact) -> bool {
-        let (seats, latest) = (self.groups.get(group.index()), self.nodes.get(&node));
-        seats
+        let (members, latest) = (self.groups.get(group.index()), self.nodes.get(&node));
+        members
             .zip(latest)
             .is_some_and(|(&(_, since), it)| contact.assignment >= Some(since.min(it.id)))
     }
 
-    /// The node's assignment, if it lacks it. `contact` must be of a boot that passed its check.
+    /// Returns the node's assignment, if the node lacks it and was not sent it just now. `contact`
+    /// must be of a boot that passed its check.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -101,19 +105,35 @@ impl Assignments {
             .get_mut(&node)
             .filter(|assignment| contact.assignment != Some(assignment.id))?;
         let boot = contact.mark.boot;
-        if assignment.sent.is_some_and(|(at, to)| to == boot && now.since(at) < RESEND_AFTER) {
-            return None;
-        }
-        assignment.sent = Some((now, boot));
+        let mut backoff = match assignment.sent.filter(|&(to, ..)| to == boot) {
+            Some((_, again, _)) if now < again => return None,
+            Some((.., backoff)) => backoff,
+            None => RESENDS,
+        };
+        let again = now + backoff.pause(scramble(node, now.as_nanos()));
+        assignment.sent = Some((boot, again, backoff));
+        Some(assignment.message(state, boot))
+    }
+
+    /// Returns what a state gives one node, for no boot in particular.
+    pub fn of(state: &VolumeState, node: NodeId) -> Option<Assign> {
+        let mut all = Self::default();
+        all.set_layout(state);
+        Some(all.nodes.get(&node)?.message(state, BootNumber::ZERO))
+    }
+}
+
+impl Assignment {
+    fn message(&self, state: &VolumeState, boot: BootNumber) -> Assign {
         let name = |(peer, _): &(NodeId, _)| (*peer, state.layout.nodes[peer].name.clone());
-        Some(Assign {
-            names: assignment.addresses.iter().map(name).collect(),
-            id: assignment.id,
+        Assign {
+            names: self.addresses.iter().map(name).collect(),
+            id: self.id,
             boot,
             history: state.history.clone(),
             geometry: state.layout.geometry,
-            segments: assignment.segments.clone(),
-            addresses: assignment.addresses.clone(),
-        })
+            segments: self.segments.clone(),
+            addresses: self.addresses.clone(),
+        }
     }
 }

@@ -13,7 +13,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Seat, Segment};
+use crate::layout::{Member, Segment};
 use crate::message::Report;
 use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
@@ -37,14 +37,14 @@ pub struct Finding {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sources {
     Voters,
-    /// The layout may be an old copy, whose newcomers have since been seated and counted on (R13).
+    /// The layout may be an old copy, whose learners have since been seated and counted on (R13).
     VotersAndNewcomers,
 }
 
 impl Sources {
-    pub fn of(self, seat: &Seat) -> impl Iterator<Item = Segment> + use<> {
-        let newcomer = seat.newcomer.filter(|_| self == Self::VotersAndNewcomers);
-        std::iter::once(seat.voter).chain(newcomer)
+    pub fn of(self, member: &Member) -> impl Iterator<Item = Segment> + use<> {
+        let learner = member.learner.filter(|_| self == Self::VotersAndNewcomers);
+        std::iter::once(member.voter).chain(learner)
     }
 }
 
@@ -59,7 +59,10 @@ pub fn find_cut(
     let last_cut = history.durable_point();
     let highest = reports.values().map(Report::durable_point).fold(recorded, Ord::max);
     // A cut that an operator has accepted as torn has a smaller digest than the nodes were told.
-    let start = if highest.lsn > last_cut.lsn { highest } else { last_cut };
+    // A restore's cut is made before its digest is known, which is then only in `recorded`.
+    let is_later =
+        highest.lsn > last_cut.lsn || highest.lsn == last_cut.lsn && last_cut.digest == 0;
+    let start = if is_later { highest } else { last_cut };
     let found = Found::gather(layout, history, reports, sources);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
     let torn_at = start.contradicts(&tails).then_some(start.lsn);
@@ -83,9 +86,9 @@ struct Found {
 impl Found {
     fn gather(layout: &Layout, history: &History, reports: &Reports, sources: Sources) -> Self {
         let mut counted: BTreeMap<(NodeId, SegmentId), GroupId> = BTreeMap::new();
-        for (group, seats) in layout.iter() {
-            for seat in seats {
-                counted.extend(sources.of(seat).map(|it| ((it.node, it.id), group)));
+        for (group, members) in layout.iter() {
+            for member in members {
+                counted.extend(sources.of(member).map(|it| ((it.node, it.id), group)));
             }
         }
 

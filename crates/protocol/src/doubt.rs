@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoding, Message};
 use crate::layout::READ_QUORUM;
+use crate::{BootNumber, JournalPosition};
 
 /// So many old disks in one group lose no commit. With one more, a power cut and one dead disk would
 /// wait for an operator (`journal/old-disks.md`).
@@ -27,7 +28,7 @@ pub fn replies_needed_with_copies(doubtful: usize, copied: usize) -> usize {
     replies_needed(doubtful) + usize::from(copied >= OLD_DISKS && doubtful > OLD_DISKS)
 }
 
-/// What a holder knows of one boot's disk.
+/// What a leader knows of one boot's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Trust {
     /// It has all that it acknowledged and that still matters, or an operator has said so.
@@ -54,8 +55,8 @@ pub struct Continuity {
 
 impl Continuity {
     /// Whether the disk has lost nothing from the start of boot `earlier` to that of `boot`.
-    pub fn spans(self, earlier: u64, boot: u64) -> bool {
-        (boot.saturating_sub(self.boots)..=boot).contains(&earlier)
+    pub fn spans(self, earlier: BootNumber, boot: BootNumber) -> bool {
+        (boot.0.saturating_sub(self.boots)..=boot.0).contains(&earlier.0)
     }
 }
 
@@ -63,9 +64,9 @@ impl Continuity {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reach {
     /// The boot that wrote the frame at `position`.
-    pub author: u64,
+    pub author: BootNumber,
     /// In its journal.
-    pub position: u64,
+    pub position: JournalPosition,
     /// The generation of its orders, which hold its epoch, history and assignment.
     pub orders: u64,
 }
@@ -74,7 +75,7 @@ pub struct Reach {
 /// Unlike the recorded mark it is never behind an acknowledgment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LocalMark {
-    pub boot: u64,
+    pub boot: BootNumber,
     pub continuity: Continuity,
     pub reach: Reach,
 }
@@ -90,15 +91,15 @@ impl LocalMark {
     ///
     /// Both may be old copies, and a boot that took the number of a forgotten one would pass for checked
     /// if that one was. So only a machine that remembers the last boot counts on from it.
-    pub fn next_boot(last: Option<Self>, highest: u64, random: u64) -> u64 {
+    pub fn next_boot(last: Option<Self>, highest: BootNumber, random: u64) -> BootNumber {
         match last {
-            Some(last) if last.boot >= highest => last.boot + 1,
-            _ => highest + 2 + random % BOOT_SPREAD,
+            Some(last) if last.boot >= highest => last.boot.next(),
+            _ => BootNumber(highest.0 + 2 + random % BOOT_SPREAD),
         }
     }
 
     /// The first mark of `boot`, which has found the disk at `found`, and `last` in memory.
-    pub fn at_start(last: Option<Self>, boot: u64, found: Reach) -> Self {
+    pub fn at_start(last: Option<Self>, boot: BootNumber, found: Reach) -> Self {
         let mut first = Self { boot, continuity: Continuity::default(), reach: found };
         let Some(last) = last else { return first };
         if found.position < last.reach.position || found.orders < last.reach.orders {
@@ -106,8 +107,8 @@ impl LocalMark {
             return first;
         }
         // A boot in between may have acknowledged more, on another machine.
-        if boot.checked_sub(last.boot) == Some(1) && last.leads_to(found) {
-            // This clears no doubt of the first of those boots, so the holder must judge that one.
+        if boot.0.checked_sub(last.boot.0) == Some(1) && last.leads_to(found) {
+            // This clears no doubt of the first of those boots, so the leader must judge that one.
             first.continuity = Continuity { boots: last.continuity.boots + 1, ..last.continuity };
             // What was found beyond the mark may never have been synced.
             first.reach = last.reach;

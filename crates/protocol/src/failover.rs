@@ -2,7 +2,7 @@
 //!
 //! No promise rests on this: a wrong claim costs a failover, never a commit. What it must get right
 //! is not to depose a writer that works, and not to claim what it could not then recover. So it asks
-//! the storage nodes whether they still hear the holder, and whether it says that it is stalled.
+//! the storage nodes whether they still hear the leader, and whether it says that it is stalled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,29 +11,30 @@ use ledgerline_host::{Backoff, Instant};
 use ledgerline_log::Epoch;
 
 use crate::doubt::replies_needed;
-use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
+use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::metadata::{Registration, VolumeState};
 use crate::placement::Placer;
 use crate::status::{Blockage, Reason};
 use crate::{History, Layout, NodeId};
 
-/// Silence that we put up with from a holder whose process seems to be there: enough for a busy
+/// Silence that we put up with from a leader whose process seems to be there: enough for a busy
 /// machine, and, with the lease, within the three seconds promised for a pause.
 const SILENCE: Duration = Duration::from_millis(1200);
-/// The same when its port is closed, or it says that it holds nothing: a few heartbeats.
+/// The silence that we put up with when the leader's port is closed, or it says that it holds
+/// nothing: a few heartbeats.
 const SILENCE_WHEN_ABSENT: Duration = Duration::from_millis(200);
-/// A holder that has been stalled or recovering this long may be cut off from nodes that we reach.
+/// A leader that has been stalled or recovering this long may be cut off from nodes that we reach.
 const STUCK: Duration = Duration::from_secs(2);
-/// A stalled holder tells the storage nodes so this often, and they pass that on for this long.
+/// A stalled leader tells the storage nodes so this often, and they pass that on for this long.
 pub const STALL_NOTICE_EVERY: Duration = Duration::from_millis(250);
 pub const STALL_NOTICE_LIFE: Duration = Duration::from_millis(800);
-/// See [`allowance`].
+/// Bounds how often [`allowance`] doubles its limit.
 const MOST_DOUBLINGS: u32 = 4;
-/// How long the evidence against a holder that still answers must last. Nodes that have just woken
+/// How long the evidence against a leader that still answers must last. Nodes that have just woken
 /// have not heard it either.
 const STUCK_EVIDENCE: Duration = Duration::from_secs(1);
 const INQUIRE_EVERY: Duration = Duration::from_millis(100);
-/// While the evidence against the holder mounts, all of a large fleet is asked just often enough to
+/// While the evidence against the leader mounts, all of a large fleet is asked just often enough to
 /// keep its answers alive.
 const SURVEY_EVERY: Duration = Duration::from_millis(400);
 /// Surveys that find nothing against it become rarer: fifteen replicas' would swamp the fleet.
@@ -43,10 +44,11 @@ const ANSWER_LIFE: Duration = Duration::from_millis(600);
 
 /// The start that a replica of last resort gives the others.
 const DEFERENCE: Duration = Duration::from_millis(500);
-/// It gives that start anew while the metadata store is in trouble, since the others cannot use it
-/// then; but a store that is merely slow must not leave the volume without a writer.
+/// Bounds that start. A replica of last resort gives it anew while the metadata store is in
+/// trouble, since the others cannot use it then; but a store that is merely slow must not leave the
+/// volume without a writer.
 const MOST_DEFERENCE: Duration = Duration::from_secs(30);
-/// The start that a node with only three copies gives the others against a holder that is stuck, as it
+/// The start that a node with only three copies gives the others against a leader that is stuck, as it
 /// would probably be stuck itself. It must cover [`DEFERENCE`].
 const SHORT_DEFERENCE: Duration = Duration::from_millis(1500);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
@@ -60,15 +62,15 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
 }
 
 /// Whether a successor that these nodes answer would have a fourth copy to make, and need no operator for it.
-/// It doubts a boot whose check the holder has not recorded (R9), and after a rebuild awaits its witnesses.
+/// It doubts a boot whose check the leader has not recorded (R9), and after a rebuild awaits its witnesses.
 pub fn could_repair_unaided(
     state: &VolumeState,
     registrations: &BTreeMap<String, Registration>,
     answering: &BTreeSet<NodeId>,
 ) -> bool {
     let layout = &state.layout;
-    let voters = |seats: &Seats| {
-        seats.map(|seat| seat.voter.node).into_iter().filter(|node| answering.contains(node))
+    let voters = |members: &Members| {
+        members.map(|member| member.voter.node).into_iter().filter(|node| answering.contains(node))
     };
     let is_believed = |node: &NodeId| {
         let Some(entry) = registrations.get(&layout.nodes[node].name) else { return false };
@@ -77,11 +79,11 @@ pub fn could_repair_unaided(
         entry.id == *node && (is_checked || entry.vouched_boot == Some(entry.boot))
     };
     let spares = Placer::new(layout, |node| answering.contains(&node));
-    // A holder without the metadata store cannot have added it to the layout.
+    // A leader without the metadata store cannot have added it to the layout.
     let has_new_disk = registrations.values().any(|entry| !layout.nodes.contains_key(&entry.id));
-    let has_spare = |seats: &Seats| {
-        let mut vacant = (0..COPIES).filter(|&at| !answering.contains(&seats[at].voter.node));
-        has_new_disk || vacant.any(|at| spares.successor(layout, seats, at).is_some())
+    let has_spare = |members: &Members| {
+        let mut vacant = (0..COPIES).filter(|&at| !answering.contains(&members[at].voter.node));
+        has_new_disk || vacant.any(|at| spares.successor(layout, members, at).is_some())
     };
     let doubtful = answering.iter().filter(|it| !layout.nodes.contains_key(it) || !is_believed(it));
     let has_witnesses = (state.rebuilt_from.as_ref())
@@ -90,26 +92,26 @@ pub fn could_repair_unaided(
         && layout
             .groups
             .iter()
-            .all(|seats| voters(seats).filter(is_believed).count() >= READ_QUORUM)
+            .all(|members| voters(members).filter(is_believed).count() >= READ_QUORUM)
         && layout
             .groups
             .iter()
-            .any(|seats| voters(seats).count() < WRITE_QUORUM && has_spare(seats))
+            .any(|members| voters(members).count() < WRITE_QUORUM && has_spare(members))
 }
 
-/// One replica's opinion of one epoch's holder.
+/// One replica's opinion of one epoch's leader.
 #[derive(Clone, Debug)]
 pub struct Suspicion {
-    /// When the holder last showed that it is one, or we first learnt of it.
+    /// When the leader last showed that it is one, or we first learnt of it.
     heard: Instant,
     absent: bool,
     stuck_since: Option<Instant>,
     stuck_after: Duration,
     /// A recovery of ours was cut short by a later claim, and no epoch has opened since.
     ousted: bool,
-    /// The holder has yet to record its cut, so it may be waiting for a fifth reply (R9).
+    /// The leader has yet to record its cut, so it may be waiting for a fifth reply (R9).
     recovering: bool,
-    /// When we last asked a node that had just been told by the holder that it is stuck.
+    /// When we last asked a node that had just been told by the leader that it is stuck.
     said_stuck: Option<Instant>,
     inquired: Option<Instant>,
     /// The last survey of all of a large fleet, and the one before it.
@@ -117,7 +119,7 @@ pub struct Suspicion {
     surveyed_before: Option<Instant>,
     next_survey: Instant,
     survey_backoff: Backoff,
-    /// For each node: when we asked, and how long it had not heard the holder.
+    /// For each node: when we asked, and how long it had not heard the leader.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
     is_only_for_repair: bool,
@@ -148,30 +150,33 @@ impl Suspicion {
         }
     }
 
-    /// The holder has answered a probe, or said that it is recovering.
+    /// The leader has answered a probe, or said that it is recovering.
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
-        (self.heard, self.absent) = (now, false);
+        self.heard = now;
+        self.absent = false;
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
         if making_progress {
-            (self.surveyed, self.surveyed_before, self.next_survey) = (None, None, now);
+            self.surveyed = None;
+            self.surveyed_before = None;
+            self.next_survey = now;
             self.survey_backoff.reset();
             self.said_stuck = None;
         }
     }
 
-    /// `epoch` is the holder's, and `own` the last that this process held.
+    /// `epoch` is the leader's, and `own` the last that this process held.
     pub fn handle_history(&mut self, epoch: Epoch, own: Epoch, history: &History) {
         self.stuck_after = allowance(STUCK, epoch, history);
         self.ousted = own < epoch && history.cuts().last().is_some_and(|cut| cut.epoch < own);
         self.recovering = history.cuts().last().is_some_and(|cut| cut.epoch < epoch);
     }
 
-    /// The metadata store has failed us, or is keeping us waiting.
+    /// Notes that the metadata store has failed us, or is keeping us waiting.
     pub fn handle_store_trouble(&mut self, now: Instant) {
         self.store_trouble = Some(now);
     }
 
-    /// The holder's port is closed, or the process there holds no epoch.
+    /// Notes that the leader's port is closed, or the process there holds no epoch.
     pub fn handle_absent(&mut self) {
         self.absent = true;
     }
@@ -183,7 +188,7 @@ impl Suspicion {
         }
     }
 
-    /// A node has passed on the holder's word that it has been stalled for this long.
+    /// A node has passed on the leader's word that it has been stalled for this long.
     ///
     /// A writer without four copies answers no probe. Nor can we tell its state from which nodes hear
     /// it: one that does not answer us may be dead, or may be its fourth copy.
@@ -193,12 +198,12 @@ impl Suspicion {
         }
     }
 
-    /// Whether another holder may have appeared, so that the metadata store is worth a look.
+    /// Whether another leader may have appeared, so that the metadata store is worth a look.
     pub fn is_uneasy(&self, now: Instant) -> bool {
         self.absent || now.since(self.heard) > SILENCE_WHEN_ABSENT || self.is_stuck(now)
     }
 
-    /// The storage nodes to ask now.
+    /// Returns the storage nodes to ask now.
     pub fn poll_inquiry(&mut self, now: Instant, layout: &Layout, random: u64) -> BTreeSet<NodeId> {
         if !self.is_suspect(now) || self.inquired.is_some_and(|at| now.since(at) < INQUIRE_EVERY) {
             return BTreeSet::new();
@@ -218,7 +223,7 @@ impl Suspicion {
         if self.is_stuck(now) && groups.len() == layout.groups.len() {
             return layout.nodes.keys().copied().collect();
         }
-        groups.iter().flatten().map(|seat| seat.voter.node).collect()
+        groups.iter().flatten().map(|member| member.voter.node).collect()
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -226,11 +231,11 @@ impl Suspicion {
     }
 
     /// The groups to judge by: in a large fleet a sample, unless the rest could change the verdict.
-    fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Seats] {
+    fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Members] {
         let Some(sample) = layout.groups.get(..SAMPLE_GROUPS).filter(|_| is_large(layout)) else {
             return &layout.groups;
         };
-        let tallies = || sample.iter().map(|seats| self.tally(now, seats));
+        let tallies = || sample.iter().map(|members| self.tally(now, members));
         // We could not recover, whatever the rest say. If that is because we or they are swamped,
         // asking more of them would keep it so.
         let is_short = tallies().any(|(answering, _)| answering < READ_QUORUM);
@@ -240,11 +245,12 @@ impl Suspicion {
         if suffices { sample } else { &layout.groups }
     }
 
-    /// Whether the holder cannot commit, and we could recover.
+    /// Whether the leader cannot commit, and we could recover.
     pub fn should_claim(&mut self, now: Instant, layout: &Layout) -> bool {
-        let (silent, stuck) = (self.is_silent(now), self.is_stuck(now));
-        let tallies = || self.witnesses(now, layout).iter().map(|seats| self.tally(now, seats));
-        let lost_to_holder = |(answering, deaf): (usize, usize)| {
+        let silent = self.is_silent(now);
+        let stuck = self.is_stuck(now);
+        let tallies = || self.witnesses(now, layout).iter().map(|members| self.tally(now, members));
+        let lost_to_leader = |(answering, deaf): (usize, usize)| {
             let only_we_reach = |copies| answering >= copies && answering - deaf < copies;
             deaf >= READ_QUORUM
                 || only_we_reach(WRITE_QUORUM)
@@ -257,8 +263,8 @@ impl Suspicion {
             && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
             && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
-        let is_outdone = gone || stuck && tallies().any(lost_to_holder);
-        // With two copies the holder may seat nobody (R8). It may have a third that we lack, so we try once.
+        let is_outdone = gone || stuck && tallies().any(lost_to_leader);
+        // With two copies the leader may seat nobody (R8). It may have a third that we lack, so we try once.
         let has_two = |(answering, deaf): (usize, usize)| answering - deaf < READ_QUORUM;
         let is_only_for_repair = !is_outdone
             && stuck
@@ -280,35 +286,35 @@ impl Suspicion {
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 
-    /// Whether the last verdict found nothing against the holder but that it does not reach a spare node, or a
+    /// Whether the last verdict found nothing against the leader but that it does not reach a spare node, or a
     /// third copy.
     pub fn is_only_for_repair(&self) -> bool {
         self.is_only_for_repair
     }
 
     /// Whether a group lacks its fourth copy, and a node that could take it answers us and does not hear
-    /// the holder. A holder that has begun any such copy is left to finish it: two nodes that each
+    /// the leader. A leader that has begun any such copy is left to finish it: two nodes that each
     /// reach a spare of their own would otherwise interrupt each other for ever.
     fn only_we_could_repair(&self, now: Instant, layout: &Layout) -> bool {
         let is_deaf = |node| self.answer(now, node).is_some_and(|it| it >= self.patience());
         let short = || {
-            layout.groups.iter().filter(|seats| {
-                let (answering, deaf) = self.tally(now, seats);
+            layout.groups.iter().filter(|members| {
+                let (answering, deaf) = self.tally(now, members);
                 answering - deaf < WRITE_QUORUM
             })
         };
-        if short().flatten().filter_map(|seat| seat.newcomer).any(|it| !is_deaf(it.node)) {
+        if short().flatten().filter_map(|member| member.learner).any(|it| !is_deaf(it.node)) {
             return false;
         }
         let spares = Placer::new(layout, is_deaf);
-        short().any(|seats| {
+        short().any(|members| {
             let mut vacant =
-                (0..COPIES).filter(|&at| self.answer(now, seats[at].voter.node).is_none());
-            vacant.any(|at| spares.successor(layout, seats, at).is_some())
+                (0..COPIES).filter(|&at| self.answer(now, members[at].voter.node).is_none());
+            vacant.any(|at| spares.successor(layout, members, at).is_some())
         })
     }
 
-    /// The groups that keep us from claiming, when the holder is gone (P5).
+    /// The groups that keep us from claiming, when the leader is gone (P5).
     pub fn blockage(&self, now: Instant, layout: &Layout) -> Option<Blockage> {
         if now.since(self.heard) < SILENCE + ANSWER_LIFE {
             return None;
@@ -320,8 +326,8 @@ impl Suspicion {
             false => now,
         };
         let is_silent = |node| self.answer(since, node).is_none();
-        let short = layout.iter().take(asked).filter(|(_, seats)| {
-            seats.iter().filter(|seat| !is_silent(seat.voter.node)).count() < READ_QUORUM
+        let short = layout.iter().take(asked).filter(|(_, members)| {
+            members.iter().filter(|member| !is_silent(member.voter.node)).count() < READ_QUORUM
         });
         let short = short.map(|(group, _)| group).collect();
         Blockage::new(Reason::TooFewReplies, layout, short, |_, voter| is_silent(voter.node))
@@ -335,7 +341,7 @@ impl Suspicion {
         now.since(self.heard) > self.patience()
     }
 
-    /// Whether the holder has long been unable to commit, by its own word.
+    /// Whether the leader has long been unable to commit, by its own word.
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.stuck_since.is_some_and(|since| now.since(since) > self.stuck_after)
             || self.said_stuck.is_some_and(|asked| now.since(asked) < ANSWER_LIFE)
@@ -348,9 +354,9 @@ impl Suspicion {
             .map(|&(_, silent)| silent)
     }
 
-    /// How many of a group's voters answer us, and how many of those do not hear the holder.
-    fn tally(&self, now: Instant, seats: &Seats) -> (usize, usize) {
-        let answers = || seats.iter().filter_map(|seat| self.answer(now, seat.voter.node));
+    /// How many of a group's voters answer us, and how many of those do not hear the leader.
+    fn tally(&self, now: Instant, members: &Members) -> (usize, usize) {
+        let answers = || members.iter().filter_map(|member| self.answer(now, member.voter.node));
         (answers().count(), answers().filter(|&silent_for| silent_for >= self.patience()).count())
     }
 }

@@ -6,23 +6,28 @@ use serde::{Deserialize, Serialize};
 use crate::DurablePoint;
 use crate::codec::decode_only_if_sound;
 
-/// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The start of one epoch. `epoch` opened on the log up to `at`. What earlier epochs wrote after
+/// `at` is annulled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cut {
     pub epoch: Epoch,
     pub at: Lsn,
-    /// That of the epoch's claim. After a restore from old copies an epoch's number may be used
-    /// again, and cut at the same point; this tells the two apart (R13).
+    /// The nonce of the epoch's claim. After a restore from old copies an epoch's number may be
+    /// used again, and cut at the same point; this tells the two apart (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub nonce: u64,
     /// That of `at`, as in [`DurablePoint`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub digest: u64,
+    /// The log up to `at` lacks slices that were durable, and an operator has accepted that (R17).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_torn: bool,
 }
 
-/// Only ever extended, and only in the metadata store, so of two histories one is a prefix of the
-/// other and their lengths compare them. An epoch that died in recovery has no entry, and no slices.
+/// The cuts of all past epochs. A history is only ever extended, and only in the metadata store, so
+/// of two histories one is a prefix of the other and their lengths compare them. An epoch that died
+/// in recovery has no entry, and no slices.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct History(Vec<Cut>);
@@ -85,10 +90,17 @@ impl History {
         self.durable_point().lsn
     }
 
-    /// A recorded cut is a durable point.
+    /// Returns the last recorded cut, which is a durable point.
     pub fn durable_point(&self) -> DurablePoint {
         let point = |cut: &Cut| DurablePoint { lsn: cut.at, digest: cut.digest };
         self.0.last().map(point).unwrap_or_default()
+    }
+
+    /// Whether the log is sure to begin with what it was up to `lsn` under the `earlier` history. A
+    /// torn cut does not say which slices it lacks, so any of those may be among them.
+    pub fn continues(&self, earlier: &Self, lsn: Lsn) -> bool {
+        let later_cuts = self.0.strip_prefix(earlier.cuts());
+        later_cuts.is_some_and(|cuts| cuts.iter().all(|cut| !cut.is_torn)) && !self.is_annulled(lsn)
     }
 
     pub fn is_annulled(&self, lsn: Lsn) -> bool {
@@ -115,10 +127,10 @@ mod tests {
     fn a_slice_is_judged_by_the_first_cut_after_its_epoch() {
         let lsn = |text: &str| text.parse::<Lsn>().unwrap();
         let mut history = History::default();
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
-        history.push(Cut { epoch: Epoch(3), at: lsn("1/7"), nonce: 0, digest: 0 });
-        history.push(Cut { epoch: Epoch(4), at: lsn("1/7"), nonce: 0, digest: 0 });
-        history.push(Cut { epoch: Epoch(6), at: lsn("4/2"), nonce: 0, digest: 0 });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
+        history.push(Cut { epoch: Epoch(3), at: lsn("1/7"), ..Cut::default() });
+        history.push(Cut { epoch: Epoch(4), at: lsn("1/7"), ..Cut::default() });
+        history.push(Cut { epoch: Epoch(6), at: lsn("4/2"), ..Cut::default() });
         for live in ["1/1", "1/7", "4/2", "6/1", "6/900"] {
             assert!(!history.is_annulled(lsn(live)), "{live}");
         }

@@ -22,7 +22,8 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    /// `now` must have been read before anything of this round is sent.
+    /// Begins a round, and returns its number. `now` must have been read before anything of this
+    /// round is sent.
     pub fn begin(&mut self, now: Instant) -> u64 {
         while self.begun.pop_front_if(|(_, at)| now.since(*at) > LEASE).is_some() {}
         self.latest += 1;
@@ -49,12 +50,12 @@ impl Rounds {
     }
 
     /// How long the fastest node lately took to be heard. No slow node can lengthen this, so it is
-    /// the network's delay plus the time that messages wait in the holder's own queues.
+    /// the network's delay plus the time that messages wait in the leader's own queues.
     pub fn round_trip(&self) -> Duration {
         self.round_trip
     }
 
-    /// The new end of the lease, if `round` moves it.
+    /// Notes that `round` is confirmed. Returns the new end of the lease, if that moves it.
     pub fn confirm(&mut self, round: u64) -> Option<Instant> {
         self.confirmed = self.confirmed.max(round.min(self.latest));
         let mut end = None;

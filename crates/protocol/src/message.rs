@@ -6,39 +6,45 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_log::page::KeyHash;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
+use crate::archiving::{ArchiveOrder, ArchiveOutcome};
 use crate::codec::{Encoding, Message};
 use crate::doubt::Continuity;
 use crate::rollback::Revision;
-use crate::{DurablePoint, Geometry, History, NodeId, SegmentId, View};
+use crate::{
+    BootNumber, DurablePoint, Geometry, History, JournalPosition, NodeId, SegmentId, View,
+};
 
-/// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
+/// Before it looks at `body`, a node that is not `to` answers [`ReplyBody::WrongNode`]; one with an
 /// older epoch stores the new one; and one with a shorter history takes the one in the body, if
-/// there is one, or else answers [`Answer::Behind`] (R5). Only `Relay` and `Describe` skip all that.
+/// there is one, or else answers [`ReplyBody::Behind`] (R5). Only `Relay` and `Describe` skip all that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
     pub to: NodeId,
     pub view: View,
-    pub body: Ask,
+    pub body: RequestBody,
 }
 
 impl Message for Request {
     fn encoding(&self) -> Encoding {
         match self.body {
-            Ask::Append(_) | Ask::ReadPage(_) | Ask::Relay(_) | Ask::Peer(_) => {
-                Encoding::Positional
-            }
+            RequestBody::Append(_)
+            | RequestBody::ReadPage(_)
+            | RequestBody::Probe(..)
+            | RequestBody::Relay(_)
+            | RequestBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Ask {
-    // From the epoch's holder. From an older epoch, or from a second claim of the node's epoch, these
-    // do nothing, and get `Answer::Fenced`.
+pub enum RequestBody {
+    // From the epoch's leader. From an older epoch, or from a second claim of the node's epoch, these
+    // do nothing, and get `ReplyBody::Fenced`.
     Append(Append),
     Fence(Fence),
     /// Answered by an [`Ack`] of every segment.
@@ -47,7 +53,7 @@ pub enum Ask {
     /// This boot of the disk lacks something that it acknowledged. The node records the verdict
     /// and starts again as a new, empty node (R9).
     Condemn {
-        boot: u64,
+        boot: BootNumber,
     },
 
     // From any database node, of any epoch.
@@ -55,37 +61,44 @@ pub enum Ask {
     Learn(History),
     ReadPage(ReadPage),
     ListChanges(ListChanges),
-    /// Do you still hear the epoch's holder?
+    /// Do you still hear the epoch's leader?
     Inquire {
         id: u64,
     },
     Describe,
 
-    /// Pass each frame on, unread, and pass back what returns in [`Answer::Relayed`].
+    /// Pass each frame on, unread, and pass back what returns in [`ReplyBody::Relayed`].
     Relay(Vec<Branch>),
     /// Between storage nodes, in an encoding of their own.
     Peer(Bytes),
 
-    /// The epoch's holder has been unable to commit for this long. Repeated while that lasts, and
-    /// passed on in [`Answer::Hearing`], since a replica may not hear the holder itself. Has no answer.
+    /// The epoch's leader has been unable to commit for this long. Repeated while that lasts, and
+    /// passed on in [`ReplyBody::Hearing`], since a replica may not hear the leader itself. Has no answer.
     Stalled(Duration),
 
-    // From the epoch's holder, for a node that cannot reach its peers.
+    // From the epoch's leader, for a node that cannot reach its peers.
     /// What would you give `asker` if it asked for each group's slices after these?
     Fetch {
         asker: NodeId,
         groups: Vec<(GroupId, Lsn)>,
     },
-    /// What `source` gave in an [`Answer::Fetched`] of this view. Acknowledged like any filled hole.
+
+    /// What `source` gave in an [`ReplyBody::Fetched`] of this view. Acknowledged like any filled hole.
     Deliver {
         source: NodeId,
         slices: Bytes,
     },
+
+    /// From any database node: may the page that this read would give hold the key (R14)?
+    Probe(ReadPage, KeyHash),
+
+    /// From the epoch's leader, and answered by [`ReplyBody::Archived`] once it has been carried out.
+    Archive(Box<ArchiveOrder>),
 }
 
-impl Ask {
-    /// Whether only the epoch's holder may ask this.
-    pub fn is_holders(&self) -> bool {
+impl RequestBody {
+    /// Whether only the epoch's leader may ask this.
+    pub fn is_leaders(&self) -> bool {
         matches!(
             self,
             Self::Append(_)
@@ -95,6 +108,7 @@ impl Ask {
                 | Self::Condemn { .. }
                 | Self::Fetch { .. }
                 | Self::Deliver { .. }
+                | Self::Archive(_)
         )
     }
 }
@@ -102,24 +116,26 @@ impl Ask {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reply {
     pub from: NodeId,
-    /// The node's view when it made the reply. A holder counts nothing from another view (R1).
+    /// The node's view when it made the reply. A leader counts nothing from another view (R1).
     pub view: View,
-    pub body: Answer,
+    pub body: ReplyBody,
 }
 
 impl Message for Reply {
     fn encoding(&self) -> Encoding {
         match self.body {
-            Answer::Ack(_) | Answer::Page { .. } | Answer::Relayed(_) | Answer::Peer(_) => {
-                Encoding::Positional
-            }
+            ReplyBody::Ack(_)
+            | ReplyBody::Page { .. }
+            | ReplyBody::Probed { .. }
+            | ReplyBody::Relayed(_)
+            | ReplyBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Answer {
+pub enum ReplyBody {
     Ack(Ack),
     Report(Report),
     Fenced,
@@ -147,7 +163,7 @@ pub enum Answer {
         /// Keeps the asker from claiming an epoch on an old copy of the metadata (R13).
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         seen: Revision,
-        /// What the holder said in an [`Ask::Stalled`] just now, or else zero.
+        /// What the leader said in an [`RequestBody::Stalled`] just now, or else zero.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stalled_for: Duration,
         /// The node's wall clock. A leap in it tells the asker that its own clock stood still (R13).
@@ -158,10 +174,19 @@ pub enum Answer {
     /// Encoded replies of other nodes, none of them itself `Relayed`.
     Relayed(Vec<Bytes>),
     Peer(Bytes),
-    /// For the holder to pass on to `asker`, unread.
+    /// For the leader to pass on to `asker`, unread.
     Fetched {
         asker: NodeId,
         slices: Bytes,
+    },
+    Probed {
+        id: u64,
+        /// False only if the page has no key with that hash.
+        may_hold: Result<bool, Refusal>,
+    },
+    Archived {
+        call: u64,
+        outcome: Box<ArchiveOutcome>,
     },
 }
 
@@ -178,7 +203,7 @@ pub struct Append {
     pub digest: u64,
     /// No reader needs a state before this. It never falls: a lower one says nothing.
     pub floor: Lsn,
-    /// The holder has had a reply from this node lately.
+    /// The leader has had a reply from this node lately.
     pub hears_you: bool,
     /// Acknowledge every segment, since an earlier acknowledgment may have been lost.
     pub ack_all: bool,
@@ -197,16 +222,16 @@ pub struct Shipment {
 #[serde(deny_unknown_fields)]
 pub struct Boot {
     /// As in the node's registration.
-    pub number: u64,
+    pub number: BootNumber,
     /// The journal position that the disk held.
-    pub position: u64,
+    pub position: JournalPosition,
     /// The boot that wrote the frame at `position`, or zero if its build did not say.
-    pub author: u64,
+    pub author: BootNumber,
 }
 
 impl Boot {
     /// The boot that wrote the last frame, when this one has come to `position`.
-    pub fn author_at(self, position: u64) -> u64 {
+    pub fn author_at(self, position: JournalPosition) -> BootNumber {
         if position > self.position { self.number } else { self.author }
     }
 }
@@ -217,7 +242,7 @@ pub struct Ack {
     pub boot: Boot,
     /// Rises with all that the node saves. A disk that still has this position has everything that
     /// was acknowledged with it.
-    pub position: u64,
+    pub position: JournalPosition,
     /// The highest round of this epoch that the node has received.
     pub round: u64,
     /// The highest durable point that the node has been told.
@@ -273,7 +298,7 @@ pub struct Fence {
 pub struct Report {
     pub attempt: u32,
     pub boot: Boot,
-    pub position: u64,
+    pub position: JournalPosition,
     /// The highest durable point that the node has been told.
     pub durable: Lsn,
     /// That of `durable`, as in [`DurablePoint`].
@@ -289,7 +314,7 @@ pub struct Report {
     pub continuity: Continuity,
     /// If its folder is a copy, the last boot before the node found that (R9).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub copied_after: Option<u64>,
+    pub copied_after: Option<BootNumber>,
 }
 
 impl Report {
@@ -321,15 +346,15 @@ pub struct AssignmentId {
 }
 
 /// All the segments that a node should hold. It makes those that it lacks, empty, and deletes the
-/// rest. A newcomer is just a segment whose hole starts at the beginning.
+/// rest. A learner is just a segment whose hole starts at the beginning.
 ///
 /// This also admits a boot. Until then the node's journal position does not move, so that a disk
-/// that was rolled back cannot grow past what it lost before the holder has looked at it (R9).
+/// that was rolled back cannot grow past what it lost before the leader has looked at it (R9).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Assign {
     pub id: AssignmentId,
     /// Any other boot ignores the assignment, but still answers.
-    pub boot: u64,
+    pub boot: BootNumber,
     pub history: History,
     pub geometry: Geometry,
     pub segments: Vec<Assigned>,

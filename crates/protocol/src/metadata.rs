@@ -14,10 +14,11 @@ use crate::cut::Tear;
 use crate::feed::MapVersion;
 use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
-use crate::{DurablePoint, History, Layout, NodeId};
+use crate::{BootNumber, DurablePoint, History, JournalPosition, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
-/// A `u64`, drawn by the first storage node. A disk that bears another is refused.
+/// The key of the cluster's id, a `u64`, drawn by the first storage node. A disk that bears another
+/// is refused.
 pub const CLUSTER_KEY: &str = "cluster";
 /// A `u64`: the store's own incarnation when a writer last found the volume's value current, and
 /// mixed into it that value's [`VolumeState::store_mark`] and the store's version of the next key, unless
@@ -26,17 +27,19 @@ pub const CLUSTER_KEY: &str = "cluster";
 pub const CONFIRMED_KEY: &str = "confirmed";
 /// A `u64`: [`VolumeState::settled_layout`] at that time. It shows a volume's value that was put back alone.
 pub const CONFIRMED_LAYOUT_KEY: &str = "confirmed-layout";
-/// Followed by the node's name; the value is a [`Registration`].
+/// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
-/// Followed by the node's name; the value is a [`DatabaseNode`].
+/// A database node's key is this and its name. The value is a [`DatabaseNode`].
 pub const DATABASE_PREFIX: &str = "database/";
 
-/// Changed only by a claim, or by the epoch's holder.
+/// The volume's epoch, history, layout and marks. It is changed only by a claim, or by the epoch's
+/// leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct VolumeState {
     pub epoch: Epoch,
-    pub holder: Claimant,
+    #[serde(rename = "holder")]
+    pub leader: Claimant,
     pub history: History,
     pub layout: Layout,
     pub marks: BTreeMap<NodeId, Mark>,
@@ -91,7 +94,8 @@ pub struct Claimant {
     pub name: String,
     /// Where replicas subscribe.
     pub address: String,
-    /// Drawn for each claim, so that a claimant can learn whether a write of unknown outcome won.
+    /// A random number that is drawn for each claim, so that a claimant can learn whether a write
+    /// of unknown outcome won.
     pub nonce: u64,
 }
 
@@ -99,39 +103,40 @@ pub struct Claimant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Mark {
-    pub position: u64,
+    pub position: JournalPosition,
     /// The boot that acknowledged it.
-    pub boot: u64,
+    pub boot: BootNumber,
     /// Whether that boot is known to have lost nothing that still matters.
     pub checked: bool,
     /// The boot that wrote the frame at `position`: `boot`, or an earlier one.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub author: u64,
+    pub author: BootNumber,
     /// The first boot that was counted on for that frame, if its author was not.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub found_by: u64,
+    pub found_by: BootNumber,
     /// If `boot` is not checked, the last one that was.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub last_checked: Option<u64>,
+    pub last_checked: Option<BootNumber>,
 }
 
 impl Mark {
-    pub fn latest_checked(self) -> Option<u64> {
+    pub fn latest_checked(self) -> Option<BootNumber> {
         if self.checked { Some(self.boot) } else { self.last_checked }
     }
 
     /// Whether a disk whose journal ends at `position`, in a frame that `author` wrote, has the marked
     /// frame. Two copies of one disk count their frames alike, so the position alone cannot say.
     ///
-    /// A boot writes only once a holder has admitted it. So each boot since the frame was first counted on
+    /// A boot writes only once a leader has admitted it. So each boot since the frame was first counted on
     /// has been held against it or a later one, and any other author may have written on another copy.
-    pub fn is_reached(self, author: u64, position: u64) -> bool {
+    pub fn is_reached(self, author: BootNumber, position: JournalPosition) -> bool {
         let is_same_life = author == self.author || author >= self.author.max(self.found_by);
-        self.position == 0 || is_same_life && position >= self.position
+        self.position == JournalPosition::ZERO || is_same_life && position >= self.position
     }
 }
 
-/// Written by a storage node at each start, before it listens, and by operators' commands.
+/// A storage node's entry in the metadata store. It is written by a storage node at each start,
+/// before it listens, and by operators' commands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Registration {
@@ -141,19 +146,21 @@ pub struct Registration {
     pub address: String,
     /// Where the node serves metrics, if it does.
     pub http_address: Option<String>,
-    /// Rises with each start under this name, whatever the disk. See [`boots_before`].
-    pub boot: u64,
+    /// The number of the node's latest start. It rises with each start under this name, whatever
+    /// the disk. See [`boots_before`].
+    pub boot: BootNumber,
     /// Disks found older than their mark, or damaged below it. The verdict is for good (R9).
     pub condemned: Vec<NodeId>,
     /// An operator wants the node emptied. Kept across starts.
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
-    pub vouched_boot: Option<u64>,
+    pub vouched_boot: Option<BootNumber>,
     /// The store as it was when that word was given. The word shows that the store is no old copy only
-    /// while it is still the same, so whoever reads this for a holder clears it otherwise (R13).
+    /// while it is still the same, so whoever reads this for a leader clears it otherwise (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub vouched_store: Option<u64>,
-    /// Kept across starts, whatever the disk, until it is acknowledged (R13).
+    /// The node's report of lost commits. It is kept across starts, whatever the disk, until it is
+    /// acknowledged (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub lost_commits: Option<LostCommits>,
     /// Why the node last refused to start. Cleared when it does start.
@@ -166,6 +173,9 @@ pub struct Registration {
     /// The digest of what the disks had of it then. The word is for no other tear at that point.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub accepted_digest: u64,
+    /// A fingerprint of the URL and the key of the archive that the node can write to, if any.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub archive: Option<u64>,
 }
 
 impl Registration {
@@ -181,19 +191,20 @@ impl Registration {
 }
 
 /// Where a name's boots start counting if it has no registration. A name that was removed may come
-/// back while the holder still remembers its last boot, and would take lower ones for late messages.
-pub fn boots_before(layout: &Layout) -> u64 {
-    layout.version << 32
+/// back while the leader still remembers its last boot, and would take lower ones for late messages.
+pub fn boots_before(layout: &Layout) -> BootNumber {
+    BootNumber(layout.version << 32)
 }
 
-/// Written by a database node at each start, so that tools can find it.
+/// A database node's entry in the metadata store. It is written by a database node at each start,
+/// so that tools can find it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DatabaseNode {
     pub zone: String,
-    /// For other nodes, and for status and admin calls.
+    /// The address for other nodes, and for status and admin calls.
     pub address: String,
-    /// For PostgreSQL clients.
+    /// The address for PostgreSQL clients.
     pub sql_address: String,
     pub http_address: Option<String>,
 }

@@ -2,15 +2,15 @@
 //!
 //! The result need not be the lost value, only one from which recovery is safe. Its marks vouch for
 //! nothing, so every disk is doubtful and each group needs four replies (R9). This file decides whether
-//! the disks that are left have every commit, `seats` makes voters of those that have, and `evidence`
+//! the disks that are left have every commit, `members` makes voters of those that have, and `evidence`
 //! makes the first recovery hear them.
 //!
 //! Disks may be lost, up to three of each group (P1). A cut that only those knew of had opened no
 //! epoch, since a commit or a lease takes four nodes that know it; so it can be forgotten, provided
-//! that they never return. They are therefore condemned, and keep their seats until repair.
+//! that they never return. They are therefore condemned, and stay members until repair.
 
 mod evidence;
-mod seats;
+mod members;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,7 @@ pub use self::evidence::{Account, Evidence};
 use crate::layout::{COPIES, COPIES_PER_ZONE, WRITE_QUORUM};
 use crate::message::{AssignmentId, Description};
 use crate::metadata::{Claimant, Mark, Registration, VolumeState, boots_before};
-use crate::{DurablePoint, History, Layout, NodeId, SegmentId, placement};
+use crate::{DurablePoint, History, JournalPosition, Layout, NodeId, SegmentId, placement};
 
 /// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
 /// resumes this far above the highest seen, so that none is used twice.
@@ -37,7 +37,7 @@ pub struct Witness {
     /// The complete point of each segment on the disk.
     pub complete: BTreeMap<SegmentId, Lsn>,
     /// Where its journal ends.
-    pub position: u64,
+    pub position: JournalPosition,
     /// The highest durable point that it has been told.
     pub durable: DurablePoint,
 }
@@ -88,7 +88,7 @@ pub enum Unsafe {
     #[error("no disk holds any segment")]
     NoVolume,
     #[error("{0} and {1} belong to different clusters, or disagree on where an epoch was cut")]
-    Strangers(String, String),
+    HistoriesDiffer(String, String),
     #[error("two disks are both called {0}")]
     Twins(String),
     #[error("the disk of {0} is missing; if it is gone for good, say so with --lost")]
@@ -120,8 +120,8 @@ pub fn succeed(state: &VolumeState) -> VolumeState {
     let mut next = state.clone();
     next.epoch = Epoch(state.epoch.0 + GAP);
     next.layout.version += u64::from(GAP);
-    // Replicas ask at the old address, and so learn at once that the epoch has no holder.
-    next.holder.nonce = !state.holder.nonce;
+    // Replicas ask at the old address, and so learn at once that the epoch has no leader.
+    next.leader.nonce = !state.leader.nonce;
     next
 }
 
@@ -195,7 +195,7 @@ pub fn rebuild_on(
         return Err(Unsafe::GroupMayBeLost);
     }
     let mut layout = empty_layout(&witnesses).ok_or(Unsafe::NoVolume)?;
-    let (groups, addresses) = (seats::gather(&witnesses, history), addresses(&witnesses));
+    let (groups, addresses) = (members::gather(&witnesses, history), addresses(&witnesses));
 
     let mut registrations = BTreeMap::new();
     for Witness { id, description: Description { name, zone, .. }, .. } in &witnesses {
@@ -237,17 +237,17 @@ pub fn rebuild_on(
         first.0 > 0 && groups.range(first..).all(|(_, group)| group.is_empty())
     };
     for id in (0..(last.0 + 1).next_multiple_of(stripe)).map(GroupId) {
-        let seats = match groups.get(&id) {
-            Some(group) => group.seat(grounds, id, &lost, &mut layout)?,
+        let members = match groups.get(&id) {
+            Some(group) => group.member(grounds, id, &lost, &mut layout)?,
             None if grounds == Grounds::OperatorsWord && is_in_unused_stripe(id)
                 || unknown_groups_are_empty(&witnesses, lost_nodes) =>
             {
-                any.empty_twin().seat(grounds, id, &lost, &mut layout)?
+                any.empty_twin().member(grounds, id, &lost, &mut layout)?
             }
             None if grounds == Grounds::OperatorsWord => return Err(Unsafe::TooFewLeft(id)),
             None => return Err(Unsafe::TooManyLost(id)),
         };
-        layout.groups.push(seats);
+        layout.groups.push(members);
     }
 
     let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
@@ -260,7 +260,7 @@ pub fn rebuild_on(
     let mark = Mark { boot: boots_before(&layout), ..Mark::default() };
     let state = VolumeState {
         epoch,
-        holder: Claimant::default(),
+        leader: Claimant::default(),
         history: history.clone(),
         marks: witnesses.iter().map(|witness| (witness.id, mark)).collect(),
         layout,
@@ -317,7 +317,7 @@ fn longest_history<'a>(witnesses: &[&'a Witness]) -> Result<&'a Description, Uns
         it.cluster == longest.cluster && longest.history.cuts().starts_with(it.history.cuts())
     };
     match descriptions.find(|it| !agrees(it)) {
-        Some(stranger) => Err(Unsafe::Strangers(stranger.name.clone(), longest.name.clone())),
+        Some(stranger) => Err(Unsafe::HistoriesDiffer(stranger.name.clone(), longest.name.clone())),
         None => Ok(longest),
     }
 }
@@ -352,5 +352,6 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         old_metadata: None,
         accepted_tear: None,
         accepted_digest: 0,
+        archive: None,
     }
 }

@@ -12,7 +12,7 @@ use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
 use crate::doubt::{Trust, replies_needed_with_copies};
-use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
+use crate::layout::{COPIES, Member, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
@@ -27,7 +27,7 @@ const DOUBT_GRACE: Duration = Duration::from_millis(200);
 /// The same when several do. Their machines have started together, and the rest may be a little slower.
 const LONG_DOUBT_GRACE: Duration = Duration::from_secs(3);
 
-/// What recovery reads of its holder.
+/// What recovery reads of its leader.
 #[derive(Clone, Copy)]
 pub struct Facts<'a> {
     pub layout: &'a Layout,
@@ -79,6 +79,8 @@ pub struct Recovery {
     recorded: DurablePoint,
     /// The durable point from which an operator lets the cut start, though it lacks slices.
     accepted_tear: Option<Tear>,
+    /// The last cut that was found starts from that point.
+    is_torn: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
     /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
@@ -99,7 +101,8 @@ pub enum Shortfall {
 }
 
 impl Recovery {
-    /// `no_lease` is for a new volume, and for a writer that handed over and gave its lease up.
+    /// Begins a recovery. `no_lease` is for a new volume, and for a writer that handed over and
+    /// gave its lease up.
     pub fn new(now: Instant, no_lease: bool) -> Self {
         Self {
             step: Step::fencing(),
@@ -110,6 +113,7 @@ impl Recovery {
             told_durable: Lsn::ZERO,
             recorded: DurablePoint::default(),
             accepted_tear: None,
+            is_torn: false,
             evidence: None,
             is_layout_in_doubt: false,
         }
@@ -158,13 +162,13 @@ impl Recovery {
         }
     }
 
-    /// The newcomers whose replies would help those groups.
+    /// The learners whose replies would help those groups.
     pub fn awaited_newcomers(&self, facts: Facts<'_>) -> BTreeSet<NodeId> {
         let Step::Fencing { reports, .. } = &self.step else { return BTreeSet::new() };
         let groups = self.unconfirmed_groups(facts).into_iter();
-        let seats = groups.flat_map(|group| &facts.layout.groups[group.index()]);
-        let seats = seats.filter(|seat| reports.contains_key(&seat.voter.node));
-        seats.filter_map(|seat| silent_newcomer(seat, reports, facts.roster)).collect()
+        let members = groups.flat_map(|group| &facts.layout.groups[group.index()]);
+        let members = members.filter(|member| reports.contains_key(&member.voter.node));
+        members.filter_map(|member| silent_newcomer(member, reports, facts.roster)).collect()
     }
 
     /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
@@ -182,7 +186,8 @@ impl Recovery {
             .filter(|_| !self.stall.leaves_out(node))
     }
 
-    /// The caller has checked that the report is of this view and of a sound boot.
+    /// Takes in a node's answer to the fence. The caller has checked that the report is of this
+    /// view and of a sound boot.
     pub fn handle_report(&mut self, from: NodeId, report: Report) {
         if let Step::Copying { has_news, .. } = &mut self.step {
             *has_news = true;
@@ -205,6 +210,11 @@ impl Recovery {
         }
     }
 
+    /// Whether [`Self::cut`] lacks slices that were durable.
+    pub fn is_torn(&self) -> bool {
+        self.is_torn
+    }
+
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
@@ -216,7 +226,11 @@ impl Recovery {
                 // A node that has started again is asked again: only its latest boot can be vouched for.
                 reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
-                    facts.layout.groups.iter().map(|seats| Tally::of(seats, reports, facts.roster))
+                    facts
+                        .layout
+                        .groups
+                        .iter()
+                        .map(|members| Tally::of(members, reports, facts.roster))
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
                     || !awaited(self.evidence.as_ref(), reports, facts.roster).is_empty()
@@ -248,6 +262,7 @@ impl Recovery {
                 if let Some(at) = torn_at {
                     tracing::error!(%at, "cutting from a torn durable point, on an operator's word");
                 }
+                self.is_torn = torn_at.is_some();
                 tracing::debug!(cut = %cut.lsn, reports = reports.len(), "found the cut");
                 self.step =
                     Step::Copying { cut, reports: std::mem::take(reports), has_news: false };
@@ -286,8 +301,8 @@ impl Recovery {
     /// The groups that keep the cut from being recorded.
     pub fn uncopied(&self, facts: Facts<'_>) -> Vec<GroupId> {
         let Step::Copying { cut, reports, .. } = &self.step else { return Vec::new() };
-        let is_short = |&(group, seats): &(GroupId, &Seats)| {
-            let copies = seats.iter().map(|seat| seat.voter).filter(|voter| {
+        let is_short = |&(group, members): &(GroupId, &Members)| {
+            let copies = members.iter().map(|member| member.voter).filter(|voter| {
                 reports.contains_key(&voter.node)
                     && facts.quorum.complete(voter.id) >= cut.of(group)
             });
@@ -336,8 +351,9 @@ impl Recovery {
     /// The groups that fencing is waiting for.
     pub fn unfenced(&self, facts: Facts<'_>) -> BTreeMap<GroupId, Shortfall> {
         let Step::Fencing { reports, lacking, .. } = &self.step else { return BTreeMap::new() };
-        let judge =
-            |(group, seats)| Some((group, Tally::of(seats, reports, facts.roster).shortfall()?));
+        let judge = |(group, members)| {
+            Some((group, Tally::of(members, reports, facts.roster).shortfall()?))
+        };
         let lacking = lacking.iter().map(|&group| (group, Shortfall::BelowApplied));
         lacking.chain(facts.layout.iter().filter_map(judge)).collect()
     }
@@ -346,14 +362,14 @@ impl Recovery {
     pub fn doubt(&self, facts: Facts<'_>) -> Option<Doubt> {
         let Step::Fencing { reports, .. } = &self.step else { return None };
         let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
-        for seats in &facts.layout.groups {
-            let tally = Tally::of(seats, reports, facts.roster);
+        for members in &facts.layout.groups {
+            let tally = Tally::of(members, reports, facts.roster);
             if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
                 continue;
             }
             let needed = tally.needed();
             worst = worst.max(Some((needed - tally.votes(), needed)));
-            for (node, trust) in repliers(seats, reports, facts.roster) {
+            for (node, trust) in repliers(members, reports, facts.roster) {
                 let name = || facts.layout.nodes[&node].name.clone();
                 match trust {
                     Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
@@ -419,8 +435,8 @@ impl FromIterator<Trust> for Tally {
 }
 
 impl Tally {
-    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
-        repliers(seats, reports, roster).map(|(_, trust)| trust).collect()
+    fn of(members: &Members, reports: &Reports, roster: &Roster) -> Self {
+        repliers(members, reports, roster).map(|(_, trust)| trust).collect()
     }
 
     fn votes(&self) -> usize {
@@ -453,11 +469,11 @@ impl Tally {
 }
 
 fn repliers<'a>(
-    seats: &'a Seats,
+    members: &'a Members,
     reports: &'a Reports,
     roster: &'a Roster,
 ) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
-    let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+    let replies = members.iter().filter_map(|member| reports.get_key_value(&member.voter.node));
     replies.map(|(&node, report)| {
         let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
         match roster.trust(node, report.boot.number, report.continuity) {
@@ -468,7 +484,7 @@ fn repliers<'a>(
 }
 
 fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {
-    let mut voters = facts.layout.groups.iter().flatten().map(|seat| seat.voter.node);
+    let mut voters = facts.layout.groups.iter().flatten().map(|member| member.voter.node);
     voters.all(|node| {
         reports.contains_key(&node) || facts.roster.condition(now, node) == Condition::Gone
     })
@@ -483,28 +499,33 @@ fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roste
 /// The groups with too few replies to include one from a node that would know of a replacement, unless
 /// an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
 fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
-    let is_unconfirmed = |seats: &Seats| {
+    let is_unconfirmed = |members: &Members| {
         let is_half_heard = |node| {
-            let mut own = seats.iter().filter(|seat| seat.voter.node == node);
-            own.any(|seat| silent_newcomer(seat, reports, facts.roster).is_some())
+            let mut own = members.iter().filter(|member| member.voter.node == node);
+            own.any(|member| silent_newcomer(member, reports, facts.roster).is_some())
         };
-        let heard = repliers(seats, reports, facts.roster).filter(|it| !is_half_heard(it.0));
+        let heard = repliers(members, reports, facts.roster).filter(|it| !is_half_heard(it.0));
         let witnesses = Tally::from_iter(heard.map(|(_, trust)| trust));
         let vouched_boot =
             |node| facts.roster.get(node).filter(|it| it.is_store_vouched)?.vouched_boot;
-        let vouched = repliers(seats, reports, facts.roster)
+        let vouched = repliers(members, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
-        Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
+        Tally::of(members, reports, facts.roster).votes() >= READ_QUORUM
             && witnesses.votes() - witnesses.doubtful.min(1) <= COPIES - READ_QUORUM
             && vouched.count() < READ_QUORUM
     };
-    facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
+    facts
+        .layout
+        .iter()
+        .filter(|(_, members)| is_unconfirmed(members))
+        .map(|(group, _)| group)
+        .collect()
 }
 
-/// If the seat has gone to its newcomer since the metadata was copied, that may be the one that knows.
-fn silent_newcomer(seat: &Seat, reports: &Reports, roster: &Roster) -> Option<NodeId> {
+/// If the seat has gone to its learner since the metadata was copied, that may be the one that knows.
+fn silent_newcomer(member: &Member, reports: &Reports, roster: &Roster) -> Option<NodeId> {
     let is_gone = |node| roster.get(node).is_some_and(|it| it.condemned || it.superseded);
-    Some(seat.newcomer?.node).filter(|&node| !reports.contains_key(&node) && !is_gone(node))
+    Some(member.learner?.node).filter(|&node| !reports.contains_key(&node) && !is_gone(node))
 }
 
 /// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the
@@ -525,7 +546,8 @@ pub fn short_groups<'a>(cut: &'a Tails, facts: Facts<'a>) -> impl Iterator<Item 
 }
 
 fn has_source(now: Instant, group: GroupId, upto: Lsn, facts: Facts<'_>) -> bool {
-    let mut segments = facts.layout.groups[group.index()].iter().flat_map(|seat| seat.segments());
+    let mut segments =
+        facts.layout.groups[group.index()].iter().flat_map(|member| member.segments());
     segments.any(|segment| {
         facts.quorum.complete(segment.id) >= upto && facts.roster.answers(now, segment.node)
     })

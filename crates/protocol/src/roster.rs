@@ -1,4 +1,4 @@
-//! What the epoch's holder knows of each storage node: whether it answers, and whether its disk can
+//! What the epoch's leader knows of each storage node: whether it answers, and whether its disk can
 //! be believed (R9).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,26 +10,29 @@ use rustc_hash::FxHashMap;
 use crate::doubt::{Continuity, Trust};
 use crate::message::{Ack, AssignmentId, Boot, Health};
 use crate::metadata::{Mark, Registration};
-use crate::{Layout, NodeId};
+use crate::{BootNumber, JournalPosition, Layout, NodeId};
 
-/// Twenty missed heartbeats. Until then a node is sent every slice.
+/// A node counts as up for this long after it answered, which is twenty heartbeats. Until then a
+/// node is sent every slice.
 pub const UP_WITHIN: Duration = Duration::from_secs(1);
-/// Until then a node is told that we hear it, which is what keeps replicas from taking over. So a
-/// holder that can send but not receive is replaced this much later than a silent one.
+/// For this long after it answered, a node is told that we hear it, which is what keeps replicas
+/// from taking over. So a leader that can send but not receive is replaced this much later than a
+/// silent one.
 const JUST_NOW: Duration = Duration::from_millis(300);
-/// A disk is slow if its fsync takes this long, and [`SLOW_FACTOR`] times the fleet's median.
+/// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the fleet's median.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct Contact {
-    /// Starts as the recorded mark, and covers every acknowledgment counted since.
+    /// The node's mark. It starts as the recorded mark, and covers every acknowledgment counted
+    /// since.
     pub mark: Mark,
     /// The position in the recorded mark that the claim read. All that the node says in this epoch it
     /// says later than that, so none of it may be from below.
-    inherited: u64,
+    inherited: JournalPosition,
     /// The highest position in an acknowledgment. None of those had a round above `round`.
-    acknowledged: u64,
+    acknowledged: JournalPosition,
     /// Nothing has yet rested on what the node has said in this epoch.
     is_uncounted: bool,
     pub heard: Option<Instant>,
@@ -48,7 +51,7 @@ pub struct Contact {
     regressed: bool,
     /// Another disk has started under this node's name. This one may yet be put back.
     pub superseded: bool,
-    pub vouched_boot: Option<u64>,
+    pub vouched_boot: Option<BootNumber>,
     /// That word was given to the store as it now is, and did not come with a copy (R13).
     pub is_store_vouched: bool,
 }
@@ -76,8 +79,9 @@ pub struct Roster {
     contacts: FxHashMap<NodeId, Contact>,
     /// Silence before this is ours, not the nodes': we had not begun, or were paused.
     attentive_since: Instant,
-    /// Set once the cut is recorded. All that matters of earlier epochs is then on four copies,
-    /// and we remember the rest, so a boot that passes our check has lost nothing.
+    /// Whether a boot that passes our check counts as checked. This is set once the cut is
+    /// recorded. All that matters of earlier epochs is then on four copies, and we remember the
+    /// rest, so a boot that passes our check has lost nothing.
     vouching: bool,
     /// Recovery has found no cut yet, so the disks that answer may still be exchanged for newer copies.
     is_looking: bool,
@@ -155,7 +159,13 @@ impl Roster {
     }
 
     /// Judges a boot against the mark, and raises the mark to `position` if it is sound.
-    pub fn check(&mut self, now: Instant, node: NodeId, boot: Boot, position: u64) -> Verdict {
+    pub fn check(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        boot: Boot,
+        position: JournalPosition,
+    ) -> Verdict {
         let Some(contact) = self.contacts.get_mut(&node) else { return Verdict::Outdated };
         if boot.number < contact.mark.boot {
             return Verdict::Outdated;
@@ -180,7 +190,7 @@ impl Roster {
         }
         if position > contact.mark.position {
             let author = boot.author_at(position);
-            contact.mark = Mark { position, author, found_by: 0, ..contact.mark };
+            contact.mark = Mark { position, author, found_by: BootNumber(0), ..contact.mark };
         }
         if !self.is_looking {
             contact.count();
@@ -245,7 +255,7 @@ impl Roster {
     }
 
     /// Whether this boot might have lost its last second without anyone having been able to tell.
-    pub fn is_doubtful(&self, node: NodeId, boot: u64) -> bool {
+    pub fn is_doubtful(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_none_or(|contact| {
             let checked = contact.mark.checked && contact.mark.boot == boot;
             !checked && contact.vouched_boot != Some(boot)
@@ -253,7 +263,7 @@ impl Roster {
     }
 
     /// `continuity` is what that boot says.
-    pub fn trust(&self, node: NodeId, boot: u64, continuity: Continuity) -> Trust {
+    pub fn trust(&self, node: NodeId, boot: BootNumber, continuity: Continuity) -> Trust {
         let checked = self.get(node).and_then(|contact| contact.mark.latest_checked());
         if !self.is_doubtful(node, boot) {
             Trust::Whole
@@ -267,12 +277,12 @@ impl Roster {
     }
 
     /// Whether a writer has checked some boot of the node that is later than `boot`.
-    pub fn is_checked_after(&self, node: NodeId, boot: u64) -> bool {
+    pub fn is_checked_after(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).and_then(|contact| contact.mark.latest_checked()) > Some(boot)
     }
 
     /// Whether this is the latest boot that we know, of a disk that is not condemned.
-    pub fn is_current(&self, node: NodeId, boot: u64) -> bool {
+    pub fn is_current(&self, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)
     }
 
@@ -284,9 +294,9 @@ impl Roster {
     }
 
     /// Whether another boot than `boot` still answers, so that the disk has been copied, not moved (R16).
-    /// A new holder assumes so until it has had time to hear it. The other may be the later one, if the
+    /// A new leader assumes so until it has had time to hear it. The other may be the later one, if the
     /// registration has been put back.
-    pub fn outlives(&self, now: Instant, node: NodeId, boot: u64) -> bool {
+    pub fn outlives(&self, now: Instant, node: NodeId, boot: BootNumber) -> bool {
         self.get(node).is_some_and(|contact| {
             let silence = now.since(contact.heard.unwrap_or_default().max(self.attentive_since));
             !contact.condemned && contact.mark.boot != boot && silence < UP_WITHIN
@@ -311,7 +321,8 @@ impl Roster {
         self.answers(now, node) && heard.is_some_and(|heard| now.since(heard) < JUST_NOW)
     }
 
-    /// Of the nodes that have said. No limit while none has.
+    /// Returns the size of the smallest journal that any node has reported, or `u64::MAX` while
+    /// none has.
     pub fn smallest_journal(&self) -> u64 {
         let sizes = self.contacts.values().map(|contact| contact.health.journal_bytes);
         sizes.filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)

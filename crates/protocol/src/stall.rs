@@ -3,8 +3,8 @@
 //! A batch that was never acknowledged may be too large for the other copies' journals, or lie on a
 //! node that its peers cannot reach. Recovery then fences afresh, and for a while takes no report from
 //! the nodes that have that batch. To the rules for a cut they are just slow to reply, so whatever
-//! reports would have sufficed without them suffice now, and no others. If they do not, the holder
-//! carries the slices from node to node itself (`holder/ferry.rs`).
+//! reports would have sufficed without them suffice now, and no others. If they do not, the leader
+//! carries the slices from node to node itself (`leader/ferry.rs`).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use ledgerline_log::{GroupId, Lsn};
 
 use crate::NodeId;
 use crate::cut::Sources;
-use crate::layout::{Seat, Segment, WRITE_QUORUM};
+use crate::layout::{Member, Segment, WRITE_QUORUM};
 use crate::recovery::{Facts, short_groups};
 
 /// For how long no short group may gain a slice. Far longer than the largest batch takes to copy.
@@ -55,8 +55,8 @@ impl Stall {
         durable: Lsn,
         facts: Facts<'_>,
     ) -> bool {
-        let seats = |group: GroupId| facts.layout.groups[group.index()].iter();
-        let segments = short_groups(cut, facts).flat_map(seats).flat_map(Seat::segments);
+        let members = |group: GroupId| facts.layout.groups[group.index()].iter();
+        let segments = short_groups(cut, facts).flat_map(members).flat_map(Member::segments);
         let sum = segments.map(|segment| u128::from(facts.quorum.complete(segment.id).0)).sum();
         if self.progress.take_if(|(known, _)| *known != sum).is_some()
             && let Some((_, until)) = &mut self.left_out
@@ -69,8 +69,9 @@ impl Stall {
         self.has_happened = true;
         let sources = |group| {
             let has_it = |it: &Segment| facts.quorum.complete(it.id) >= cut.of(group);
-            let sources = Vec::from_iter(seats(group).flat_map(|it| made_of.of(it)).filter(has_it));
-            let others = (seats(group).map(|seat| seat.voter))
+            let sources =
+                Vec::from_iter(members(group).flat_map(|it| made_of.of(it)).filter(has_it));
+            let others = (members(group).map(|member| member.voter))
                 .filter(|voter| !has_it(voter) && facts.roster.answers(now, voter.node));
             (cut.of(group) > durable && others.count() >= WRITE_QUORUM).then_some(sources)
         };

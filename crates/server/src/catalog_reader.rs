@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_sql::session::Node;
+use ledgerline_sql::session::SharedState;
 use tokio::sync::Notify;
 
 #[derive(Default)]
@@ -15,7 +15,7 @@ pub struct CatalogReader {
 }
 
 impl CatalogReader {
-    pub async fn run(self: Arc<Self>, node: Arc<Node>) {
+    pub async fn run(self: Arc<Self>, node: Arc<SharedState>) {
         loop {
             self.wanted.notified().await;
             node.read_catalog().await;

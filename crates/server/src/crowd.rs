@@ -22,12 +22,12 @@ struct Turn {
     thread: Arc<Pausable>,
     /// For how many it has been seen to run.
     ticks: u32,
-    /// A first turn takes no place, or a stream of newcomers would starve the others.
+    /// A first turn takes no place, or a stream of learners would starve the others.
     is_first: bool,
 }
 
 impl Crowd {
-    /// A newcomer begins with a turn: it may only have been preempted, and be nearly done.
+    /// A learner begins with a turn: it may only have been preempted, and be nearly done.
     pub fn enter(&mut self, thread: Arc<Pausable>) {
         self.running.push(Turn { thread, ticks: 0, is_first: true });
     }

@@ -19,8 +19,8 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, ScheduleInfo, WithInfo};
-use ledgerline_sql::STACK_BYTES;
 use ledgerline_value::pause::Pausable;
+use ledgerline_value::stack::STACK_BYTES;
 use parking_lot::{Condvar, Mutex};
 use slab::Slab;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -42,16 +42,16 @@ const MAX_BLOCKING_THREADS: usize = 4;
 thread_local! {
     /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
     static POLLING: Cell<(usize, u8)> = const { Cell::new((0, 0)) };
-    /// Set while this thread is inside its reactor's wait for events.
+    /// This is set while this thread is inside its reactor's wait for events.
     static IS_PARKED: Cell<bool> = const { Cell::new(false) };
-    /// What to wake as that wait ends. Waking it sooner would cost a system call, since the reactor
-    /// takes itself to be asleep while it hands out events.
+    /// This is what to wake as that wait ends. Waking it sooner would cost a system call, since the
+    /// reactor takes itself to be asleep while it hands out events.
     static WAKE_ON_UNPARK: Cell<Option<Waker>> = const { Cell::new(None) };
 }
 
 pub struct EventLoop {
     name: &'static str,
-    /// `None` only while it is dropped.
+    /// The reactor is `None` only while the loop is being dropped.
     reactor: Option<Runtime>,
     queue: Mutex<Queue>,
     /// Rises as each poll starts and as it ends, so it is odd during one. Whoever makes it even
@@ -73,7 +73,7 @@ struct Queue {
     ready: VecDeque<Runnable>,
     /// These wait until the sockets have been looked at, so that new requests go ahead of them.
     yielded: Vec<Runnable>,
-    /// Set while the loop waits for events with nothing to run.
+    /// This is set while the loop waits for events with nothing to run.
     sleeper: Option<Waker>,
     is_closed: bool,
     /// How many threads have had the loop.
@@ -121,7 +121,7 @@ impl EventLoop {
         Ok(event_loop)
     }
 
-    /// For registering sockets.
+    /// Returns the runtime with which this loop's sockets must be registered.
     pub fn handle(&self) -> &Handle {
         self.reactor().handle()
     }
@@ -162,12 +162,12 @@ impl EventLoop {
         self.drop_queued_tasks();
     }
 
-    /// The number of the present turn, which is odd while a task is being polled.
+    /// Returns the number of the present turn, which is odd while a task is being polled.
     pub fn turn(&self) -> u64 {
         self.turn.load(SeqCst)
     }
 
-    /// Whether some thread is in a poll that has cost it the loop.
+    /// Says whether some thread is in a poll that has cost it the loop.
     pub fn is_overrun(&self) -> bool {
         self.overrunning.load(SeqCst) > 0
     }
@@ -237,7 +237,8 @@ impl EventLoop {
         Ok(())
     }
 
-    /// True once this spare thread has the loop, and false if it should end.
+    /// Waits, on a spare thread, for the loop to need a thread. Returns true once this one has the
+    /// loop, and false if it should end.
     fn wait_for_vacancy(&self) -> bool {
         let mut spares = self.spares.lock();
         let is_idle = |spares: &mut Spares| !spares.is_vacant && !spares.is_closed;

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use ledgerline_sql::session::Node;
+use ledgerline_sql::session::SharedState;
 use parking_lot::Mutex;
 
 use crate::crowd::Crowd;
@@ -52,7 +52,7 @@ impl Alarm {
 pub fn start(
     loops: Vec<Arc<EventLoop>>,
     alarm: Arc<Alarm>,
-    node: Arc<Node>,
+    node: Arc<SharedState>,
     places: usize,
 ) -> io::Result<()> {
     let watchdog = move || {
@@ -63,7 +63,7 @@ pub fn start(
     thread::Builder::new().name("sql-watchdog".into()).spawn(watchdog).map(drop)
 }
 
-fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &Node, places: usize) {
+fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: usize) {
     let mut seen = vec![0; loops.len()];
     for tick in 0.. {
         if alarm.is_closed.load(SeqCst) {

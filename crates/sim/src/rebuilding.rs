@@ -145,8 +145,8 @@ fn check_commits_are_seated(world: &World, left: &[Witness], lost: &[LostNode]) 
     let referee = world.referee();
     for (group, tail) in referee.log.tails_at(referee.log.acknowledged_before(Duration::MAX)).iter()
     {
-        let seats = layout.groups.get(group.index()).into_iter().flatten();
-        let fullest = seats.filter_map(|seat| complete.get(&seat.voter.id)).max();
+        let members = layout.groups.get(group.index()).into_iter().flatten();
+        let fullest = members.filter_map(|member| complete.get(&member.voter.id)).max();
         let fullest = fullest.map_or(Lsn::ZERO, |&&lsn| lsn);
         ensure!(fullest >= tail, CutKeepsCommits, "without {lost:?}, {group:?} lacks {tail}");
     }

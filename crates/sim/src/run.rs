@@ -19,8 +19,15 @@ pub(crate) const OPENINGS: &str = "epochs opened";
 const LASTING_CUTS_CHANCE: f64 = 0.4;
 /// The product's own counters of paths that are worth reaching.
 const COUNTED_METRICS: &[&str] = &[
+    "archive_bases",
+    "archive_failed_requests",
+    "archive_failed_upkeep",
+    "archive_gaps",
+    "archive_merges",
     "cache_misses",
     "cache_unpacks",
+    "cache_filters",
+    "engine_probes",
     "lock_waits",
     "page_read_hedges",
     "storage_annulled_tails",
@@ -38,7 +45,7 @@ const COUNTED_METRICS: &[&str] = &[
 /// How long the operator lets recovery wait for a fourth copy before vouching for the disks.
 const OPERATOR_DELAY: Duration = Duration::from_secs(3);
 
-/// Of a run that passed. One that fails panics.
+/// The summary of a run that passed. A run that fails panics instead.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcome {
     pub fingerprint: u64,
@@ -57,6 +64,7 @@ pub fn run_plan(plan: Plan, shown: Option<Level>) -> Outcome {
     cluster.events.show(Level::INFO, format_args!("{:?}", cluster.plan));
     let chaos = Chaos::new(&cluster);
     let background = select(Box::pin(chaos.supervise()), Box::pin(vouch_when_asked(&chaos)));
+    let background = select(background, Box::pin(cluster.keep_checking_archive()));
     cluster.sim.run(select(Box::pin(phases(&chaos)), background));
 
     let (referee, mut counts) = (cluster.referee(), cluster.events.counts());
@@ -81,6 +89,7 @@ async fn phases(chaos: &Chaos) {
     let world = &chaos.world;
     let (mut rng, say) =
         (world.sim.rng(), |text: &str| world.events.show(Level::WARN, format_args!("{text}")));
+    // Most runs let the cluster start in peace before the faults begin.
     if rng.chance(0.9) {
         ensure!(
             world.within(PATIENCE, || world.is_serving()).await,
@@ -89,8 +98,9 @@ async fn phases(chaos: &Chaos) {
             world.describe()
         );
     }
-    chaos.rage().await;
+    futures::join!(chaos.rage(), chaos.trouble_archive());
 
+    // Heal all but a few nodes. The cluster must make progress without them.
     let (absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
     say(&format!("HEALED, but for {absent:?}: {absence:?}"));
     world.excuse(&absent);
@@ -100,6 +110,7 @@ async fn phases(chaos: &Chaos) {
         demand_commits_despite_cuts(chaos, &absent, &mut rng).await;
     }
 
+    // Heal the rest. Every group must get back to six copies.
     say("HEALED entirely");
     absent.iter().for_each(|node| absence.end(chaos, node));
     world.excuse(&[]);
@@ -108,6 +119,7 @@ async fn phases(chaos: &Chaos) {
     end_restored_drains(world).await;
     world.demand_six_copies().await;
 
+    // Sometimes cut the power of every machine, and in any case check that no data is lost.
     if rng.chance(0.2) {
         say("POWER CUT, to see what the disks alone hold");
         world.all().iter().for_each(|node| node.power_off());
@@ -121,6 +133,7 @@ async fn phases(chaos: &Chaos) {
         world.demand_six_copies().await;
     }
     world.demand_all_data().await;
+    world.demand_whole_archive().await;
     let findings = world.counter("old_metadata_findings");
     let is_true = world.referee().metadata_is_old;
     ensure!(
@@ -171,7 +184,7 @@ async fn end_restored_drains(world: &World) {
 enum Absence {
     PoweredOff,
     Paused,
-    /// They go on talking, and hear nothing.
+    /// The absent nodes go on talking, and hear nothing.
     Deaf,
     Mute,
 }
@@ -229,15 +242,15 @@ pub(crate) fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
 
 /// Whether recovery says that it needs an operator's word. It must have a reason to doubt the store.
 pub(crate) fn is_operator_asked(world: &World) -> bool {
-    let Some(holder) = world.holder() else { return false };
-    let Some(status) = holder.status() else { return false };
+    let Some(leader) = world.leader() else { return false };
+    let Some(status) = leader.status() else { return false };
     let reason = status.fleet.and_then(|fleet| Some(fleet.blockage?.reason));
     if reason == Some(Reason::StoreRestarted) {
         world.events.count("checked: doubts of a restarted store");
         ensure!(
-            world.referee().watches.may_doubt(holder.id(), status.epoch),
+            world.referee().watches.may_doubt(leader.id(), status.epoch),
             NoFalseAlarm,
-            "{holder:?} asks for an operator, but the store has not restarted unwatched"
+            "{leader:?} asks for an operator, but the store has not restarted unwatched"
         );
     }
     matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted))

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use ledgerline_engine::{Counter, Error, Isolation, Snapshot, Transaction, TreeId};
+use ledgerline_catalog::{
+    Catalog, CatalogCache, EngineResult, Function, Namer, Oid, Relation, SearchPath,
+};
+use ledgerline_engine::{Counter, Isolation, Snapshot, Transaction, TreeId};
 use ledgerline_memory::Account;
-use ledgerline_value::{self as value, Result, SqlError, Volatility, error, state};
+use ledgerline_planner::PlanEnv;
+use ledgerline_value::{self as value, Result, Volatility};
 use rustc_hash::FxHashSet;
 
-use crate::catalog::{Catalog, CatalogCache, Function, Namer, Oid, SearchPath};
-use crate::table::{ActionPlans, Deferred, TablesInUse};
+use crate::exec::modify::{ActionPlans, Deferred, TablesInUse};
 
-/// A connection owns one for its whole life, and replaces `txn` as each transaction ends.
+/// All that a statement can reach: the transaction, the catalog and the session. A connection has
+/// one for its whole life, and restarts `txn` for each transaction.
 pub struct Context {
     pub txn: Transaction,
     pub catalog: Arc<Catalog>,
@@ -26,11 +30,12 @@ pub struct Context {
 /// What the executor keeps between the statements of a connection.
 #[derive(Default)]
 pub struct ExecState {
-    pub drawn: crate::catalog::sequence::Drawn,
-    /// In a `READ ONLY` transaction.
+    /// The sequence values that this session has drawn, which `currval` gives.
+    pub drawn: crate::sequence::Drawn,
+    /// Whether the transaction is `READ ONLY`.
     pub read_only: bool,
     /// Set by the executor while it calls a stable or immutable function, whose statements read
-    /// with their caller's snapshot and may not write.
+    /// with their caller's snapshot and may not write, or a system function that takes a snapshot.
     pub pinned: Option<Snapshot>,
     /// Set while an immutable function runs, and all that it calls, since an index may hold the result.
     pub(crate) in_immutable: bool,
@@ -48,7 +53,9 @@ pub struct ExecState {
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
     pub(crate) emptied_trees: FxHashSet<TreeId>,
-    /// In rows scanned, since the task last yielded or the transaction began.
+    /// The snapshots that the transaction has exported.
+    pub(crate) exports: Vec<crate::session::Export>,
+    /// The work done since the task last yielded or the transaction began, counted in rows scanned.
     work: usize,
     /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
     /// spills would show in that snapshot, so a load spills only while it has the only one.
@@ -60,15 +67,18 @@ impl ExecState {
     pub fn reset(&mut self) {
         (self.pinned, self.in_immutable) = (None, false);
         self.work = 0;
-        (self.trigger_depth, self.transaction_id) = (0, None);
+        self.trigger_depth = 0;
+        self.transaction_id = None;
         self.new_labels.clear();
         self.emptied_trees.clear();
+        self.exports.clear();
         self.deferred.end_transaction();
     }
 
     /// Forgets all but the values that `currval` gives.
     pub(crate) fn keep_lasting(&mut self) {
-        let (drawn, open) = (std::mem::take(&mut self.drawn), self.open.clone());
+        let drawn = std::mem::take(&mut self.drawn);
+        let open = self.open.clone();
         *self = ExecState { drawn, open, ..ExecState::default() };
     }
 
@@ -96,7 +106,7 @@ impl Context {
         }
     }
 
-    /// What memory that a client can make grow is charged to.
+    /// The account that is charged for any memory which this session's client can make grow.
     #[inline]
     pub(crate) fn account(&self) -> &Arc<Account> {
         self.txn.client().account()
@@ -107,7 +117,7 @@ impl Context {
         self.snapshot_with_catalog().await.map(drop)
     }
 
-    /// The same, and gives a statement's snapshot for which that catalog is right.
+    /// Takes a statement's snapshot, and brings `catalog` and `path` into line with it.
     pub(crate) async fn snapshot_with_catalog(&mut self) -> Result<Snapshot> {
         let generation = self.catalog.generation();
         if !std::mem::replace(&mut self.session.has_queried, true) && !self.exec.read_only {
@@ -139,7 +149,8 @@ impl Context {
         Ok((std::mem::replace(&mut self.exec.pinned, pinned), open))
     }
 
-    /// No other transaction has this number, and one that asks later gets a higher one.
+    /// The transaction's number, which is drawn at the first call. No other transaction has it, and
+    /// one that asks later gets a higher one.
     pub(crate) async fn transaction_id(&mut self) -> Result<i64> {
         /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
         const TRANSACTION_IDS: u64 = (1 << 32) + 1;
@@ -154,7 +165,8 @@ impl Context {
 
     /// Call when the catalog, the current role or the `search_path` setting has changed.
     pub fn resolve_path(&mut self) {
-        let (names, temporary) = (&self.session.settings.search_path, self.temporary_schema());
+        let names = &self.session.settings.search_path;
+        let temporary = self.temporary_schema();
         self.path = self.catalog.search_path(self.session.role(), names, temporary);
         self.update_scope();
         self.env.names = Some(Arc::new(self.namer()));
@@ -176,11 +188,22 @@ impl Context {
 
     /// Whether a `READ ONLY` transaction forbids writing to this relation: all but temporary ones.
     pub(crate) fn is_read_only(&self, relation: Oid) -> bool {
-        self.exec.read_only
-            && !self
-                .catalog
-                .relation(relation)
-                .is_some_and(|it| self.catalog.is_temporary(it.schema))
+        let is_temporary = |it: &Arc<Relation>| self.catalog.is_temporary(it.schema);
+        self.exec.read_only && !self.catalog.relation(relation).is_some_and(is_temporary)
+    }
+
+    /// What the binder and the planner may know of this session.
+    #[inline]
+    pub(crate) fn plan_env(&self) -> PlanEnv<'_> {
+        PlanEnv {
+            catalog: &self.catalog,
+            path: &self.path,
+            eval: &self.env,
+            uncommitted_labels: &self.exec.new_labels,
+            moments: &self.session.moments,
+            in_immutable: self.exec.in_immutable,
+            system_functions: crate::pg_catalog::functions,
+        }
     }
 
     /// Names objects as this session would.
@@ -189,7 +212,7 @@ impl Context {
     }
 
     /// Like [`Context::refresh_catalog`], but does not take the transaction's snapshot.
-    pub async fn glance_at_catalog(&mut self) -> Result<()> {
+    pub async fn peek_at_catalog(&mut self) -> Result<()> {
         if self.txn.isolation() == Isolation::ReadCommitted || self.txn.has_writes() {
             // It is no query, so the isolation level may still be chosen after it.
             let has_queried = self.session.has_queried;
@@ -207,17 +230,18 @@ impl Context {
     /// Lets other tasks run if this one has had its turn, and notices a cancel. Call it once for
     /// each pass of any loop that a client can make long.
     #[inline]
-    pub async fn breathe(&mut self) -> Result<()> {
+    pub async fn maybe_yield(&mut self) -> Result<()> {
         /// A pass is taken to cost as much as writing a row.
         const PASS_ROWS: usize = 16;
         self.spend(PASS_ROWS).await
     }
 
-    /// The same, for work that is counted in rows scanned. It is counted and not timed, so that a
-    /// short transaction never yields while it holds a lock, however long the machine stalled it.
+    /// Counts work that cost as much as scanning `rows` rows, yields once there has been a turn's
+    /// worth, and notices a cancel. Work is counted and not timed, so that a short transaction
+    /// never yields while it holds a lock, however long the machine stalled it.
     #[inline]
     pub(crate) async fn spend(&mut self, rows: usize) -> Result<()> {
-        /// Some 100 µs.
+        /// A task yields after this much work, which takes some 100 µs.
         const TURN_ROWS: usize = 4096;
         self.exec.work += rows;
         if self.exec.work >= TURN_ROWS {
@@ -226,58 +250,4 @@ impl Context {
         }
         self.session.check_interrupt()
     }
-}
-
-/// `.sql()?` turns the engine's error into the one that a client sees.
-pub trait EngineResult<T> {
-    fn sql(self) -> Result<T>;
-}
-
-impl<T> EngineResult<T> for Result<T, Error> {
-    #[inline]
-    fn sql(self) -> Result<T> {
-        self.map_err(engine_error)
-    }
-}
-
-#[cold]
-pub fn engine_error(cause: Error) -> SqlError {
-    let code = match cause {
-        Error::ReadOnly => state::READ_ONLY_SQL_TRANSACTION,
-        Error::Stale { lag: Some(lag) } => {
-            let seconds = lag.as_secs_f64();
-            return error!(
-                CANNOT_CONNECT_NOW,
-                "this replica is {seconds:.1} s behind the writer, and the limit is 1 s"
-            )
-            .with_hint(
-                "Retry, or connect to another replica. `ledgerline status` shows each one's lag.",
-            );
-        }
-        Error::Stale { lag: None } | Error::Unconfirmed => state::CANNOT_CONNECT_NOW,
-        Error::Deposed | Error::ConcurrentUpdate | Error::Serialization => {
-            state::SERIALIZATION_FAILURE
-        }
-        Error::OutcomeUnknown => state::TRANSACTION_RESOLUTION_UNKNOWN,
-        Error::Deadlock => state::DEADLOCK_DETECTED,
-        Error::OutOfMemory(exhausted) => return exhausted.into(),
-        Error::Overloaded => state::INSUFFICIENT_RESOURCES,
-        Error::CannotGrow => {
-            return error!(INSUFFICIENT_RESOURCES, "{cause}")
-                .with_hint("Retry once the store is back. Reads and DELETE still work.");
-        }
-        Error::DiskFull => {
-            return error!(DISK_FULL, "{cause}").with_hint(
-                "TRUNCATE and DROP still work, and a smaller DELETE may. Free some data, or add \
-                 storage nodes.",
-            );
-        }
-        Error::SnapshotTooOld => state::SNAPSHOT_TOO_OLD,
-        Error::Unavailable { .. } => state::IO_ERROR,
-        Error::LockNotAvailable | Error::LockTimeout => state::LOCK_NOT_AVAILABLE,
-        Error::Cancelled => state::QUERY_CANCELED,
-        Error::TooLarge { .. } => state::PROGRAM_LIMIT_EXCEEDED,
-        Error::Corrupt(_) => state::DATA_CORRUPTED,
-    };
-    SqlError::new(code, cause.to_string())
 }

@@ -1,16 +1,15 @@
 //! One expression, compiled apart from any statement.
 
+use ledgerline_catalog::{ColumnId, EngineResult, Oid, Relation};
 use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::bind::{Binder, Choices, Found};
+use ledgerline_planner::expr::{Expr, Kind, Scope, lower_over_table};
+use ledgerline_value::panics::metered;
 use ledgerline_value::{Coercion, Result, Type, Value, Volatility};
 use pg_query::protobuf::Node;
 
-use crate::bind::{Binder, Choices, Found};
-use crate::catalog::{ColumnId, Oid, Relation};
+use crate::Context;
 use crate::exec::{Run, RunState};
-use crate::expr::{Expr, Kind, Scope};
-use crate::panics::metered;
-use crate::plan::lower_over_table;
-use crate::{Context, EngineResult, Variables};
 
 /// It may call any function, but holds no subquery, aggregate or set-returning function: run
 /// those as `SELECT expression`.
@@ -30,16 +29,7 @@ pub struct Scalar {
 }
 
 impl Scalar {
-    /// `None` if the expression needs a whole plan. `params` are the types of `$1` and so on.
-    pub fn compile(
-        cx: &Context,
-        node: &Node,
-        params: &[Option<Type>],
-        variables: Option<&dyn Variables>,
-    ) -> Result<Option<Scalar>> {
-        Scalar::compile_with(cx, Binder::new(cx, params, variables), node)
-    }
-
+    /// `None` if the expression needs a whole plan.
     pub(crate) fn compile_with(
         cx: &Context,
         mut binder: Binder<'_>,
@@ -59,7 +49,13 @@ impl Scalar {
         table: Option<&Relation>,
         place: &'static str,
     ) -> Result<Scalar> {
-        Scalar::compile_over(cx, Binder::new(cx, &[], None).storing(), node, table, place)
+        Scalar::compile_over(
+            cx,
+            Binder::new(cx.plan_env(), &[], None).storing(),
+            node,
+            table,
+            place,
+        )
     }
 
     pub(crate) fn compile_over(
@@ -87,7 +83,7 @@ impl Scalar {
             choices: None,
             needs_snapshot: expr.find(&is_stable_call).is_some(),
             footprint: Footprint::default(),
-            expr: lower_over_table(cx, expr),
+            expr: lower_over_table(cx.plan_env(), expr),
         }
     }
 
@@ -115,7 +111,8 @@ impl Scalar {
         typmod: i32,
         how: Coercion,
     ) -> Result<Option<Scalar>> {
-        let converted = Binder::new(cx, &[], None).try_coerce_to_fit(self.expr, ty, typmod, how)?;
+        let converted =
+            Binder::new(cx.plan_env(), &[], None).try_coerce_to_fit(self.expr, ty, typmod, how)?;
         Ok(converted.map(|expr| Scalar {
             columns: self.columns,
             choices: self.choices,

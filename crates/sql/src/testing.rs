@@ -1,13 +1,14 @@
 //! Bugs on demand, for the tests of what a panic does.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_value::interrupt::in_background;
+use ledgerline_value::panics::{Mutex, pure, spawn_pure};
+use ledgerline_value::stack::STACK_BYTES;
 use ledgerline_value::{Result, SqlError, Value};
 
-use crate::STACK_BYTES;
-use crate::panics::{Mutex, pure, spawn_pure};
-use crate::system::{Function, builtins};
+use crate::system_object::{Function, builtins};
 
 static IS_ENABLED: AtomicBool = AtomicBool::new(false);
 

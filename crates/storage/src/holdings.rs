@@ -11,9 +11,10 @@ use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::{History, SegmentId};
 
-use crate::files::{Identity, LoadError, Manifest, Outline, read_small};
+use crate::format::files::{Identity, LoadError, Outline, read_small};
+use crate::format::hard_state::HardState;
+use crate::format::manifest::Manifest;
 use crate::journal;
-use crate::orders::Orders;
 
 /// Some of a disk's log, from the beginning. The default is none of it.
 #[derive(Default)]
@@ -58,10 +59,10 @@ impl Holdings {
     pub async fn read(disk: &dyn Disk, identity: &Identity, volume: Option<&VolumeState>) -> Self {
         let mut has_failed = false;
         let mut note = |error| has_failed |= !matches!(error, LoadError::Damaged(_));
-        let mut orders = Orders::default();
+        let mut hard_state = HardState::default();
         for turn in 0..2 {
-            match read_small::<Orders>(disk, &identity.orders_file(turn)).await {
-                Ok(read) if read.generation >= orders.generation => orders = read,
+            match read_small::<HardState>(disk, &identity.hard_state_file(turn)).await {
+                Ok(read) if read.generation >= hard_state.generation => hard_state = read,
                 Ok(_) => {}
                 Err(error) => note(error),
             }
@@ -69,10 +70,11 @@ impl Holdings {
         let manifest = read_small::<Manifest>(disk, &identity.manifest_file()).await;
         let manifest = manifest.map_err(&mut note).ok();
         // If the newer orders are lost, the older may have an epoch's claim without its cut.
-        let is_served =
-            |cut: &Cut| cut.epoch == orders.epoch && orders.claim() == Some(cut.nonce as u32);
+        let is_served = |cut: &Cut| {
+            cut.epoch == hard_state.epoch && hard_state.claim() == Some(cut.nonce as u32)
+        };
         let served = volume.and_then(|it| it.history.cuts().iter().copied().rfind(is_served));
-        let history = orders.history;
+        let history = hard_state.history;
         let flushed = match &manifest {
             Some(manifest) => manifest.durable,
             None => read_small(disk, &identity.durable_file()).await.unwrap_or_default(),
@@ -107,17 +109,17 @@ impl Holdings {
         told = told.max(journaled.unwrap_or_default());
         let end = told.max(highest);
 
-        let groups: Vec<(SegmentId, GroupId)> = match &orders.assignment {
+        let groups: Vec<(SegmentId, GroupId)> = match &hard_state.assignment {
             Some(assign) => assign.segments.iter().map(|it| (it.segment, it.group)).collect(),
             None => (volume.iter().flat_map(|volume| volume.layout.iter()))
-                .flat_map(|(group, seats)| seats.map(|seat| (seat.voter.id, group)))
+                .flat_map(|(group, members)| members.map(|member| (member.voter.id, group)))
                 .collect(),
         };
         // The other copies cannot be asked about a segment whose group only the lost orders knew.
-        let assigned = orders.assignment.iter().flat_map(|assign| &assign.segments);
+        let assigned = hard_state.assignment.iter().flat_map(|assign| &assign.segments);
         let assigned = BTreeSet::from_iter(assigned.map(|it| it.segment));
         let knows_layers = manifest.as_ref().is_some_and(|it| {
-            it.orders <= orders.generation
+            it.hard_state <= hard_state.generation
                 || it.segments.iter().all(|(id, layers)| layers.is_empty() || assigned.contains(id))
         });
         let mut durable = Prefix { history: history.clone(), end: told, tails: BTreeMap::new() };
@@ -131,7 +133,7 @@ impl Holdings {
         }
         // The outline may be stale, so it only adds to what the volume must have, and lets nothing be erased.
         let outline = read_small::<Outline>(disk, &identity.outline_file()).await.ok();
-        if let Some(outline) = outline.filter(|it| it.generation > orders.generation) {
+        if let Some(outline) = outline.filter(|it| it.generation > hard_state.generation) {
             durable.history = outline.history;
             for (segment, group) in outline.groups {
                 let Some(slices) = segments.get_mut(&segment) else { continue };

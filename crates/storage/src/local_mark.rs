@@ -2,10 +2,10 @@
 //! still has all that this one acknowledged (R9).
 
 use ledgerline_host::{Disk, Host, Memo};
-use ledgerline_protocol::codec;
 use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
+use ledgerline_protocol::{BootNumber, codec};
 
-use crate::files::Identity;
+use crate::format::files::Identity;
 
 pub struct Keeper {
     memo: Option<Box<dyn Memo>>,
@@ -44,7 +44,11 @@ impl Beginning {
 
     /// A number above `highest`, which is marked before it is registered. A registration without its
     /// mark would look like a boot elsewhere, if the process died or the store's answer was lost.
-    pub fn number(&mut self, highest: u64, draw: impl FnOnce(Option<LocalMark>) -> u64) -> u64 {
+    pub fn number(
+        &mut self,
+        highest: BootNumber,
+        draw: impl FnOnce(Option<LocalMark>) -> BootNumber,
+    ) -> BootNumber {
         if let Some(mark) = self.last.filter(|mark| self.is_marked && mark.boot > highest) {
             return mark.boot;
         }
@@ -96,7 +100,7 @@ fn warn(error: &std::io::Error) {
 }
 
 impl Keeper {
-    pub fn boot(&self) -> u64 {
+    pub fn boot(&self) -> BootNumber {
         self.mark.boot
     }
 

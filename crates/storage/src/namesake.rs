@@ -10,12 +10,12 @@ use std::io;
 use std::time::Duration;
 
 use ledgerline_host::{Birth, Disk, Host};
-use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
+use ledgerline_protocol::message::{Reply, ReplyBody, Request, RequestBody};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
-use ledgerline_protocol::{NodeId, codec};
+use ledgerline_protocol::{BootNumber, NodeId, codec};
 use serde::de::DeserializeOwned;
 
-use crate::files::{
+use crate::format::files::{
     IDENTITY, JournalBirth, LoadError, ORIGIN, SURROUNDINGS, Surroundings, journal_file,
     read_small, replace_small,
 };
@@ -84,10 +84,11 @@ impl Whereabouts {
         is_empty: bool,
     ) -> Result<(), StartError> {
         // Any disk describes itself, whichever was asked.
-        let question = Request { to: NodeId(0), view: Default::default(), body: Ask::Describe };
+        let question =
+            Request { to: NodeId(0), view: Default::default(), body: RequestBody::Describe };
         for address in BTreeSet::from_iter(self.elsewhere.iter().map(|(_, address)| address)) {
             let answer = host.ask_address(address, codec::encode(&question)).await;
-            if let Some(Ok(Reply { from, body: Answer::Description(other), .. })) =
+            if let Some(Ok(Reply { from, body: ReplyBody::Description(other), .. })) =
                 answer.map(|frame| codec::decode(&frame))
                 && (other.cluster, &other.name) == (cluster, &self.name)
                 && (!is_empty || hears_writer(host, address, from).await)
@@ -106,8 +107,8 @@ pub async fn note_folder(
     folder: &dyn Disk,
     config: &Config,
     disk: NodeId,
-    last_boot: u64,
-) -> Result<Option<u64>, LoadError> {
+    last_boot: BootNumber,
+) -> Result<Option<BootNumber>, LoadError> {
     let Some(mut now) = surroundings(folder, config, disk) else { return Ok(None) };
     let origin = read_small::<u64>(folder, ORIGIN).await.ok();
     let fingerprint = now.fingerprint.or(origin).unwrap_or(NO_FINGERPRINT);
@@ -187,13 +188,14 @@ async fn read_if_whole<T: DeserializeOwned>(
 
 /// Whether the node hears the writer after now, and before it counts as cut off.
 async fn hears_writer(host: &Host, address: &str, disk: NodeId) -> bool {
-    let question = Request { to: disk, view: Default::default(), body: Ask::Inquire { id: 0 } };
+    let question =
+        Request { to: disk, view: Default::default(), body: RequestBody::Inquire { id: 0 } };
     let began = host.now();
     loop {
         host.sleep(INQUIRE_EVERY).await;
         let watched = host.now().since(began);
         let answer = host.ask_address(address, codec::encode(&question)).await;
-        let Some(Ok(Reply { body: Answer::Hearing { silent_for, .. }, .. })) =
+        let Some(Ok(Reply { body: ReplyBody::Hearing { silent_for, .. }, .. })) =
             answer.map(|frame| codec::decode(&frame))
         else {
             return false;

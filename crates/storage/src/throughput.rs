@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// Less than this says more about the latency of an fsync than about a rate.
+/// Fewer bytes than this say more about the latency of an fsync than about a rate.
 const LEAST_BYTES: u64 = 16 << 20;
 /// Older measurements fade, so that about this much counts.
 const REMEMBERED_BYTES: u64 = 4 << 30;
@@ -16,9 +16,11 @@ pub struct Throughput(Mutex<(u64, Duration)>);
 impl Throughput {
     pub fn add(&self, more_bytes: u64, took: Duration) {
         let (bytes, time) = &mut *self.0.lock();
-        (*bytes, *time) = (*bytes + more_bytes, *time + took);
+        *bytes += more_bytes;
+        *time += took;
         if *bytes > REMEMBERED_BYTES {
-            (*bytes, *time) = (*bytes / 2, *time / 2);
+            *bytes /= 2;
+            *time /= 2;
         }
     }
 

@@ -1,6 +1,8 @@
 //! SQL's values: types, errors, wire and storage formats, casts, operators and functions.
 //!
-//! Nothing here knows of a catalog, a session or a disk. README.md says why the formats are right.
+//! Nothing here knows of a catalog, a session or a disk.
+//!
+#![doc = include_str!("../README.md")]
 
 mod aggregate;
 mod array;
@@ -16,9 +18,11 @@ pub mod interrupt;
 pub mod json;
 pub mod key;
 mod numeric;
+pub mod panics;
 pub mod pause;
 mod resolve;
 pub mod row;
+pub mod stack;
 pub mod state;
 mod types;
 mod typmod;

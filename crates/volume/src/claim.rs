@@ -8,19 +8,22 @@ use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
+use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, failover, placement};
 
 use crate::failed_writes::Write;
-use crate::node::Node;
-use crate::provenance::{self, Standing};
+use crate::node::VolumeNode;
+use crate::provenance;
+use crate::provenance::Standing;
 
-/// The holder's writes of its marks can come between our read and our write.
+/// A claim is tried this often, since the leader's writes of its marks can come between our read
+/// and our write.
 const ATTEMPTS: usize = 4;
 
 pub type Registrations = BTreeMap<String, Registration>;
 
-/// An epoch won.
+/// An epoch that this node has won, with the metadata as the claim left it.
 pub struct Claim {
     pub state: VolumeState,
     pub version: Version,
@@ -35,9 +38,9 @@ pub struct Claim {
 
 /// Why an epoch is claimed.
 pub enum Ground {
-    /// The holder is gone, has fewer copies than we do, or offers the epoch to a node that has four.
+    /// The leader is gone, has fewer copies than we do, or offers the epoch to a node that has four.
     Need,
-    /// The holder has the same three copies as we do, and would make the fourth by itself if its link
+    /// The leader has the same three copies as we do, and would make the fourth by itself if its link
     /// came back. So it is not replaced by a node that would wait for an operator, or has no spare either.
     Repair { answering: BTreeSet<NodeId> },
 }
@@ -51,7 +54,7 @@ pub struct ClaimId {
 
 impl ClaimId {
     pub fn of(state: &VolumeState) -> Self {
-        Self { epoch: state.epoch, nonce: state.holder.nonce }
+        Self { epoch: state.epoch, nonce: state.leader.nonce }
     }
 
     /// Whether another claim has recorded a cut for this epoch or a later one. The volume has then
@@ -67,7 +70,7 @@ pub async fn read_registrations(store: &dyn Store) -> Result<Registrations, meta
 }
 
 /// Follows nodes that have started at a new address since the layout was recorded. The result is
-/// not for the record: only the holder can tell whether the old address still answers (R16).
+/// not for the record: only the leader can tell whether the old address still answers (R16).
 pub fn readdress(layout: &mut Layout, registrations: &Registrations) {
     for (id, node) in &mut layout.nodes {
         if let Some(entry) = registrations.get(&node.name).filter(|entry| entry.id == *id) {
@@ -77,29 +80,31 @@ pub fn readdress(layout: &mut Layout, registrations: &Registrations) {
 }
 
 /// Claims the epoch after `suspected`, or makes the volume if that is `None`. Gives up if another
-/// has done so first. After an error the claim may yet land; it is then an epoch whose holder is
+/// has done so first. After an error the claim may yet land; it is then an epoch whose leader is
 /// absent, like any other.
 ///
 /// `seen` is what this node knows, and what storage nodes have said that they know.
 /// If the store holds less it is an old copy,
 /// and claims on it would only count its epoch up until it passed for a current one (R13).
 pub async fn claim(
-    node: &Node,
+    node: &VolumeNode,
     suspected: Option<ClaimId>,
     seen: Revision,
     ground: Ground,
 ) -> Result<Option<Claim>, meta::Error> {
     let store = &*node.meta;
-    let holder = Claimant {
+    let leader = Claimant {
         name: node.config.name.clone(),
         address: node.config.advertise.clone(),
         nonce: node.host.random(),
     };
     // A new cluster has its id before any registration. A store that is being put back gets it last.
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
-    let is_new = suspected.is_none() && cluster.is_some();
+    // A restore's plan comes before the id, and its volume is recorded by the command.
+    let is_new =
+        suspected.is_none() && cluster.is_some() && store.get(RESTORE_KEY).await?.is_none();
     let mut registrations = read_registrations(store).await?;
-    // The store may go back before the claim has landed. The holder reads such words again, under its watch.
+    // The store may go back before the claim has landed. The leader reads such words again, under its watch.
     for entry in registrations.values_mut() {
         entry.vouched_store = None;
     }
@@ -112,19 +117,22 @@ pub async fn claim(
     };
     // The watch may have begun since the caller looked, and rests on the map that came with it.
     let seen = seen.join(node.reader.revision());
-    let watch = node.bulletin.lock().watch;
+    let watch = node.shared_status.lock().watch;
     let mut has_begun_watch = false;
     for _ in 0..ATTEMPTS {
+        // Read the state, and refuse a store that is an old copy.
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
             node.set_old_metadata(Some(old));
-            node.bulletin.lock().watch.break_off(node.host.now());
+            node.shared_status.lock().watch.break_off(node.host.now());
             return Ok(None);
         }
         is_unconfirmed |= current.as_ref().is_some_and(|it| !watch.covers(&it.value));
+        // Our own earlier write may have landed after all. Otherwise make the next epoch's state,
+        // or a new volume's first.
         let expected = current.as_ref().map(|current| current.version);
         let mut state = match current {
-            Some(ours) if ours.value.holder == holder => {
+            Some(ours) if ours.value.leader == leader => {
                 return Ok(Some(Claim {
                     state: ours.value,
                     version: ours.version,
@@ -147,7 +155,7 @@ pub async fn claim(
                 }
                 VolumeState {
                     epoch: current.value.epoch.next(),
-                    holder: holder.clone(),
+                    leader: leader.clone(),
                     cluster: current.value.cluster.or(cluster),
                     inherited_layout: current
                         .value
@@ -161,7 +169,7 @@ pub async fn claim(
                 let (history, marks) = (History::default(), BTreeMap::new());
                 VolumeState {
                     epoch: Epoch(1),
-                    holder: holder.clone(),
+                    leader: leader.clone(),
                     history,
                     layout,
                     marks,
@@ -179,11 +187,11 @@ pub async fn claim(
             if expected.is_none() {
                 // Without a name, our confirmation would speak for an earlier build's value too.
                 let mark = provenance::mark_as_new(store, &state).await?;
-                state.store_mark = mark.or(Some(holder.nonce));
+                state.store_mark = mark.or(Some(leader.nonce));
                 // No sooner, or a slow store would use the watch up before its first look.
                 // Nor again, since an earlier attempt may have landed, and be found in an old copy.
                 if !std::mem::replace(&mut has_begun_watch, true) {
-                    node.bulletin.lock().watch.handle_new_volume(node.host.now());
+                    node.shared_status.lock().watch.handle_new_volume(node.host.now());
                 }
             }
             meta::write_if(store, VOLUME_KEY, expected, &state).await
@@ -204,7 +212,7 @@ pub async fn claim(
     Ok(None)
 }
 
-fn first_layout(node: &Node, registrations: &Registrations) -> Option<Layout> {
+fn first_layout(node: &VolumeNode, registrations: &Registrations) -> Option<Layout> {
     let creation = node.config.creation;
     let group_pages = (creation.group_bytes / PAGE_SIZE as u64).max(1);
     let geometry = Geometry { stripe_groups: creation.groups.max(1), group_pages };

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
-use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Place, Probe};
-use ledgerline_protocol::layout::Seats;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLocation};
+use ledgerline_protocol::layout::Members;
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, Layout, NodeId, codec};
@@ -18,12 +18,13 @@ use tokio::sync::mpsc;
 use crate::claim::{self, Claim, ClaimId, Ground};
 use crate::failed_writes::FailedWrites;
 use crate::feed_inbox::{Delivery, FeedInbox};
-use crate::holding::DRAIN_TIMEOUT;
-use crate::node::{Desk, Node};
+use crate::leading::DRAIN_TIMEOUT;
+use crate::node::{RoleState, VolumeNode};
 use crate::replica::Replica;
 use crate::{FanOut, pacing, reach};
 
-/// With the writer's heartbeat, this makes a healthy replica provably fresh to about 0.1 s.
+/// How often a replica probes the writer. With the writer's heartbeat, this makes a healthy replica
+/// provably fresh to about 0.1 s.
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 /// How often to read the metadata store while the writer is in doubt, at first and later on.
 const LOOK_EVERY: Duration = Duration::from_millis(40);
@@ -31,9 +32,9 @@ const LOOK_AT_LEISURE: Duration = Duration::from_millis(300);
 /// A store that takes longer is probably choosing a leader of its own.
 const SLOW_LOOK: Duration = Duration::from_millis(250);
 const HURRY_FOR: Duration = Duration::from_secs(3);
-/// After a claim that failed or was beaten. The next look should show who won.
+/// The pause after a claim that failed or was beaten. The next look should show who won.
 const CLAIM_RETRY: Duration = Duration::from_millis(50);
-/// That pause doubles with each further failure, up to this many in a row.
+/// The pause after a claim doubles with each further failure, up to this many in a row.
 const MOST_FAILED_CLAIMS: u32 = 4;
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A writer whose commits have waited longer is not making progress.
@@ -45,7 +46,7 @@ const RELEASE_TIMEOUT: Duration = DRAIN_TIMEOUT.saturating_add(Duration::from_mi
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 enum Input {
-    /// From the holder of this claim.
+    /// From the leader of this claim.
     Notice(ClaimId, Delivery),
     Looked {
         outcome: Result<Option<Box<VolumeState>>, meta::Error>,
@@ -64,30 +65,31 @@ enum Input {
     Claimed(Option<Box<Claim>>),
 }
 
-/// The epoch's holder, as far as we know.
-struct Leader {
+/// The epoch's leader, as far as we know.
+struct KnownLeader {
     claim: ClaimId,
     /// It has stopped, and given its lease up (R11).
     has_released: bool,
     link: Link,
-    place: Option<Place>,
+    place: Option<ReplicaLocation>,
     suspicion: Suspicion,
 }
 
 struct Follower<'a> {
-    node: &'a Arc<Node>,
+    node: &'a Arc<VolumeNode>,
     replica: &'a mut Replica,
     reader: u64,
-    leader: Option<Leader>,
+    leader: Option<KnownLeader>,
     inputs: mpsc::UnboundedSender<Input>,
-    /// One look at the metadata store, or one claim, runs at a time.
+    /// When the read of the metadata store that is under way began. One such look, or one claim,
+    /// runs at a time.
     looking_since: Option<Instant>,
     claiming: bool,
     /// The leader asked for the claim that is running or won, and stays our leader until that ends.
     is_successor: bool,
     /// A claim that has landed, and when.
     won: Option<(Box<Claim>, Instant)>,
-    /// Since a writer last answered.
+    /// How many claims have failed since a writer last answered.
     failed_claims: u32,
     next_claim: Instant,
     /// When a look may next list the registrations too.
@@ -102,11 +104,11 @@ struct Follower<'a> {
     next_look: Instant,
     next_complaint: Instant,
     /// The latest map, and since when its voters have been the same.
-    seats: Option<(Arc<Map>, Instant)>,
+    members: Option<(Arc<Map>, Instant)>,
 }
 
 /// Follows until this node has claimed an epoch.
-pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
+pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
     let (inputs, mut received) = mpsc::unbounded_channel();
     let mut follower = Follower {
         node,
@@ -128,7 +130,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
-        seats: None,
+        members: None,
     };
     let mut next_probe = node.host.now();
     loop {
@@ -150,7 +152,7 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
             () = node.host.runtime.sleep_until(next_probe) => {}
         }
         if let Some(claim) = follower.poll_won(node.host.now()) {
-            node.bulletin.lock().status.blockage = None;
+            node.shared_status.lock().status.blockage = None;
             return claim;
         }
         // Weighing the evidence reads every group, so it waits for the answers that have come.
@@ -169,11 +171,12 @@ fn is_foreign(ours: Option<Arc<Map>>, writer: ClaimId, theirs: MapVersion) -> bo
 }
 
 fn same_voters(one: &Layout, other: &Layout) -> bool {
-    let voters = |seats: &Seats| seats.map(|seat| seat.voter);
+    let voters = |members: &Members| members.map(|member| member.voter);
     one.groups.iter().map(voters).eq(other.groups.iter().map(voters))
 }
 
 impl Follower<'_> {
+    /// Takes in one notice from the leader, answer from storage, or result of a background task.
     async fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
         match input {
@@ -198,7 +201,7 @@ impl Follower<'_> {
                         self.node.set_old_metadata(old);
                         // Another node's recoveries may count the copy up until it no longer looks old.
                         if old.is_some() {
-                            self.node.bulletin.lock().watch.break_off(now);
+                            self.node.shared_status.lock().watch.break_off(now);
                         }
                         self.handle_state(now, asked, *state, thoroughly).await;
                     }
@@ -236,7 +239,7 @@ impl Follower<'_> {
                 // Each claim lists the registrations.
                 let pause = CLAIM_RETRY.max(pacing::list_pause(self.fleet_size()));
                 self.next_claim = now + self.jitter(pause * (1 << (self.failed_claims - 1)));
-                *self.node.desk.lock() = Desk::Following;
+                *self.node.role.lock() = RoleState::Following;
             }
         }
     }
@@ -250,16 +253,17 @@ impl Follower<'_> {
             !handed_over && predecessor.is_some_and(|leader| !leader.suspicion.is_suspect(now));
         let (claim, _) =
             self.won.take_if(|(_, since)| !is_finishing || now.since(*since) > RELEASE_TIMEOUT)?;
-        let seats = self.seats.as_ref().filter(|it| same_voters(&it.0.layout, &claim.state.layout));
-        Some(Claim { handed_over, seats_known_since: seats.map(|it| it.1), ..*claim })
+        let members =
+            self.members.as_ref().filter(|it| same_voters(&it.0.layout, &claim.state.layout));
+        Some(Claim { handed_over, seats_known_since: members.map(|it| it.1), ..*claim })
     }
 
     fn note_seats(&mut self) {
         let Some(map) = self.node.reader.map() else { return };
-        let same = self.seats.take().filter(|(known, _)| {
+        let same = self.members.take().filter(|(known, _)| {
             Arc::ptr_eq(known, &map) || same_voters(&known.layout, &map.layout)
         });
-        self.seats = Some((map, same.map_or(self.node.host.now(), |(_, since)| since)));
+        self.members = Some((map, same.map_or(self.node.host.now(), |(_, since)| since)));
     }
 
     /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
@@ -287,11 +291,11 @@ impl Follower<'_> {
                 self.answered_probe = self.answered_probe.max(sent);
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
-                self.node.bulletin.lock().failed_writes = FailedWrites::default();
-                self.node.bulletin.lock().watch.handle_map(map);
+                self.node.shared_status.lock().failed_writes = FailedWrites::default();
+                self.node.shared_status.lock().watch.handle_map(map);
                 // A watch holds the store against our map, and the writer's may have been lost on the way.
                 if self.node.reader.map_version().has_reached(map) {
-                    self.node.bulletin.lock().watch.renew(sent);
+                    self.node.shared_status.lock().watch.renew(sent);
                 }
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
@@ -301,7 +305,7 @@ impl Follower<'_> {
             Notice::Map(map) => {
                 self.halt_if_contradicted(&map.history).await;
                 // The writer takes our next probe as a promise to excuse no earlier layout.
-                self.node.bulletin.lock().watch.handle_map(map.version());
+                self.node.shared_status.lock().watch.handle_map(map.version());
                 self.node.reader.set_map(*map);
             }
             Notice::Offer { sent } => {
@@ -320,7 +324,7 @@ impl Follower<'_> {
                     leader.suspicion.handle_alive(now, false);
                 }
             }
-            Notice::NotHolder => {
+            Notice::NotLeader => {
                 if let Some(leader) = leader {
                     leader.suspicion.handle_absent();
                 }
@@ -354,10 +358,10 @@ impl Follower<'_> {
         readdressed: bool,
     ) {
         self.halt_if_contradicted(&state.history).await;
-        self.node.bulletin.lock().watch.handle_map(state.settled_map());
-        self.node.bulletin.lock().watch.handle_look(now, asked);
+        self.node.shared_status.lock().watch.handle_map(state.settled_map());
+        self.node.shared_status.lock().watch.handle_look(now, asked);
         let claim = ClaimId::of(&state);
-        let VolumeState { epoch, holder, history, layout, .. } = state;
+        let VolumeState { epoch, leader, history, layout, .. } = state;
         let map = Map { epoch, history, layout };
         // Only some looks follow nodes that have moved, and the others must not undo that.
         let known = self.node.reader.map();
@@ -374,31 +378,34 @@ impl Follower<'_> {
         }
         let inputs = self.inputs.clone();
         let deliver = move |delivery| drop(inputs.send(Input::Notice(claim, delivery)));
-        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), holder.nonce, deliver));
+        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), leader.nonce, deliver));
         *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
         let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
-        let link = self.node.host.network.dial(&holder.address, Arc::new(inbox));
+        let link = self.node.host.network.dial(&leader.address, Arc::new(inbox));
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
-        let place = self.place(&holder.address);
-        self.leader = Some(Leader { claim, has_released: false, link, place, suspicion });
-        self.node.bulletin.lock().status.epoch = epoch;
-        if holder.name != self.node.config.name {
-            tracing::info!("following {} in epoch {}", holder.name, epoch.0);
+        let place = self.place(&leader.address);
+        self.leader = Some(KnownLeader { claim, has_released: false, link, place, suspicion });
+        self.node.shared_status.lock().status.epoch = epoch;
+        if leader.name != self.node.config.name {
+            tracing::info!("following {} in epoch {}", leader.name, epoch.0);
         }
         self.probe(now);
     }
 
     /// Sharing the feed with neighbours spares the writer's network, at the price of a hop. On the
     /// writer's own machine there is nothing to spare.
-    fn place(&self, writer: &str) -> Option<Place> {
+    fn place(&self, writer: &str) -> Option<ReplicaLocation> {
         let config = &self.node.config;
         let machine = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
         let shares = match config.fan_out {
-            FanOut::Auto => machine(&config.advertise) != machine(writer),
+            FanOut::Auto | FanOut::RelaysAbove(_) => machine(&config.advertise) != machine(writer),
             FanOut::Direct => false,
             FanOut::Relays => true,
         };
-        shares.then(|| Place { zone: config.zone.clone(), address: config.advertise.clone() })
+        shares.then(|| ReplicaLocation {
+            zone: config.zone.clone(),
+            address: config.advertise.clone(),
+        })
     }
 
     /// One such probe is under way at a time. Should it be lost, the regular ones do its work.
@@ -419,6 +426,10 @@ impl Follower<'_> {
         }
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
+        let inbox = self.node.feed_inbox.lock().upgrade();
+        if inbox.as_ref().is_some_and(|inbox| inbox.has_backlog()) {
+            self.replica.freshness.handle_backlog(now);
+        }
         let probe = Probe {
             claim: leader.claim.nonce,
             reader: self.reader,
@@ -429,6 +440,7 @@ impl Follower<'_> {
             is_awaited,
             sent: now,
             applied: self.replica.freshness.applied(),
+            received: inbox.and_then(|inbox| inbox.received()),
             floor,
             map: self.node.reader.map_version(),
             rewind: self.replica.freshness.poll_rewind(now),
@@ -440,11 +452,12 @@ impl Follower<'_> {
         }
     }
 
-    /// While the writer is in doubt: look for a newer one, and ask the fleet about this one.
+    /// Looks for a newer writer, and asks the fleet about this one, while this one is in doubt.
     fn watch(&mut self, now: Instant) {
         let uneasy = self.leader.as_ref().is_none_or(|leader| leader.suspicion.is_uneasy(now))
             || self.old_metadata().is_some();
         self.uneasy_since = uneasy.then(|| self.uneasy_since.unwrap_or(now));
+        // Read the metadata store: often at first, and later at leisure.
         if let Some(since) =
             self.uneasy_since.filter(|_| self.looking_since.is_none() && now >= self.next_look)
         {
@@ -458,20 +471,23 @@ impl Follower<'_> {
             self.look(thoroughly);
         }
 
+        // Ask storage nodes how long it is since they heard the leader.
         let (Some(leader), Some(map)) = (&mut self.leader, self.node.reader.map()) else { return };
-        let own = self.node.bulletin.lock().recorded.epoch;
+        let own = self.node.shared_status.lock().recorded.epoch;
         leader.suspicion.handle_history(leader.claim.epoch, own, &map.history);
         let witnesses = leader.suspicion.poll_inquiry(now, &map.layout, self.node.host.random());
         if !witnesses.is_empty() {
             let (node, inputs, about) = (self.node.clone(), self.inputs.clone(), leader.claim);
             let mut question = node.reader.question();
             for witness in witnesses {
-                node.reader.ask(&map, witness, Ask::Inquire { id: question.id });
+                node.reader.ask(&map, witness, RequestBody::Inquire { id: question.id });
             }
             self.node.host.spawn(async move {
                 let collect = async {
-                    while let Some((node, Answer::Hearing { silent_for, seen, stalled_for, .. })) =
-                        question.answers.recv().await
+                    while let Some((
+                        node,
+                        ReplyBody::Hearing { silent_for, seen, stalled_for, .. },
+                    )) = question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
                             about,
@@ -486,14 +502,16 @@ impl Follower<'_> {
                 node.host.timeout(INQUIRY_TIMEOUT, collect).await;
             });
         }
+        // Report what keeps this node from taking over.
         let blockage = leader.suspicion.blockage(now, &map.layout);
         if let Some(blockage) = &blockage {
             self.complain(now, &format!("there is no writer: {blockage}"));
         }
-        self.node.bulletin.lock().status.blockage = blockage;
+        self.node.shared_status.lock().status.blockage = blockage;
     }
 
-    /// `thoroughly` also finds storage nodes that have moved while there was no writer.
+    /// Starts a read of the volume's state from the metadata store. `thoroughly` also finds storage
+    /// nodes that have moved while there was no writer.
     fn look(&mut self, thoroughly: bool) {
         self.looking_since = Some(self.node.host.now());
         let (node, inputs, seen) = (self.node.clone(), self.inputs.clone(), self.seen_by_fleet);
@@ -536,7 +554,7 @@ impl Follower<'_> {
     }
 
     fn old_metadata(&self) -> Option<OldMetadata> {
-        self.node.bulletin.lock().status.old_metadata
+        self.node.shared_status.lock().status.old_metadata
     }
 
     /// Claims the epoch after the leader's, or makes the volume if there has been no leader.
@@ -545,7 +563,7 @@ impl Follower<'_> {
         if !is_due || self.old_metadata().is_some() || std::mem::replace(&mut self.claiming, true) {
             return;
         }
-        *self.node.desk.lock() = Desk::Claiming;
+        *self.node.role.lock() = RoleState::Claiming;
         self.is_successor = is_asked;
         let (node, inputs) = (self.node.clone(), self.inputs.clone());
         let suspected = self.leader.as_ref().map(|leader| leader.claim);

@@ -10,11 +10,11 @@ use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::{Call, Notice};
 use ledgerline_protocol::metadata::{CLUSTER_KEY, DATABASE_PREFIX, DatabaseNode};
 
-use crate::node::{META_RETRY, Node};
+use crate::node::{META_RETRY, VolumeNode};
 use crate::reach::check_store;
 
 /// Ends the process if another answers under its name, at the address that is registered for that.
-pub async fn refuse(node: &Arc<Node>) {
+pub async fn refuse(node: &Arc<VolumeNode>) {
     let mut backoff = META_RETRY;
     let namesake = loop {
         match find(node).await {
@@ -30,13 +30,13 @@ pub async fn refuse(node: &Arc<Node>) {
         ));
         return std::future::pending().await;
     }
-    node.bulletin.lock().owns_name = true;
+    node.shared_status.lock().owns_name = true;
     // Registers now, and not only at the next look at the store.
     let registering = node.clone();
     node.host.spawn(async move { drop(check_store(&registering).await) });
 }
 
-async fn find(node: &Node) -> Result<Option<String>, meta::Error> {
+async fn find(node: &VolumeNode) -> Result<Option<String>, meta::Error> {
     let key = format!("{DATABASE_PREFIX}{}", node.config.name);
     let registered = meta::read::<DatabaseNode>(&*node.meta, &key).await?;
     let Some(address) = registered.map(|it| it.value.address) else { return Ok(None) };

@@ -2,7 +2,7 @@
 //!
 //! Three replaced nodes that missed their replacement agree with the metadata from before it. So three
 //! replies are enough only if the store has not started again since a writer confirmed it, or if this
-//! node has kept watch since it last heard a writer. A holder that has lost its watch is bound by the same:
+//! node has kept watch since it last heard a writer. A leader that has lost its watch is bound by the same:
 //! it may have been cut off with those three, and deposed. Its own clock may have stood still meanwhile,
 //! so it holds that against the wall clocks of its machine and of storage.
 
@@ -14,7 +14,7 @@ use ledgerline_host::Instant;
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::feed::MapVersion;
 use ledgerline_protocol::layout::{COPIES, READ_QUORUM};
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
     VolumeState,
@@ -22,7 +22,7 @@ use ledgerline_protocol::metadata::{
 use ledgerline_protocol::{NodeId, codec};
 
 use crate::claim::{ClaimId, Registrations, read_registrations};
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 /// Longer than an election in the store. Commits on new seats wait it out if a watcher may have missed them.
 pub const LONGEST_GAP: Duration = Duration::from_secs(10);
@@ -83,7 +83,7 @@ impl Watch {
         (self.until, self.began_in_doubt, self.only_for) = (known.max(Some(at)), false, None);
     }
 
-    /// This node is about to make the volume. An empty store shows nothing, but a holder needs a watch that can lapse.
+    /// This node is about to make the volume. An empty store shows nothing, but a leader needs a watch that can lapse.
     pub fn handle_new_volume(&mut self, now: Instant) {
         if !self.is_unbroken(now) {
             (self.until, self.began_in_doubt) = (Some(now), true);
@@ -142,9 +142,9 @@ pub enum Standing {
 
 /// Whether the store may be an old copy, for all that this node knows. If it is known not to be, the
 /// node's watch begins again, unless the node holds the claim `held` and the store names another.
-pub async fn judge(node: &Node, held: Option<ClaimId>) -> Result<Standing, meta::Error> {
+pub async fn judge(node: &VolumeNode, held: Option<ClaimId>) -> Result<Standing, meta::Error> {
     let (store, now) = (&*node.meta, node.host.now());
-    let watch = node.bulletin.lock().watch;
+    let watch = node.shared_status.lock().watch;
     if watch.is_unbroken(now) && watch.only_for.is_none() {
         return Ok(Standing::Current);
     }
@@ -162,9 +162,9 @@ pub async fn judge(node: &Node, held: Option<ClaimId>) -> Result<Standing, meta:
             Standing::InDoubt
         }
         Some(state) => {
-            let watch = &mut node.bulletin.lock().watch;
+            let watch = &mut node.shared_status.lock().watch;
             watch.handle_map(state.settled_map());
-            // A deposed holder would use the watch to write to a copy that still names it.
+            // A deposed leader would use the watch to write to a copy that still names it.
             if held.is_none_or(|ours| ours == ClaimId::of(&state)) {
                 watch.renew(now);
                 watch.only_for = Some(mark);
@@ -196,7 +196,7 @@ async fn confirmed_layout(
         {
             return Ok(Some(number));
         }
-        // A holder may have confirmed another layout between our reads.
+        // A leader may have confirmed another layout between our reads.
         confirmed = meta::read(store, CONFIRMED_KEY).await?;
         if confirmed.as_ref().is_some_and(|it| it.version == first.version) {
             return Ok(None);
@@ -233,7 +233,7 @@ pub async fn incarnation(store: &dyn Store) -> Result<u64, meta::Error> {
 }
 
 /// Keeps readings against which a suspension will show.
-pub async fn watch_clocks(node: Arc<Node>) {
+pub async fn watch_clocks(node: Arc<VolumeNode>) {
     loop {
         compare_clocks(&node, COPIES).await;
         node.host.sleep(COMPARE_CLOCKS_EVERY).await;
@@ -242,32 +242,33 @@ pub async fn watch_clocks(node: Arc<Node>) {
 
 /// Whether storage has answered, and by its clocks too the watch has not lapsed. To be asked before
 /// anything is written that rests on the watch.
-pub async fn is_awake(node: &Node) -> bool {
+pub async fn is_awake(node: &VolumeNode) -> bool {
     compare_clocks(node, READ_QUORUM).await > 0
-        && !node.bulletin.lock().watch.has_lapsed(node.host.now())
+        && !node.shared_status.lock().watch.has_lapsed(node.host.now())
 }
 
 /// Reads this machine's wall clock, and those of `enough` copies of the first group. Gives how many answered.
-async fn compare_clocks(node: &Node, enough: usize) -> usize {
+async fn compare_clocks(node: &VolumeNode, enough: usize) -> usize {
     let host = &node.host;
     let compare = |owner, wall_micros, asked: Instant| {
-        let (mut bulletin, now) = (node.bulletin.lock(), host.now());
+        let (mut shared_status, now) = (node.shared_status.lock(), host.now());
         let is_prompt = now.since(asked) <= CLOCK_TIMEOUT;
-        if is_prompt && bulletin.clocks.has_leapt(owner, wall_micros, now) {
+        if is_prompt && shared_status.clocks.has_leapt(owner, wall_micros, now) {
             tracing::info!("this machine was suspended, or a clock has been set");
-            bulletin.watch.break_off(now);
+            shared_status.watch.break_off(now);
         }
         is_prompt
     };
     let (asked, mut answers) = (host.now(), 0);
     compare(None, host.runtime.wall_micros(), asked);
     let (Some(map), mut question) = (node.reader.map(), node.reader.question()) else { return 0 };
-    for seat in map.layout.groups.first().into_iter().flatten() {
-        node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+    for member in map.layout.groups.first().into_iter().flatten() {
+        node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
     }
     let collect = async {
         while answers < enough
-            && let Some((from, Answer::Hearing { wall_micros, .. })) = question.answers.recv().await
+            && let Some((from, ReplyBody::Hearing { wall_micros, .. })) =
+                question.answers.recv().await
         {
             answers += usize::from(compare(Some(from), wall_micros, asked));
         }
@@ -296,7 +297,7 @@ pub async fn mark_as_new(
     let Some(layout) = stored.filter(|it| it.value == state.settled_layout()) else {
         return Ok(None);
     };
-    let mark = tie(state.holder.nonce & LABEL_BITS, layout.version);
+    let mark = tie(state.leader.nonce & LABEL_BITS, layout.version);
     let _: Put = meta::write_if(store, CONFIRMED_KEY, None, &mark).await?;
     // The first mark stays, and everyone names that one, since any of them may win the volume's key.
     match stored_label(store).await? {
@@ -313,7 +314,7 @@ async fn stored_label(store: &dyn Store) -> Result<Option<u64>, Unavailable> {
     Ok(mark.zip(layout).and_then(|(mark, layout)| label_of(mark, layout.version)))
 }
 
-/// For a holder that has kept watch, has read `incarnation`, and since then found the volume's value
+/// For a leader that has kept watch, has read `incarnation`, and since then found the volume's value
 /// current, as `state`. The old tie is undone first, so stopping halfway raises no doubt.
 /// False if a successor has claimed.
 pub async fn confirm(
@@ -363,7 +364,7 @@ pub async fn stamp(store: &dyn Store) -> Result<u64, meta::Error> {
     Ok(tie(incarnation(store).await?, layout.map_or(Version(0), |it| it.version)))
 }
 
-/// The registrations for a holder. A word that may have come with a copy no longer speaks for the store.
+/// The registrations for a leader. A word that may have come with a copy no longer speaks for the store.
 pub async fn judged_registrations(store: &dyn Store) -> Result<Registrations, meta::Error> {
     let mut registrations = read_registrations(store).await?;
     if registrations.values().any(|entry| entry.vouched_store.is_some()) {

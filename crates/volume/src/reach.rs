@@ -11,14 +11,14 @@ use ledgerline_host::jitter;
 use ledgerline_meta::{self as meta, CALL_TIMEOUT, Unavailable};
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::layout::WRITE_QUORUM;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, DatabaseNode};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::status::Role;
 
 use crate::Config;
 use crate::failed_writes::Write;
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 const ASK_STORAGE_EVERY: Duration = Duration::from_millis(500);
 /// Logins are refused until storage has first answered, so the first rounds come quickly.
@@ -26,14 +26,15 @@ const AWAIT_MAP_EVERY: Duration = Duration::from_millis(20);
 /// A copy is out of reach after this many rounds. Rounds, unlike time, do not pass while we are paused.
 const SILENT_ROUNDS: u64 = 4;
 const ASK_STORE_EVERY: Duration = Duration::from_secs(1);
-/// An idle holder has nothing to record, and would not notice a store that takes no writes.
+/// An idle leader has nothing to record, and would not notice a store that takes no writes.
 const TRY_WRITE_EVERY: Duration = Duration::from_secs(4);
-/// One failure may be an election in the store.
+/// The store counts as unreachable after this many failures in a row, as one may be only an
+/// election in the store.
 const STORE_FAILURES: u32 = 2;
 
 /// Counts the copies of the first group that answer. They lie in all three zones, and asking no
 /// others keeps the cost the same in a fleet of any size.
-pub async fn watch_storage(node: Arc<Node>) {
+pub async fn watch_storage(node: Arc<VolumeNode>) {
     let mut question = node.reader.question();
     let mut answered_in_round = BTreeMap::new();
     let mut round: u64 = 0;
@@ -44,14 +45,14 @@ pub async fn watch_storage(node: Arc<Node>) {
         };
         round += 1;
         answered_in_round.retain(|_, answered| round - *answered <= SILENT_ROUNDS);
-        node.bulletin.lock().copies_reached = answered_in_round.len();
-        for seat in map.layout.groups.first().into_iter().flatten() {
-            node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+        node.shared_status.lock().copies_reached = answered_in_round.len();
+        for member in map.layout.groups.first().into_iter().flatten() {
+            node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
         }
         let collect = async {
             while let Some((from, _)) = question.answers.recv().await {
                 answered_in_round.insert(from, round);
-                node.bulletin.lock().copies_reached = answered_in_round.len();
+                node.shared_status.lock().copies_reached = answered_in_round.len();
             }
         };
         node.host.timeout(ASK_STORAGE_EVERY, collect).await;
@@ -60,15 +61,15 @@ pub async fn watch_storage(node: Arc<Node>) {
 
 /// Asks the copies of the first group now. If enough answer for this node to be the writer, gives
 /// what they have seen of the metadata.
-pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
+pub async fn confirm_write_quorum(node: &VolumeNode) -> Option<Revision> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
-    for seat in map.layout.groups.first()? {
-        node.reader.ask(&map, seat.voter.node, Ask::Inquire { id: question.id });
+    for member in map.layout.groups.first()? {
+        node.reader.ask(&map, member.voter.node, RequestBody::Inquire { id: question.id });
     }
     let collect = async {
         let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
         while answered.len() < WRITE_QUORUM {
-            if let (from, Answer::Hearing { seen, .. }) = question.answers.recv().await? {
+            if let (from, ReplyBody::Hearing { seen, .. }) = question.answers.recv().await? {
                 answered.insert(from);
                 seen_by_all = seen_by_all.join(seen);
             }
@@ -79,15 +80,15 @@ pub async fn confirm_write_quorum(node: &Node) -> Option<Revision> {
 }
 
 /// Asks the whole fleet now. Gives the nodes that answer, and what they have seen of the metadata.
-pub async fn call_roll(node: &Node) -> Option<(BTreeSet<NodeId>, Revision)> {
+pub async fn call_roll(node: &VolumeNode) -> Option<(BTreeSet<NodeId>, Revision)> {
     let (map, mut question) = (node.reader.map()?, node.reader.question());
     for &asked in map.layout.nodes.keys() {
-        node.reader.ask(&map, asked, Ask::Inquire { id: question.id });
+        node.reader.ask(&map, asked, RequestBody::Inquire { id: question.id });
     }
     let (mut answered, mut seen_by_all) = (BTreeSet::new(), Revision::default());
     let collect = async {
         while let Some((from, answer)) = question.answers.recv().await {
-            if let Answer::Hearing { seen, .. } = answer {
+            if let ReplyBody::Hearing { seen, .. } = answer {
                 answered.insert(from);
                 seen_by_all = seen_by_all.join(seen);
             }
@@ -98,14 +99,14 @@ pub async fn call_roll(node: &Node) -> Option<(BTreeSet<NodeId>, Revision)> {
 }
 
 /// Keeps this node registered, and notices a store that is away, has been emptied or takes no writes.
-pub async fn watch_store(node: Arc<Node>) {
+pub async fn watch_store(node: Arc<VolumeNode>) {
     let (mut failures, mut next_trial) = (0, node.host.now());
     loop {
         let outcome = node.host.timeout(2 * CALL_TIMEOUT, check_store(&node)).await;
         failures = if matches!(outcome, Some(Ok(()))) { 0 } else { failures + 1 };
         let unreachable = failures >= STORE_FAILURES;
         let before = {
-            let status = &mut node.bulletin.lock().status;
+            let status = &mut node.shared_status.lock().status;
             std::mem::replace(&mut status.metadata_unreachable, unreachable)
         };
         match (before, unreachable) {
@@ -120,14 +121,14 @@ pub async fn watch_store(node: Arc<Node>) {
     }
 }
 
-fn registration(node: &Node) -> (String, DatabaseNode) {
+fn registration(node: &VolumeNode) -> (String, DatabaseNode) {
     let Config { name, zone, advertise, sql_address, http_address, .. } = node.config.clone();
     let entry = DatabaseNode { zone, address: advertise, sql_address, http_address };
     (format!("{DATABASE_PREFIX}{name}"), entry)
 }
 
-/// Has a holder write its registration again, and says whether that was done.
-async fn try_write(node: &Node) -> bool {
+/// Has a leader write its registration again, and says whether that was done.
+async fn try_write(node: &VolumeNode) -> bool {
     let status = node.status();
     if status.role == Role::Replica || status.old_metadata.is_some() {
         return false;
@@ -139,15 +140,15 @@ async fn try_write(node: &Node) -> bool {
     written.is_ok()
 }
 
-pub async fn check_store(node: &Node) -> Result<(), meta::Error> {
+pub async fn check_store(node: &VolumeNode) -> Result<(), meta::Error> {
     let (key, entry) = registration(node);
-    let owns_name = node.bulletin.lock().owns_name;
+    let owns_name = node.shared_status.lock().owns_name;
     let register = |stored| (owns_name && stored != Some(entry.clone())).then(|| entry.clone());
     meta::update(&*node.meta, &key, register).await?;
 
     let stored = meta::cluster_id(&*node.meta).await?;
-    let mut bulletin = node.bulletin.lock();
-    bulletin.cluster = bulletin.cluster.or(stored);
-    bulletin.status.metadata_lost = stored != bulletin.cluster;
+    let mut shared = node.shared_status.lock();
+    shared.cluster = shared.cluster.or(stored);
+    shared.status.metadata_lost = stored != shared.cluster;
     Ok(())
 }

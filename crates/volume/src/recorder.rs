@@ -1,4 +1,4 @@
-//! The holder's dealings with the metadata store: writing, and watching for a successor.
+//! The leader's dealings with the metadata store: writing, and watching for a successor.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,10 +10,10 @@ use tokio::sync::mpsc;
 
 use crate::claim::ClaimId;
 use crate::failed_writes::Write;
-use crate::holding::Input;
-use crate::node::{META_RETRY, Node};
-use crate::pacing;
-use crate::provenance::{self, Standing};
+use crate::leading::Input;
+use crate::node::{META_RETRY, VolumeNode};
+use crate::provenance::Standing;
+use crate::{pacing, provenance};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Storage has this many looks at a store that restarted unseen in which to confirm the epoch.
@@ -26,7 +26,7 @@ const MOST_LOOKS_IN_DOUBT: u32 = 6;
 ///
 /// A write that `seats_newcomers` may give a deposed writer its fourth copy, on an old copy of the store.
 pub async fn record(
-    node: Arc<Node>,
+    node: Arc<VolumeNode>,
     inputs: mpsc::Sender<Input>,
     expected: Version,
     next: Box<VolumeState>,
@@ -34,10 +34,10 @@ pub async fn record(
 ) {
     let mut backoff = META_RETRY;
     let outcome = loop {
-        // An old copy counts its versions again, so `expected` may come to name another value.
-        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
+        // R13: an old copy of the store is left as it is.
+        let is_old_copy = node.shared_status.lock().status.old_metadata.is_some();
         let mut error = None;
-        let has_lapsed = node.bulletin.lock().watch.has_lapsed(node.host.now());
+        let has_lapsed = node.shared_status.lock().watch.has_lapsed(node.host.now());
         if !is_old_copy && !has_lapsed && (!seats_newcomers || provenance::is_awake(&node).await) {
             match meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await {
                 Ok(Put::Written(version)) => break Input::Recorded(version),
@@ -61,16 +61,16 @@ pub async fn record(
     let _ = inputs.send(outcome).await;
 }
 
-/// Brings the holder new registrations, and tells it of a claimant that died before fencing it, or
+/// Brings the leader new registrations, and tells it of a claimant that died before fencing it, or
 /// of a store that has been emptied.
-pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
+pub async fn watch(node: Arc<VolumeNode>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     let host = &node.host;
     let (mut next_list, mut confirmed, mut looks_in_doubt) = (host.now(), None, 0);
     while !inputs.is_closed() {
         host.sleep(WATCH_EVERY).await;
-        let watch = node.bulletin.lock().watch;
+        let watch = node.shared_status.lock().watch;
         // Nothing is written to a copy that is known to be old, and no successor could claim on it.
-        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
+        let is_old_copy = node.shared_status.lock().status.old_metadata.is_some();
         let is_in_doubt = !is_old_copy
             && watch.has_lapsed(host.now())
             && provenance::judge(&node, Some(ours)).await == Ok(Standing::InDoubt);
@@ -95,7 +95,7 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             Found::Unusable => continue,
         };
         let _ = inputs.send(Input::StoreAnswered { asked }).await;
-        node.bulletin.lock().watch.handle_look(host.now(), asked);
+        node.shared_status.lock().watch.handle_look(host.now(), asked);
         let layout = stored.settled_layout();
         if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some((it, layout)))
             && provenance::is_awake(&node).await
@@ -126,18 +126,20 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
 
 /// On a slow store the other calls of [`watch`] would use the watch up between two of its looks. This
 /// makes the same look meanwhile, and so prolongs the watch only as that would on a faster store.
-pub async fn keep_looking(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
+pub async fn keep_looking(node: Arc<VolumeNode>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     loop {
         node.host.sleep(WATCH_EVERY).await;
         let asked = node.host.now();
         if inputs.is_closed() {
             return;
         }
-        if !node.bulletin.lock().watch.is_running_out(asked) {
+        if !node.shared_status.lock().watch.is_running_out(asked) {
             continue;
         }
         match read_current(&node, ours).await {
-            Found::Current(_) => node.bulletin.lock().watch.handle_look(node.host.now(), asked),
+            Found::Current(_) => {
+                node.shared_status.lock().watch.handle_look(node.host.now(), asked)
+            }
             Found::Succeeded => _ = inputs.send(Input::EpochLost).await,
             Found::Empty | Found::Unusable => {}
         }
@@ -154,8 +156,8 @@ enum Found {
     Unusable,
 }
 
-async fn read_current(node: &Node, ours: ClaimId) -> Found {
-    let recorded = node.bulletin.lock().recorded;
+async fn read_current(node: &VolumeNode, ours: ClaimId) -> Found {
+    let recorded = node.shared_status.lock().recorded;
     match meta::read::<VolumeState>(&*node.meta, VOLUME_KEY).await {
         Ok(Some(stored)) if ours.is_overruled_by(&stored.value.history) => Found::Succeeded,
         Ok(Some(stored)) => {

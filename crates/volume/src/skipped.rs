@@ -9,11 +9,11 @@ use std::time::Duration;
 use ledgerline_log::port::{Pages, ReadError};
 use ledgerline_log::tally;
 
-use crate::node::Node;
+use crate::node::VolumeNode;
 
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
 
-pub async fn end_snapshots_over_the_limit(node: Arc<Node>) {
+pub async fn end_snapshots_over_the_limit(node: Arc<VolumeNode>) {
     loop {
         node.points.skipped.notified().await;
         // By then the points of ordinary statements are gone.
@@ -27,7 +27,9 @@ pub async fn end_snapshots_over_the_limit(node: Arc<Node>) {
                 }
                 // It has lost its lease, and would keep the floor from rising any further.
                 Err(ReadError::TooOld) => true,
-                Err(ReadError::Unavailable(_) | ReadError::Abandoned) => false,
+                Err(
+                    ReadError::Unavailable(_) | ReadError::Abandoned | ReadError::BadArchive(_),
+                ) => false,
             };
             match is_over {
                 true => node.points.end_below(from.next()),

@@ -98,8 +98,17 @@ impl Crowd {
                 schedule.end_by(end);
             }
         };
+        // Not among the tasks, as the run ends when all of those have.
+        let delaying = async {
+            match delay {
+                Some(delay) => delay.run().await,
+                None => std::future::pending().await,
+            }
+        };
         tokio::select! {
+            biased;
             () = tasks => {}
+            () = delaying => {}
             () = out_of_time => {}
         }
         let mut tally = self.meter.of(thread);
@@ -125,7 +134,7 @@ struct Client<W: Workload> {
     workload: W,
     delay: Option<Rc<DelayLine>>,
     in_flight: VecDeque<Pending<W::Request>>,
-    /// To be sent again, before anything new.
+    /// The requests that are to be sent again, before anything new.
     retries: VecDeque<Pending<W::Request>>,
 }
 
@@ -208,6 +217,7 @@ impl<W: Workload> Client<W> {
         let mut check = pin!(sleep(REPLICA_SILENCE));
         let mut silent_since = now;
         loop {
+            // Queue the retries once nothing is in flight, and then the new requests that are due.
             if self.in_flight.is_empty() {
                 silent_since = now;
                 for pending in self.retries.drain(..) {
@@ -230,6 +240,7 @@ impl<W: Workload> Client<W> {
             if over && self.in_flight.is_empty() {
                 return Ok(());
             }
+            // Wait for replies, or for the next request to fall due.
             tokio::select! {
                 biased;
                 received = connection.receive() => {

@@ -15,7 +15,9 @@ use super::scram::Scram;
 use super::{Connection, Error, ServerError, Stream, Target};
 
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+/// A quiet connection is probed this often, so a machine that has restarted soon resets it.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection is given up when the other machine's kernel has acknowledged nothing for this long.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
 impl Connection {

@@ -6,59 +6,70 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
+use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::frees_page;
 use ledgerline_log::port::Log;
-use ledgerline_log::tally::{self, Tally};
-use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
+use ledgerline_log::tally::Tally;
+use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, tally};
 use tokio::sync::Mutex;
 
-use super::lane::{Helper, Planned, Round};
 use super::progress::Shipped;
-use super::sharing::{Ranges, Sample};
-use super::writer::Closed;
+use super::sharing::{Grain, Sample};
+use super::splits::SMALL_ROUND_ROWS;
+use super::threads::{Share, Threads};
+use super::worker::{Planned, Round};
+use super::writer::{Closed, Pending};
 use super::{Chunk, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
 use crate::tree::{
-    CATALOG_STAMP, EMPTY_STAMP, Extent, Hint, LeafNotes, Merger, Plan, Records, Shares, Space,
-    Staged, Watch,
+    CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
+    Space, Staged, Watch,
 };
-use crate::{Error, Result, TreeId};
+use crate::{Config, Error, Result, TreeId};
 
 /// A batch costs nearly every storage node a wake-up and an fsync. So the more commits are waiting
 /// for storage the longer one stays open, while a few clients are not held up at all.
 const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
 const MAX_LINGERING_COMMITS: u64 = 200;
 /// How many batches of new pages that go ahead of a round's last may be in flight (R3).
-const PRELUDES_IN_FLIGHT: usize = 8;
+const EARLY_BATCHES_IN_FLIGHT: usize = 8;
+/// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
+/// splits. So its LSN is known before it is planned.
+const SMALL_ROUND_BYTES: usize = 1 << 20;
+/// What a small round's few splits ahead may log, with the splits above them.
+const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 /// A record's page and length, at most.
 const RECORD_HEADER_BYTES: usize = 8;
 /// Bounds the applied commits that are kept for old snapshots to check for conflicts.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
-/// Chunks. Freeing all that a long snapshot held at once would stop commits for tens of milliseconds.
+/// How many old chunks one round may free. Freeing all that a long snapshot held at once would stop
+/// commits for tens of milliseconds.
 const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// Lanes beside the applier's own: one for so many cores, up to a bound.
-const CORES_PER_HELPER: usize = 2;
-const MAX_HELPERS: usize = 3;
-const MIN_CORES_FOR_HELPERS: usize = 4;
+/// The applier has one more apply worker for so many cores, up to a bound.
+const CORES_PER_WORKER_THREAD: usize = 2;
+const MAX_WORKER_THREADS: usize = 3;
+const MIN_CORES_FOR_WORKER_THREADS: usize = 4;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
     cache: Arc<Cache>,
-    /// The last one published.
+    /// The pages as of the last batch, as readers have them.
     base: Arc<Base>,
     log: Arc<dyn Log>,
     space: Arc<Mutex<Space>>,
     notes: Arc<LeafNotes>,
-    helpers: Vec<Helper>,
+    threads: Threads,
+    grain: Grain,
     next_lsn: Lsn,
     tally: Tally,
-    /// The last batch shipped.
+    /// The read point of the last batch that was shipped.
     point: ReadPoint,
     last_close: Instant,
     last_commits: usize,
-    /// The last round's, which is the best guess for the next.
+    /// A sample of the last round's keys, which is the best guess at how to share out the next
+    /// round.
     samples: Vec<Sample>,
     /// Applied chunks with their sizes, oldest first.
     history: VecDeque<(Arc<Chunk>, usize)>,
@@ -67,25 +78,52 @@ pub(super) struct Applier {
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
     to_erase: usize,
+    /// One for each transaction that is making shadow leaves.
+    shadowers: Vec<Weak<ChangedPages>>,
     /// Set if the round's new pages go ahead of its last batch: the records that go before even those.
     marks_ahead: Option<Records>,
+    /// What the spilled commit of this round replaces, if it has one.
+    replaced: Option<Arc<Replaced>>,
+}
+
+impl Closed {
+    fn is_small(&self, cache: &Cache, limits: Shares) -> bool {
+        let Pending { tasks, rows, rows_by_tree, bytes, .. } = &self.pending;
+        let root_level = |tree: TreeId| {
+            let mut level = None;
+            cache.peek_if_ready(tree.root(), |root| level = Some(root.level()));
+            level
+        };
+        tasks.is_empty()
+            && *rows <= SMALL_ROUND_ROWS
+            && *bytes <= SMALL_ROUND_BYTES
+            && !self.chunks.iter().any(|chunk| chunk.is_large())
+            && rows_by_tree
+                .splits_at_most(limits.splits(SMALL_ROUND_BYTES + SPLITS_AHEAD_BYTES), root_level)
+    }
 }
 
 impl Applier {
-    pub fn new(writer: Arc<Writer>, cut: &Arc<Base>, log: Arc<dyn Log>, first: Lsn) -> Self {
-        let (host, cache) = (&writer.host, &cut.cache);
-        let helpers = match host.runtime.cores() {
-            ..MIN_CORES_FOR_HELPERS => 0,
-            cores => (cores / CORES_PER_HELPER).min(MAX_HELPERS),
+    pub fn new(
+        writer: Arc<Writer>,
+        cut: &Arc<Base>,
+        log: Arc<dyn Log>,
+        first: Lsn,
+        config: &Config,
+    ) -> Self {
+        let host = &writer.host.clone();
+        let cache = &cut.cache;
+        let threads = match host.runtime.cores() {
+            ..MIN_CORES_FOR_WORKER_THREADS => 0,
+            cores => (cores / CORES_PER_WORKER_THREAD).min(MAX_WORKER_THREADS),
         };
         Self {
-            helpers: (1..=helpers).map(|lane| Helper::start(host, cache.clone(), lane)).collect(),
+            notes: writer.notes.clone(),
             space: Arc::new(Mutex::new(Space::new(cache.clone(), writer.unerased.clone()))),
             writer,
             cache: cache.clone(),
             base: cut.clone(),
             log,
-            notes: Arc::default(),
             next_lsn: first,
             tally: Tally::default(),
             point: cut.point.clone(),
@@ -97,6 +135,10 @@ impl Applier {
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
+            threads: Threads::start(host, threads),
+            grain: Grain::of(config),
+            shadowers: Vec::new(),
+            replaced: None,
         }
     }
 
@@ -120,16 +162,25 @@ impl Applier {
         }
     }
 
-    /// Once it has lingered or is full, a batch closes if none is in flight, and otherwise at the fleet's pace.
+    /// Group commit: waits until the open batch should close. Once it has lingered or is full, it
+    /// closes at once if no batch is in flight, and otherwise at the fleet's pace. One with an
+    /// urgent commit closes as soon as no more than one batch is in flight.
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
-        let waiting = self.writer.last_commit() - progress.durable_commit();
+        let waiting = self.writer.last_commit().since(progress.durable_commit());
         let earliest =
             self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
-        while earliest > host.now() && !self.writer.has_full_batch() {
+        while earliest > host.now()
+            && !self.writer.has_full_batch()
+            && !progress.has_urgent_commit()
+        {
             host.timeout(earliest.since(host.now()), self.writer.work.notified()).await;
         }
-        let caught_up = || progress.durable_lsn() >= self.point.lsn();
+        let caught_up = || {
+            let durable = progress.durable_lsn();
+            durable >= self.point.lsn()
+                || progress.has_urgent_commit() && durable.next() >= self.point.lsn()
+        };
         let wait = (self.last_close + self.log.pace()).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
@@ -137,19 +188,23 @@ impl Applier {
         self.last_close = host.now();
     }
 
+    /// Turns all the commits that have been ordered into one batch of the log, and into new pages
+    /// for readers.
     async fn round(&mut self) -> Result<()> {
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
         self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
         self.cache.turn_round();
-        let plans = self.plan(&mut closed).await?;
+        let is_small = closed.is_small(&self.cache, self.writer.shares());
+        let mut shares = self.plan(&mut closed, is_small).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
-        let (last_commit, weight) = (closed.last_commit, closed.weight);
-        self.ship(&plans, |lsn| Shipped { lsn, last_commit, weight }).await?;
+        let last_commit = closed.last_commit;
+        let weight = closed.weight;
+        self.ship(&mut shares, |lsn| Shipped { lsn, last_commit, weight }).await?;
         self.cache.turn_round();
-        self.note_changes(&plans);
+        self.note_changes(&shares);
 
         self.base = self.base.advance(self.point.clone());
         self.writer.finish_batch(&closed, self.base.clone());
@@ -160,10 +215,12 @@ impl Applier {
         Ok(())
     }
 
-    /// The plans of the helpers that took part, then that of the applier's own lane, and last that for
-    /// its tasks and for the pages above the lanes' ranges.
-    async fn plan(&mut self, closed: &mut Closed) -> Result<Vec<Arc<Planned>>> {
-        let (mut chores, mut own) = (Plan::default(), Writes::default());
+    /// Returns the workers' shares, and last that for the applier's tasks and for the pages above the
+    /// workers' ranges. In a small round the workers' threads are applying theirs already.
+    async fn plan(&mut self, closed: &mut Closed, is_small: bool) -> Result<Vec<Share>> {
+        let mut chores = Plan::default();
+        let mut own = Writes::default();
+        // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
             self.plan_task(task, &mut chores, &mut own).await?;
         }
@@ -171,33 +228,29 @@ impl Applier {
             chores.changes.disown(CATALOG_STAMP);
         }
 
-        let (last_batch, shares) = (self.point.lsn(), Shares(self.log.batch_bytes()));
-        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, shares);
-        let (rows, helpers) = (closed.pending.rows, self.helpers.len());
-        let ranges = Ranges::choose(&mut merger, &self.samples, rows, helpers).await?;
-        let helpers = ranges.helpers();
-        if helpers > 0 {
-            tracing::debug!("sharing a round among the lanes");
-        }
+        // The workers each merge one range of keys, and the levels above them are merged last.
+        let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
+        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
+        let rows = closed.pending.rows;
+        let threads = self.threads.len();
+        let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
         let round = Arc::new(Round {
             cache: self.cache.clone(),
             space: self.space.clone(),
             notes: self.notes.clone(),
             last_batch,
-            shares,
+            shares: limits,
             chunks: closed.chunks.clone(),
             own,
             ranges,
+            grain: self.grain,
         });
-        let helping: Vec<_> =
-            self.helpers[..helpers].iter().map(|it| it.plan(round.clone())).collect();
-        let own = round.plan(0).await?;
-        let mut plans = futures::future::try_join_all(helping).await?;
-        let in_key_order = || std::iter::once(&own).chain(plans.iter().map(|planned| &**planned));
-        self.samples = in_key_order().flat_map(|planned| &planned.samples).cloned().collect();
-        let lifts: Vec<_> = in_key_order().map(|planned| &planned.lifts).collect();
+        let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn)).await?;
+        let plans = || shares.iter().map(|share| &*share.planned);
+        self.samples.clear();
+        self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
+        let lifts: Vec<_> = plans().map(|planned| &planned.lifts).collect();
         let mut chores = merger.merge_upper_levels(chores, &lifts).await?;
-        plans.push(Arc::new(own));
 
         let mut space = self.space.lock().await;
         // The lanes have freed the pages of whichever staged leaves and logged values they discarded.
@@ -211,13 +264,14 @@ impl Applier {
             }
         }
         // Those that were linked have been claimed.
-        for graft in closed.chunks.iter().flat_map(|chunk| chunk.grafts()) {
-            space.abandon(&graft.pages);
+        for prebuilt_run in closed.chunks.iter().flat_map(|chunk| chunk.prebuilt_runs()) {
+            space.abandon(&prebuilt_run.pages);
         }
         // Nothing is allocated from here on.
-        let all = || plans.iter().map(|planned| &planned.plan).chain([&chores]);
+        let all = || plans().map(|planned| &planned.plan).chain([&chores]);
         let new_bytes: usize = all().map(|plan| plan.fresh.bytes() + plan.prebuilt.bytes()).sum();
-        self.marks_ahead = (new_bytes > shares.prelude()).then(|| space.mark_taken());
+        self.marks_ahead =
+            (!is_small && new_bytes > limits.early_batch()).then(|| space.mark_taken());
         let mut emptied = Vec::new();
         if space.is_freeing() {
             let records = all().flat_map(Plan::records_of_old_pages);
@@ -227,29 +281,32 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
-        // A commit that changes nothing here may change much after a failover. Only a batch that
-        // follows it can show that there has been none (P3).
-        let is_idle = |plan: &Plan| plan.records_of_old_pages().next().is_none();
-        if is_idle(&chores) && plans.iter().all(|planned| is_idle(&planned.plan)) {
-            chores.changes.disown(EMPTY_STAMP);
-        }
-        plans.push(Arc::new(Planned {
-            plan: chores,
-            lifts: Default::default(),
-            samples: Vec::new(),
-        }));
-        Ok(plans)
+        let (lifts, samples) = Default::default();
+        shares.push(Share::of_applier(Planned { plan: chores, lifts, samples }));
+        Ok(shares)
     }
 
-    /// Tells the transactions that are staging leaves which pages the last batch changed.
-    fn note_changes(&mut self, plans: &[Arc<Planned>]) {
+    /// Tells the transactions that are staging leaves which pages the last batch changed or unlinked.
+    fn note_changes(&mut self, shares: &[Share]) {
+        let (batch, replaced) = (self.point.lsn(), self.replaced.take());
+        let pages = || {
+            let records = shares.iter().flat_map(|share| share.planned.plan.records());
+            let unlinked = replaced.iter().flat_map(|it| &it.leaves).map(|leaf| leaf.first);
+            records.map(|record| record.page).chain(unlinked)
+        };
         self.watches.retain(|watch| {
             let Some(watch) = watch.upgrade() else { return false };
-            for record in plans.iter().flat_map(|planned| planned.plan.records()) {
-                watch.note(record.page, self.point.lsn());
-            }
+            pages().for_each(|page| watch.note(page, batch));
             true
         });
+        self.shadowers.retain(|changed| {
+            let Some(changed) = changed.upgrade() else { return false };
+            changed.note(batch, pages());
+            true
+        });
+        if let Some(replaced) = replaced {
+            replaced.trees.iter().for_each(|&tree| self.notes.relinks.note(tree, batch));
+        }
     }
 
     async fn plan_task(&mut self, task: Task, plan: &mut Plan, own: &mut Writes) -> Result<()> {
@@ -262,20 +319,22 @@ impl Applier {
                 _ = slot.set(tree);
             }
             Task::Free { root, extents } => {
-                root.iter().for_each(|record| plan.changes.push(record.page, record.change));
-                extents.into_iter().for_each(|extent| space.free(extent));
+                plan.changes.append(root);
+                for extent in extents {
+                    space.free(extent);
+                }
             }
             Task::Erase(pages) => self.to_erase += pages,
-            Task::Prebuild { leaves, pages } => {
+            Task::LogAhead { records, pages, keep_cached } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
-                let records =
-                    if self.cache.has_room() { &mut plan.fresh } else { &mut plan.prebuilt };
-                for leaf in leaves.iter() {
-                    let page = match leaf.page {
+                let is_cached = keep_cached || self.cache.has_room();
+                let target = if is_cached { &mut plan.fresh } else { &mut plan.prebuilt };
+                for record in records.iter() {
+                    let page = match record.page {
                         PageId(0) => space.reserve(&pages, 1).await?,
                         reserved => reserved,
                     };
-                    records.push(page, leaf.change);
+                    target.push(page, record.change);
                 }
             }
             Task::Reserve { lengths, pages } => {
@@ -284,26 +343,33 @@ impl Applier {
                 }
             }
             Task::Watch(watch) => self.watches.push(watch),
+            Task::WatchAll(changed) => self.shadowers.push(changed),
+            Task::Link(shadow) => {
+                drop(space);
+                self.writer.counters.spilled_commits.inc();
+                self.replaced = Some(shadow.replaced.clone());
+                let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
+                let merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
+                *plan = Box::pin(merger.link_shadow(std::mem::take(plan), *shadow)).await?;
+            }
         }
         Ok(())
     }
 
     /// Logs the plans and applies them.
-    async fn ship(
-        &mut self,
-        plans: &[Arc<Planned>],
-        shipped: impl Fn(Lsn) -> Shipped,
-    ) -> Result<()> {
+    async fn ship(&mut self, shares: &mut [Share], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
+        let plans: Vec<_> = shares.iter().map(|share| share.planned.clone()).collect();
         let all = || plans.iter().map(|planned| &planned.plan);
-        let preluded = self.marks_ahead.is_some();
+        let has_early_batches = self.marks_ahead.is_some();
         if let Some(marks) = self.marks_ahead.take() {
-            self.ship_preludes(&marks, Cache::apply).await?;
+            self.ship_early_batches(&marks, Cache::apply).await?;
         }
-        let (mut records, mut stamps) = (Vec::new(), Records::default());
+        let mut records = Vec::with_capacity(2 + all().map(Plan::len).sum::<usize>());
+        let mut stamps = Records::default();
         for plan in all() {
-            if preluded {
-                self.ship_preludes(&plan.fresh, Cache::apply).await?;
-                self.ship_preludes(&plan.prebuilt, Cache::apply_unheld).await?;
+            if has_early_batches {
+                self.ship_early_batches(&plan.fresh, Cache::apply).await?;
+                self.ship_early_batches(&plan.prebuilt, Cache::apply_unheld).await?;
                 plan.fresh.iter().for_each(|record| stamps.stamp(record.page));
             } else {
                 records.extend(plan.records_of_new_pages());
@@ -312,34 +378,37 @@ impl Applier {
         }
         let (lsn, stamps) = (self.next_lsn, Vec::from_iter(stamps.iter()));
         records.splice(0..0, stamps.iter().copied());
-        check_batch(&records)?;
         self.writer.progress.ship(shipped(lsn));
-        if preluded {
-            self.append(&records);
+        if has_early_batches {
+            self.append(records)?;
             self.cache.apply_unheld(lsn, &stamps);
             all().for_each(|plan| plan.apply_to_old_pages(&self.cache, lsn));
             return Ok(());
         }
-        let [helped @ .., own, upper] = plans else { unreachable!("the applier has two plans") };
-        let helping = self.helpers.iter().zip(helped).map(|(it, plan)| it.apply(plan.clone(), lsn));
-        let helping: Vec<_> = helping.collect();
-        self.append(&records);
-        own.plan.apply(&self.cache, lsn);
-        futures::future::try_join_all(helping).await?;
-        // This may lead readers to the lanes' new pages, so it comes last.
-        upper.plan.apply(&self.cache, lsn);
+        let (upper, shares) = shares.split_last_mut().expect("the applier has a share");
+        shares.iter_mut().for_each(|share| share.start_applying(lsn));
+        self.append(records)?;
+        for share in shares.iter().filter(|share| share.is_own()) {
+            share.planned.plan.apply(&self.cache, lsn);
+        }
+        for share in shares {
+            share.applied().await?;
+        }
+        // This may lead readers to the workers' new pages, so it comes last.
+        upper.planned.plan.apply(&self.cache, lsn);
         Ok(())
     }
 
     /// Ships a plan's new pages ahead. Until the round's last batch nothing refers to them and they
     /// count as free, so a cut in between loses nothing.
-    async fn ship_preludes(
+    async fn ship_early_batches(
         &mut self,
         new_pages: &Records,
         apply: fn(&Cache, Lsn, &[Record<'_>]),
     ) -> Result<()> {
-        let (mut fresh, mut in_flight) = (new_pages.iter().peekable(), VecDeque::new());
-        let most_bytes = Shares(self.log.batch_bytes()).prelude();
+        let mut fresh = new_pages.iter().peekable();
+        let most_bytes = self.writer.shares().early_batch();
+        let mut in_flight = VecDeque::new();
         while fresh.peek().is_some() {
             let mut bytes = 0;
             let mut fits = |record: &Record<'_>| {
@@ -347,10 +416,11 @@ impl Applier {
                 bytes <= most_bytes
             };
             let records: Vec<_> = std::iter::from_fn(|| fresh.next_if(&mut fits)).collect();
-            in_flight.push_back(self.append(&records));
+            in_flight.push_back(self.append(records.clone())?);
             apply(&self.cache, self.point.lsn(), &records);
-            if in_flight.len() == PRELUDES_IN_FLIGHT {
-                let (oldest, progress) = (in_flight.pop_front(), &self.writer.progress);
+            if in_flight.len() == EARLY_BATCHES_IN_FLIGHT {
+                let oldest = in_flight.pop_front();
+                let progress = &self.writer.progress;
                 progress.until(|| Some(progress.durable_lsn()) >= oldest).await?;
                 self.cache.trim();
             }
@@ -358,23 +428,32 @@ impl Applier {
         Ok(())
     }
 
-    fn append(&mut self, records: &[Record<'_>]) -> Lsn {
+    /// Hands one batch to the log with its time, and returns its LSN.
+    ///
+    /// So even a round that changes nothing makes a batch. It must: a commit that changes nothing
+    /// here may change much after a failover, and only a batch that follows it can show that there
+    /// has been none (P3).
+    fn append(&mut self, records: Vec<Record<'_>>) -> Result<Lsn> {
+        let time = clock_change(self.writer.host.runtime.wall_micros());
+        // The new binding may borrow for a shorter time than the caller's records do.
+        let mut records = records;
+        records.push(Record { page: CLOCK_PAGE, change: &time });
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
         let bytes: usize = records.iter().map(|record| record.change.len()).sum();
         let with_headers = bytes + records.len() * RECORD_HEADER_BYTES;
-        match self.tally.add(lsn.epoch(), with_headers as u64) {
-            None => self.point = self.log.append(lsn, records),
-            Some(change) => {
-                let note = [Record { page: tally::PAGE, change: &change }];
-                self.point = self.log.append(lsn, &[records, &note].concat());
-                self.cache.apply_unheld(lsn, &note);
-            }
+        let tallied = self.tally.add(lsn.epoch(), with_headers as u64);
+        let tally = tallied.as_ref().map(|change| Record { page: tally::PAGE, change });
+        records.extend(tally);
+        check_batch(&records)?;
+        self.point = self.log.append(lsn, &records);
+        if let Some(tally) = tally {
+            self.cache.apply_unheld(lsn, &[tally]);
         }
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(bytes as u64);
-        lsn
+        Ok(lsn)
     }
 
     /// Keeps each chunk while a snapshot holds it or an earlier one, within the bound.
@@ -393,7 +472,9 @@ impl Applier {
                 || self.history_bytes > MAX_HISTORY_BYTES)
         {
             self.history_bytes -= bytes;
-            self.history.pop_front();
+            if let Some(chunk) = self.history.pop_front().and_then(|it| Arc::into_inner(it.0)) {
+                self.writer.spares.recycle(chunk.into_commits());
+            }
         }
     }
 }

@@ -9,7 +9,7 @@
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::RowKey;
+use super::{CommitNumber, RowKey};
 use crate::TreeId;
 
 /// Two generations are kept, of some 4 MB each.
@@ -41,25 +41,25 @@ struct Notes {
 
 #[derive(Default)]
 struct Generation {
-    last_by_row: FxHashMap<u64, u64>,
+    last_by_row: FxHashMap<u64, CommitNumber>,
     last: LastCommits,
 }
 
 /// Kept by tree, so that a busy table seldom costs the readers of another a retry.
-struct LastCommits([u64; TREE_SLOTS]);
+struct LastCommits([CommitNumber; TREE_SLOTS]);
 
 impl Default for LastCommits {
     fn default() -> Self {
-        Self([0; _])
+        Self([CommitNumber::ZERO; _])
     }
 }
 
 impl LastCommits {
-    fn of(&self, tree: TreeId) -> u64 {
+    fn of(&self, tree: TreeId) -> CommitNumber {
         self.0[tree.0 as usize % TREE_SLOTS]
     }
 
-    fn add(&mut self, tree: TreeId, commit: u64) {
+    fn add(&mut self, tree: TreeId, commit: CommitNumber) {
         self.0[tree.0 as usize % TREE_SLOTS] = self.of(tree).max(commit);
     }
 
@@ -72,7 +72,7 @@ impl LastCommits {
 
 impl KeyUpdates {
     /// Call while the commit still holds its locks, which puts each row's notes in order.
-    pub fn note(&self, commit: u64, updated: KeyUpdated) {
+    pub fn note(&self, commit: CommitNumber, updated: KeyUpdated) {
         // Declared before the guard, so that it is freed after the mutex is released.
         let dropped;
         let notes = &mut *self.0.lock();
@@ -96,7 +96,7 @@ impl KeyUpdates {
     }
 
     /// `None` if that has been forgotten.
-    pub fn has_any_after(&self, commit: u64, row: RowKey<'_>) -> Option<bool> {
+    pub fn has_any_after(&self, commit: CommitNumber, row: RowKey<'_>) -> Option<bool> {
         let notes = self.0.lock();
         let last = [&notes.newer, &notes.older].iter().find_map(|it| it.last_by_row.get(&row.hash));
         let is_noted = last.is_some_and(|&last| last > commit);
@@ -112,20 +112,25 @@ mod tests {
     fn a_forgotten_key_update_is_never_denied() {
         let (updates, tree) = (KeyUpdates::default(), TreeId(100));
         let update = |commit, hashes: std::ops::Range<u64>| {
-            updates.note(commit, KeyUpdated::Rows(hashes.map(|hash| (tree, hash)).collect()));
+            updates.note(
+                CommitNumber(commit),
+                KeyUpdated::Rows(hashes.map(|hash| (tree, hash)).collect()),
+            );
         };
-        let asked = |commit| updates.has_any_after(commit, RowKey { tree, key: &[], hash: 0 });
+        let asked = |commit| {
+            updates.has_any_after(CommitNumber(commit), RowKey { tree, key: &[], hash: 0 })
+        };
         update(1, 0..1);
         update(2, 1..1 + NOTES_PER_GENERATION as u64);
         assert_eq!([asked(0), asked(1)], [Some(true), Some(false)]);
         update(3, 1..2);
         assert_eq!([asked(0), asked(1)], [None, Some(false)]);
-        updates.note(4, KeyUpdated::Trees([tree].into_iter().collect()));
+        updates.note(CommitNumber(4), KeyUpdated::Trees([tree].into_iter().collect()));
         assert_eq!([asked(3), asked(4)], [None, Some(false)]);
         update(5, 0..1);
         assert_eq!([asked(0), asked(5)], [Some(true), Some(false)]);
 
         let elsewhere = RowKey { tree: TreeId(101), key: &[], hash: u64::MAX };
-        assert_eq!(updates.has_any_after(0, elsewhere), Some(false));
+        assert_eq!(updates.has_any_after(CommitNumber::ZERO, elsewhere), Some(false));
     }
 }

@@ -3,6 +3,7 @@
 //! They lie in chunks that only grow, so readers take no lock and nothing is ever removed: a view
 //! just stops listing a chunk once it is applied.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -12,9 +13,10 @@ use ledgerline_log::prefetch;
 use ledgerline_memory::Charge;
 use parking_lot::Mutex;
 
+use super::CommitNumber;
 use super::writes::{RowKey, Write, Writes, keys_in};
-use crate::tree::{Direction, External, Graft, Hint, KeyRange, Reservation, Staged};
-use crate::{Key, Padded, TreeId};
+use crate::tree::{Direction, External, Hint, KeyRange, PrebuiltRun, Reservation, Staged};
+use crate::{Key, Padded, Result, TreeId};
 
 /// A commit with more writes or bytes has a chunk to itself, so that ordering it takes no longer
 /// than ordering a small one.
@@ -28,7 +30,7 @@ pub(crate) struct Commit {
     pub writes: Writes,
     pub large: Option<Box<Large>>,
     pub changes_catalog: bool,
-    /// Whether some value must be external.
+    /// Whether some value is too long for a leaf, and needs pages of its own.
     pub large_values: bool,
     /// Set for a spill: the tree that its rows are in, which no other transaction can read yet.
     pub spilled_tree: Option<TreeId>,
@@ -36,17 +38,23 @@ pub(crate) struct Commit {
 
 #[derive(Default)]
 pub(crate) struct Large {
-    /// What [`Writes::sort`] gave.
+    /// The positions of the commit's writes, in order of tree and key.
     pub sorted: Vec<u32>,
-    pub grafts: Vec<Graft>,
+    pub prebuilt_runs: Vec<PrebuiltRun>,
     pub staged: Option<Staged>,
     /// For the leaves that the applier has to merge itself, until it has.
     pub unstaged_memory: Mutex<Option<Charge>>,
 }
 
 impl Commit {
-    pub fn new(mut writes: Writes) -> Box<Self> {
-        let (mut changes_catalog, mut with_externals) = (false, BTreeSet::new());
+    pub fn new(writes: Writes) -> Box<Self> {
+        Self::new_in(None, writes)
+    }
+
+    /// Uses the memory of `spare`, if there is one.
+    pub fn new_in(spare: Option<Box<Self>>, mut writes: Writes) -> Box<Self> {
+        let mut changes_catalog = false;
+        let mut with_externals = BTreeSet::new();
         for write in writes.all() {
             let row = writes.row(write);
             changes_catalog |= row.tree == TreeId::CATALOG;
@@ -54,14 +62,21 @@ impl Commit {
                 with_externals.insert(row.tree.key());
             }
         }
+        if let Some(spill) = writes.spilled() {
+            with_externals.extend(spill.trees_with_externals().map(TreeId::key));
+        }
         for tree in &with_externals {
             writes.push(RowKey::new(TreeId::WITH_EXTERNALS, tree), Some(&[]), Hint::default());
         }
-        let large =
-            writes.all().len() > SMALL_COMMIT_WRITES || writes.memory() > SMALL_COMMIT_BYTES;
+        let large = writes.all().len() > SMALL_COMMIT_WRITES
+            || writes.memory() > SMALL_COMMIT_BYTES
+            || writes.spilled().is_some();
         let large = large.then(|| Box::new(Large { sorted: writes.sort(), ..Large::default() }));
         let large_values = !with_externals.is_empty();
-        Box::new(Self { writes, large, changes_catalog, large_values, spilled_tree: None })
+        let commit = Self { writes, large, changes_catalog, large_values, spilled_tree: None };
+        let Some(mut spare) = spare else { return Box::new(commit) };
+        *spare = commit;
+        spare
     }
 
     /// It counts as large whatever its size, so that a stand-in takes its place in the history.
@@ -73,14 +88,23 @@ impl Commit {
         commit
     }
 
-    /// The pages that were logged ahead, other than those of grafts.
+    /// Gives up all that was prepared for it, and the pages that were logged ahead.
+    pub fn unprepared(mut self: Box<Self>) -> Box<Self> {
+        self.writes.logged = None;
+        if let Some(large) = &mut self.large {
+            **large = Large { sorted: std::mem::take(&mut large.sorted), ..Large::default() };
+        }
+        self
+    }
+
+    /// The pages that were logged ahead, other than those of prebuilt runs.
     pub fn reservations(&self) -> impl Iterator<Item = &Arc<Reservation>> {
         let staged = self.large.iter().flat_map(|large| &large.staged).map(|staged| &staged.pages);
         staged.chain(self.writes.logged.iter().map(|logged| &logged.pages))
     }
 
     #[inline]
-    pub fn expect(&self) {
+    pub fn prefetch(&self) {
         prefetch::for_reading(&self.writes);
         prefetch::for_reading(&self.large);
         prefetch::for_reading(&self.large_values);
@@ -88,8 +112,8 @@ impl Commit {
 }
 
 pub(crate) struct Chunk {
-    /// The number of the first commit. A term's commits are numbered from one.
-    pub first: u64,
+    /// The number of the first commit.
+    pub first: CommitNumber,
     commits: Box<[OnceLock<Box<Commit>>]>,
     /// The newest write's link in the low half; a filter of the chain's hashes in the high half. A
     /// link is one more than `commit << 16 | write`. No buckets if the chunk is for a large commit.
@@ -116,7 +140,7 @@ impl Chunk {
     }
 
     /// Gives it the number of its first commit.
-    pub fn join_order(mut self, first: u64) -> Arc<Self> {
+    pub fn join_order(mut self, first: CommitNumber) -> Arc<Self> {
         self.first = first;
         let spilled_tree = self.commits(self.len()).next().and_then(|commit| commit.spilled_tree);
         if let Some(tree) = spilled_tree {
@@ -143,7 +167,7 @@ impl Chunk {
 
     fn with_room(commits: usize, buckets: usize) -> Self {
         Self {
-            first: 0,
+            first: CommitNumber::ZERO,
             commits: (0..commits).map(|_| OnceLock::new()).collect(),
             buckets: (0..buckets).map(|_| AtomicU64::new(0)).collect(),
             len: Padded::default(),
@@ -159,18 +183,23 @@ impl Chunk {
     }
 
     /// The number of its last commit so far.
-    pub fn last(&self) -> u64 {
-        self.first + self.len() as u64 - 1
+    pub fn last(&self) -> CommitNumber {
+        self.last_of(self.len())
+    }
+
+    /// The number of the last of its first `count` commits. With none, that is the commit before it.
+    fn last_of(&self, count: usize) -> CommitNumber {
+        CommitNumber(self.first.0 + count as u64 - 1)
     }
 
     pub fn large_commit(&self) -> Option<&Commit> {
         self.commits(self.len()).next().filter(|_| self.is_large())
     }
 
-    /// The grafts of its commit, if that is a large one.
-    pub fn grafts(&self) -> &[Graft] {
+    /// The prebuilt runs of its commit, if that is a large one.
+    pub fn prebuilt_runs(&self) -> &[PrebuiltRun] {
         let large = self.large_commit().and_then(|commit| commit.large.as_ref());
-        large.map_or(&[], |large| &large.grafts)
+        large.map_or(&[], |large| &large.prebuilt_runs)
     }
 
     pub fn is_large(&self) -> bool {
@@ -181,7 +210,7 @@ impl Chunk {
         self.commits.len()
     }
 
-    /// Without its commits.
+    /// The bytes that the chunk takes, not counting its commits.
     pub fn memory(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.commits) + size_of_val(&*self.buckets)
     }
@@ -192,7 +221,8 @@ impl Chunk {
         self.len() < self.commits.len() && writes < self.buckets.len()
     }
 
-    /// Only under the writer's lock on the order.
+    /// Appends a commit, and makes it visible to readers. The caller must hold the writer's lock on
+    /// the order.
     #[inline]
     pub fn push(&self, commit: Box<Commit>) {
         let index = self.len.load(Relaxed);
@@ -218,9 +248,13 @@ impl Chunk {
         (0..count).map(|index| self.commit(index))
     }
 
-    /// Asks for the memory that `find` needs first.
+    pub(super) fn into_commits(self) -> impl Iterator<Item = Box<Commit>> {
+        self.commits.into_iter().map_while(OnceLock::into_inner)
+    }
+
+    /// Prefetches the memory that `find` needs first.
     #[inline]
-    pub fn expect(&self, hash: u64) {
+    pub fn prefetch(&self, hash: u64) {
         if !self.buckets.is_empty() {
             prefetch::for_reading(self.bucket(hash));
         }
@@ -228,26 +262,48 @@ impl Chunk {
 
     /// The key's newest write in the first `count` commits.
     #[inline]
-    pub fn find(&self, row: RowKey<'_>, count: usize) -> Option<Written<'_>> {
+    pub fn find(&self, row: RowKey<'_>, count: usize) -> Result<Option<Written<'_>>> {
         let written = |index: usize, write| {
-            let value = self.commit(index).writes.row(write).value;
-            Written { commit: self.first + index as u64, value }
+            let value = self.commit(index).writes.row(write).value.map(Cow::Borrowed);
+            Written { commit: self.first.plus(index), value }
         };
         if count == 0 {
-            return None;
+            return Ok(None);
         }
         if self.buckets.is_empty() {
             if self.whole_tree == Some(row.tree) {
-                return Some(Written { commit: self.first, value: None });
+                return Ok(Some(Written { commit: self.first, value: None }));
             }
-            return self.commit(0).writes.find(row, u32::MAX).map(|write| written(0, write));
+            let newest = self.commit(0).writes.find(row, u32::MAX)?;
+            return Ok(newest.map(|newest| Written { commit: self.first, value: newest.value }));
         }
         let mut chain = self.chain(row.hash);
         let found = chain.find(|&(index, writes, write)| index < count && writes.is_of(write, row));
-        found.map(|(index, _, write)| written(index, write))
+        Ok(found.map(|(index, _, write)| written(index, write)))
     }
 
-    /// At least the writes with this hash, newest first, each with its commit's index and writes.
+    /// Finds a commit after `commit`, in this chunk or a later one, that has written the key. Returns
+    /// `None` if some of those commits are forgotten, or cannot be read.
+    pub fn write_after(
+        self: &Arc<Self>,
+        row: RowKey<'_>,
+        commit: CommitNumber,
+    ) -> Option<Option<CommitNumber>> {
+        let mut chunk = self.clone();
+        loop {
+            // The successor is read before the length, since a chunk that has one grows no more.
+            let next = chunk.next.get().map(Weak::upgrade);
+            let newest = chunk.find(row, chunk.len()).ok()?.map(|written| written.commit);
+            if newest > Some(commit) {
+                return Some(newest);
+            }
+            let Some(next) = next else { return Some(None) };
+            chunk = next?;
+        }
+    }
+
+    /// The writes in this hash's bucket, newest first, each with its commit's index and writes.
+    /// They include all that have this hash.
     #[inline]
     fn chain(&self, hash: u64) -> impl Iterator<Item = (usize, &Writes, &Write)> {
         let bucket = self.bucket(hash).load(Acquire);
@@ -261,14 +317,14 @@ impl Chunk {
         })
     }
 
-    /// The last commit that wrote a row with one of these hashes, or in one of these ranges, and
-    /// whose hash passes `counts`. Only for a chunk of small commits that grows no more.
+    /// The last commit that wrote one of these rows, or into one of these ranges, a row whose hash
+    /// passes `counts`. Only for a chunk of small commits that grows no more.
     pub fn last_write(
         &self,
         hashes: &[u64],
         ranges: &[(TreeId, KeyRange)],
         counts: impl Fn(u64) -> bool,
-    ) -> Option<u64> {
+    ) -> Option<CommitNumber> {
         let of_row = |&hash| self.chain(hash).find(|(.., write)| write.hash == hash);
         let in_range = |&index: &usize| {
             let writes = &self.commit(index).writes;
@@ -282,7 +338,7 @@ impl Chunk {
         let of_ranges = if ranges.is_empty() { None } else { (0..self.len()).rfind(in_range) };
         let of_rows = hashes.iter().filter(|&&hash| counts(hash)).filter_map(of_row);
         let last = of_rows.map(|(index, ..)| index).chain(of_ranges).max();
-        last.map(|index| self.first + index as u64)
+        last.map(|index| self.first.plus(index))
     }
 
     #[inline]
@@ -297,9 +353,9 @@ fn filter_bit(hash: u64) -> u64 {
 }
 
 pub(crate) struct Written<'a> {
-    pub commit: u64,
+    pub commit: CommitNumber,
     /// `None` for a delete.
-    pub value: Option<&'a [u8]>,
+    pub value: Option<Cow<'a, [u8]>>,
 }
 
 /// The commits that one snapshot sees above its pages.
@@ -313,13 +369,15 @@ pub(crate) struct Overlay<'a> {
 
 impl<'a> Overlay<'a> {
     #[inline]
-    pub fn find(self, row: RowKey<'_>) -> Option<Written<'a>> {
-        self.newest_first().find_map(|(chunk, count)| chunk.find(row, count))
+    pub fn find(self, row: RowKey<'_>) -> Result<Option<Written<'a>>> {
+        self.newest_first()
+            .find_map(|(chunk, count)| chunk.find(row, count).transpose())
+            .transpose()
     }
 
     /// The number of the last commit that is in, here or in the pages.
-    pub fn last_commit(self) -> u64 {
-        self.chunks.last().map_or(0, |chunk| chunk.first + self.visible as u64 - 1)
+    pub fn last_commit(self) -> CommitNumber {
+        self.chunks.last().map_or(CommitNumber::ZERO, |chunk| chunk.last_of(self.visible))
     }
 
     /// The keys in `range` that small commits wrote, in order.
@@ -345,9 +403,12 @@ impl<'a> Overlay<'a> {
         direction: Direction,
         limit: usize,
         keys: &mut Vec<Key>,
-    ) {
+    ) -> Result<()> {
         for (chunk, count) in self.newest_first().filter(|(chunk, _)| chunk.is_large()) {
             for Commit { writes, large, .. } in chunk.commits(count) {
+                if let Some(spill) = writes.spilled() {
+                    spill.keys((tree, u32::MAX), window, direction, limit, keys)?;
+                }
                 let write = |at: u32| &writes.all()[at as usize];
                 let sorted = large.as_ref().map_or(&[][..], |large| &large.sorted);
                 let sorted = &sorted[sorted.partition_point(|&at| write(at).tree < tree)..];
@@ -361,6 +422,7 @@ impl<'a> Overlay<'a> {
                 );
             }
         }
+        Ok(())
     }
 
     #[inline]

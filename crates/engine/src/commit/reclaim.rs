@@ -10,6 +10,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use ledgerline_host::Backoff;
 use ledgerline_log::Malformed;
 use tokio::sync::mpsc;
 
@@ -27,7 +28,7 @@ const FREED_PAGES_PER_COMMIT: u32 = 4096;
 const ERASED_PAGES_PER_COMMIT: usize = 512;
 /// A page that is used again within this time, as most are under load, needs no erasing.
 const ERASE_AFTER: Duration = Duration::from_secs(1);
-const RETRY: Duration = Duration::from_secs(1);
+const RETRIES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(8));
 
 pub(super) async fn run(
     writer: Arc<Writer>,
@@ -40,7 +41,8 @@ pub(super) async fn run(
     }
     drop(cut);
     for tree in inherited.unwrap_or_default() {
-        writer.suspect(Arc::new(tree.into()));
+        let tree = OnceLock::from(tree);
+        persist(&writer, || free_if_doomed(&writer, &tree)).await;
     }
     while let Some(Some(tree)) = suspects.recv().await {
         persist(&writer, || free_if_doomed(&writer, &tree)).await;
@@ -64,11 +66,12 @@ async fn persist<T, F>(writer: &Writer, mut attempt: impl FnMut() -> F) -> Optio
 where
     F: Future<Output = Result<T>>,
 {
+    let mut backoff = RETRIES;
     while !writer.progress.is_deposed() {
         match attempt().await {
             Ok(done) => return Some(done),
             Err(Error::Unavailable { .. } | Error::SnapshotTooOld) => {
-                writer.host.sleep(RETRY).await
+                writer.host.sleep(backoff.pause(writer.host.random())).await
             }
             Err(Error::Deposed) => break,
             Err(error) => {
@@ -81,7 +84,8 @@ where
 }
 
 async fn list_doomed(base: &Base) -> Result<Vec<TreeId>> {
-    let (mut scan, mut rows) = (Scan::new(TreeId::DOOMED, Direction::Forward), Rows::default());
+    let mut scan = Scan::new(TreeId::DOOMED, Direction::Forward);
+    let mut rows = Rows::default();
     let mut rest = Some(KeyRange::ALL);
     while let Some(range) = rest {
         let mut window = range.clone();

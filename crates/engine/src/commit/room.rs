@@ -13,7 +13,8 @@ use ledgerline_log::port::Room;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Commit, Writer, Writes};
+use super::{Commit, CommitNumber, Ordered, Writer, Writes};
+use crate::spill::Spill;
 use crate::{Error, Result, TreeId};
 
 /// A commit whose rows take more than this grows the volume.
@@ -75,6 +76,33 @@ impl Need {
         Self::Growth((bytes + leaves.len() * PAGE_SIZE) as u64)
     }
 
+    /// For the rows that a commit has on disk. The leaves that it makes count as they are logged.
+    pub fn of_rows_on_disk(spill: &Spill) -> Self {
+        let added = spill.added_bytes();
+        if added > SMALL_BYTES { Self::Growth(added) } else { Self::Upkeep(added) }
+    }
+
+    /// A need of the same kind, for so many bytes.
+    pub fn for_bytes(self, bytes: usize) -> Self {
+        match self {
+            Self::Growth(_) => Self::Growth(bytes as u64),
+            Self::Upkeep(_) => Self::Upkeep(bytes as u64),
+            Self::Nothing => Self::Nothing,
+        }
+    }
+
+    /// The need of both together.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Nothing, need) | (need, Self::Nothing) => need,
+            (Self::Upkeep(left), Self::Upkeep(right)) => Self::Upkeep(left + right),
+            (
+                Self::Growth(left) | Self::Upkeep(left),
+                Self::Growth(right) | Self::Upkeep(right),
+            ) => Self::Growth(left + right),
+        }
+    }
+
     /// This, unless the commit is little more than a drop.
     pub fn unless_dropping(self, commit: &Commit) -> Self {
         let mut rows = commit.writes.all().iter().map(|write| commit.writes.row(write));
@@ -101,22 +129,22 @@ impl Need {
 /// The bytes of large commits that are ordered, and that storage may not have counted. Each is under its
 /// commit's number, in order. Small ones are left to the [`Crowd`].
 #[derive(Default)]
-pub(super) struct Promised(Mutex<VecDeque<(u64, u64)>>);
+pub(super) struct Promised(Mutex<VecDeque<(CommitNumber, u64)>>);
 
 /// The commits in flight that may go into the reserve, while room is not ample. Each is listed by its
 /// number, with what it would log if every row split or moved a leaf. That is far more than is usual, so it
 /// is no reason to refuse a commit. It only makes one wait until the room shows what the others have taken.
 #[derive(Default)]
-pub(super) struct Crowd(Arc<tokio::sync::Mutex<VecDeque<(u64, u64)>>>);
+pub(super) struct Crowd(Arc<tokio::sync::Mutex<VecDeque<(CommitNumber, u64)>>>);
 
 /// Leave to join the [`Crowd`]. Nobody else has any meanwhile.
 pub(crate) struct Place {
-    crowd: OwnedMutexGuard<VecDeque<(u64, u64)>>,
+    crowd: OwnedMutexGuard<VecDeque<(CommitNumber, u64)>>,
     bytes: u64,
 }
 
 impl Place {
-    pub fn fill(mut self, commit: u64) {
+    pub fn fill(mut self, commit: CommitNumber) {
         self.crowd.push_back((commit, self.bytes));
     }
 }
@@ -131,16 +159,22 @@ impl Writer {
     /// The crowd keeps the log in flight below its bound, so this has to refuse in the bound's stead (R3).
     /// It never refuses a drop, which is how a queue for lack of room is ended.
     pub async fn place_for(&self, commit: &Commit, need: Need) -> Result<Place> {
-        let wait = self.wait_for_place(&commit.writes);
+        let writes = &commit.writes;
+        let worst = Need::Upkeep((writes.memory() + writes.all().len() * PAGE_SIZE) as u64);
+        let wait = self.wait_for_place(worst.bytes().max(need.bytes()));
         match need.unless_dropping(commit) {
             Need::Nothing => wait.await,
             _ => self.refuse_after(MAX_PLACE_WAIT, wait).await,
         }
     }
 
-    /// Waits until the writes fit the reserve beside the crowd, or would be alone, or are sure to be refused.
-    async fn wait_for_place(&self, writes: &Writes) -> Result<Place> {
-        let bytes = Need::Upkeep((writes.memory() + writes.all().len() * PAGE_SIZE) as u64).bytes();
+    /// The same for a step of new pages, whose size is known.
+    pub(super) async fn place_for_step(&self, need: Need) -> Result<Place> {
+        self.refuse_after(MAX_PLACE_WAIT, self.wait_for_place(need.bytes())).await
+    }
+
+    /// Waits until the bytes fit the reserve beside the crowd, or would be alone, or are sure to be refused.
+    async fn wait_for_place(&self, bytes: u64) -> Result<Place> {
         let mut crowd = self.crowd.0.clone().lock_owned().await;
         let is_free = || {
             // In this order, as in `within_room`.
@@ -162,8 +196,21 @@ impl Writer {
     }
 
     /// Calls `order`, which returns a commit's number, if there is room beside all that was promised.
+    pub fn within_room(
+        &self,
+        need: Need,
+        order: impl FnOnce() -> Result<CommitNumber>,
+    ) -> Result<CommitNumber> {
+        self.offer_within_room(need, || order().map(Ordered::As)).map(Ordered::number)
+    }
+
+    /// The same for a commit that the gate may hold back, and which is then promised nothing.
     #[inline]
-    pub fn within_room(&self, need: Need, order: impl FnOnce() -> Result<u64>) -> Result<u64> {
+    pub fn offer_within_room(
+        &self,
+        need: Need,
+        order: impl FnOnce() -> Result<Ordered>,
+    ) -> Result<Ordered> {
         if need.bytes() == 0 {
             return if self.has_room_for(need) { order() } else { Err(Error::DiskFull) };
         }
@@ -174,8 +221,10 @@ impl Writer {
         if !need.fits(self.log.room(), promised.iter().map(|(_, bytes)| bytes).sum()) {
             return Err(Error::DiskFull);
         }
-        let commit = order()?;
-        promised.push_back((commit, need.bytes()));
-        Ok(commit)
+        let ordered = order()?;
+        if let Ordered::As(commit) = ordered {
+            promised.push_back((commit, need.bytes()));
+        }
+        Ok(ordered)
     }
 }

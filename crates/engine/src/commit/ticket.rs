@@ -56,10 +56,29 @@ impl Ticket {
         outcome.unwrap_or_else(|| Err(self.failure(Error::Unconfirmed)))
     }
 
+    /// Asks that the commits which the reply depends on be shipped without waiting for company.
+    pub fn hurry(&self) {
+        if let Some(writer) = &self.writer
+            && writer.progress.make_urgent(self.seen.commit)
+        {
+            writer.wake_applier();
+        }
+    }
+
     /// For how long the commit that the reply depends on has been durable.
     pub fn durable_for(&self) -> Option<Duration> {
         let writer = self.writer.as_ref()?;
         Some(writer.host.now().since(writer.progress.durable_time(self.seen.commit)?))
+    }
+
+    /// Whether the writer that gave the ticket has been deposed, or has handed over.
+    pub fn has_term_ended(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.progress.is_deposed())
+    }
+
+    /// The same ticket for another client, who is told of the commit and has no outcome to learn.
+    pub fn for_observer(&self) -> Ticket {
+        Ticket { commits: false, ..self.clone() }
     }
 
     /// The same without the lease, so that it stays ready once it is.

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::Chunk;
+use super::{Chunk, CommitNumber};
 use crate::TreeId;
 use crate::tree::KeyRange;
 
@@ -14,15 +14,17 @@ const MAX_CHUNKS: usize = 16;
 /// Invariant: every commit in a view's pages is durable, or in `chunks`, or no later than `floor`.
 #[derive(Default)]
 pub(crate) struct Unsettled {
-    /// Of small commits, oldest first.
+    /// The chunks of small commits that may not be durable, oldest first.
     chunks: Vec<Arc<Chunk>>,
-    /// Large commits go here at once, so that an idle writer does not keep one in memory.
-    floor: u64,
+    /// Any row may have been written by a commit up to this one. Large commits only raise this, so
+    /// that an idle writer does not keep one in memory.
+    floor: CommitNumber,
 }
 
 impl Unsettled {
-    /// For the pages that have `applied` as well.
-    pub fn and(&self, applied: &[Arc<Chunk>], durable: u64) -> Self {
+    /// What is unsettled once the `applied` chunks are in the pages as well, given that all up to
+    /// `durable` is durable.
+    pub fn and(&self, applied: &[Arc<Chunk>], durable: CommitNumber) -> Self {
         let mut next = Self { chunks: Vec::new(), floor: self.floor };
         for chunk in self.chunks.iter().chain(applied).rev() {
             if chunk.len() == 0 || chunk.last() <= durable {
@@ -44,10 +46,10 @@ impl Unsettled {
         hashes: &[u64],
         ranges: &[(TreeId, KeyRange)],
         counts: impl Fn(u64) -> bool,
-        durable: u64,
-    ) -> u64 {
+        durable: CommitNumber,
+    ) -> CommitNumber {
         let mut newest_first = self.chunks.iter().rev().take_while(|chunk| chunk.last() > durable);
         let last = newest_first.find_map(|chunk| chunk.last_write(hashes, ranges, &counts));
-        last.unwrap_or(0).max(self.floor)
+        last.unwrap_or_default().max(self.floor)
     }
 }

@@ -1,6 +1,7 @@
 //! One transaction's writes, in the order it made them. Nothing is overwritten, so a statement or a
 //! savepoint is just a stamp.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,13 +12,20 @@ use ledgerline_log::page::compare_keys;
 use ledgerline_log::prefetch;
 use rustc_hash::FxHashMap;
 
+use crate::spill::{FileWriter, Record, Spill, Value};
 use crate::tree::{Direction, External, Hint, KeyRange, Reservation, Row};
-use crate::{Key, TreeId};
+use crate::{Client, Key, Result, TreeId};
 
 /// Up to this many writes are searched one by one.
 const UNINDEXED_WRITES: usize = 16;
 /// A load may begin with this many writes out of order, such as a row that describes it.
 const MAX_HEAD_WRITES: usize = 8;
+/// Bounds the time for which sorting and writing one temporary file keeps a thread.
+const WRITES_PER_FILE: usize = 64 << 10;
+const BYTES_PER_FILE: u32 = 8 << 20;
+/// The room with which a transaction starts.
+const FIRST_WRITES: usize = 8;
+const FIRST_BYTES: usize = 256;
 const NONE: u32 = u32::MAX;
 
 /// A key with its hash, which also names the row's lock.
@@ -52,6 +60,13 @@ pub(crate) struct Write {
     value_bytes: u32,
 }
 
+/// One version of a row, from memory or from disk.
+pub(crate) struct Version<'a> {
+    pub hint: Hint,
+    /// `None` for a delete.
+    pub value: Option<Cow<'a, [u8]>>,
+}
+
 #[derive(Default)]
 pub(crate) struct Writes {
     bytes: Vec<u8>,
@@ -68,6 +83,9 @@ pub(crate) struct Writes {
     ordered: FxHashMap<TreeId, (BTreeSet<Key>, usize)>,
     /// Set as the writes are about to be ordered.
     pub logged: Option<Box<LoggedValues>>,
+    /// The writes that have moved to disk. It is not empty, and has nothing of the built-in trees. A
+    /// key's versions there are older than those in memory.
+    spilled: Option<Box<Spill>>,
 }
 
 /// Long values whose pages were logged ahead of their commit. Each is that of a key's last write.
@@ -77,7 +95,45 @@ pub(crate) struct LoggedValues {
     pub pages: Arc<Reservation>,
 }
 
+/// The empty buffers of a small transaction.
+pub(crate) struct Buffers {
+    bytes: Vec<u8>,
+    writes: Vec<Write>,
+}
+
+impl Buffers {
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch::room_of(&self.writes, FIRST_WRITES);
+        prefetch::room_of(&self.bytes, FIRST_BYTES);
+    }
+}
+
 impl Writes {
+    /// `None` unless they still have their first size. Only their contents are charged to a
+    /// transaction, so it must not be given more room than it would have taken.
+    pub(super) fn into_buffers(self) -> Option<Buffers> {
+        let Self { mut bytes, mut writes, .. } = self;
+        bytes.clear();
+        writes.clear();
+        let have_first_size = writes.capacity() == FIRST_WRITES && bytes.capacity() == FIRST_BYTES;
+        have_first_size.then_some(Buffers { bytes, writes })
+    }
+
+    #[inline]
+    pub fn has_buffers(&self) -> bool {
+        self.writes.capacity() > 0
+    }
+
+    /// Takes over the buffers of an earlier transaction. There must be no writes yet.
+    #[inline]
+    pub fn use_buffers(&mut self, buffers: Buffers) {
+        debug_assert!(!self.has_buffers());
+        self.bytes = buffers.bytes;
+        self.writes = buffers.writes;
+    }
+
+    /// The writes that are in memory, without those that have been spilled.
     #[inline]
     pub fn all(&self) -> &[Write] {
         &self.writes
@@ -85,7 +141,18 @@ impl Writes {
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty()
+        self.writes.is_empty() && self.spilled.is_none()
+    }
+
+    #[inline]
+    pub fn spilled(&self) -> Option<&Spill> {
+        self.spilled.as_deref()
+    }
+
+    /// What the writes on disk take of memory.
+    #[inline]
+    pub fn spill_memory(&self) -> usize {
+        self.spilled().map_or(0, Spill::memory)
     }
 
     #[inline]
@@ -93,14 +160,14 @@ impl Writes {
         self.bytes.len() + self.writes.len() * size_of::<Write>()
     }
 
-    /// Asks for the memory of the first writes.
+    /// Prefetches the memory of the first writes.
     #[inline]
-    pub fn expect(&self) {
+    pub fn prefetch(&self) {
         prefetch::start_of(&self.writes, 16);
         prefetch::start_of(&self.bytes, 8);
     }
 
-    /// Above the stamps of all writes so far, and not above any later one.
+    /// A stamp that is above those of all writes so far, and not above that of any later one.
     #[inline]
     pub fn stamp(&self) -> u32 {
         self.next_stamp
@@ -137,7 +204,44 @@ impl Writes {
 
     /// The key's newest write with a stamp below `before`.
     #[inline]
-    pub fn find(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
+    pub fn find(&self, row: RowKey<'_>, before: u32) -> Result<Option<Version<'_>>> {
+        let Some(write) = self.find_in_memory(row, before) else {
+            return self.spilled().map_or(Ok(None), |spill| Self::find_on_disk(spill, row, before));
+        };
+        Ok(Some(Version { hint: write.hint, value: self.row(write).value.map(Cow::Borrowed) }))
+    }
+
+    /// That write's stamp. This spares reading a long value from disk.
+    #[inline]
+    pub fn stamp_of(&self, row: RowKey<'_>, before: u32) -> Result<Option<u32>> {
+        match (self.find_in_memory(row, before), self.spilled()) {
+            (None, Some(spill)) => spill.find(row, before, |record| Some(record.stamp)),
+            (write, _) => Ok(write.map(|write| write.stamp)),
+        }
+    }
+
+    /// Whether the key has a write with a stamp below `before`.
+    #[inline]
+    pub fn has(&self, row: RowKey<'_>, before: u32) -> Result<bool> {
+        Ok(self.stamp_of(row, before)?.is_some())
+    }
+
+    #[cold]
+    fn find_on_disk(
+        spill: &Spill,
+        row: RowKey<'_>,
+        before: u32,
+    ) -> Result<Option<Version<'static>>> {
+        let read = |Record { value, .. }: Record<'_>| {
+            let value = value.map(Value::read).transpose()?;
+            let value = value.map(|value| Cow::Owned(value.into_owned()));
+            Ok(Version { hint: Hint::default(), value })
+        };
+        spill.find(row, before, |record| Some(read(record)))?.transpose()
+    }
+
+    #[inline]
+    pub fn find_in_memory(&self, row: RowKey<'_>, before: u32) -> Option<&Write> {
         if self.writes.len() <= UNINDEXED_WRITES {
             let mut writes = self.writes.iter().rev();
             return writes.find(|write| self.is_of(write, row) && write.stamp < before);
@@ -153,22 +257,34 @@ impl Writes {
         Some(write)
     }
 
-    /// The key's oldest write with a stamp of at least `since`.
+    /// The lowest stamp of the key's writes that is at least `since`.
     #[inline]
-    pub fn find_first(&self, row: RowKey<'_>, since: u32) -> Option<&Write> {
+    pub fn first_stamp(&self, row: RowKey<'_>, since: u32) -> Result<Option<u32>> {
+        let mut first = self.first_in_memory(row, since).map(|write| write.stamp);
+        if let Some(spill) = self.spilled() {
+            spill.find(row, u32::MAX, |Record { stamp, .. }| {
+                first = Some(stamp).filter(|&stamp| stamp >= since).or(first);
+                (stamp <= since).then_some(())
+            })?;
+        }
+        Ok(first)
+    }
+
+    #[inline]
+    fn first_in_memory(&self, row: RowKey<'_>, since: u32) -> Option<&Write> {
         let is_since = |write: &&Write| write.stamp >= since;
         if self.writes.len() <= UNINDEXED_WRITES {
             return self.writes.iter().filter(is_since).find(|write| self.is_of(write, row));
         }
         let older = |write: &&Write| self.writes.get(write.older as usize);
-        std::iter::successors(self.find(row, u32::MAX), older).take_while(is_since).last()
+        std::iter::successors(self.find_in_memory(row, u32::MAX), older).take_while(is_since).last()
     }
 
     #[inline]
     pub fn push(&mut self, row: RowKey<'_>, value: Option<&[u8]>, hint: Hint) {
-        if self.writes.capacity() == 0 {
-            self.writes.reserve(8);
-            self.bytes.reserve(256);
+        if !self.has_buffers() {
+            self.writes.reserve(FIRST_WRITES);
+            self.bytes.reserve(FIRST_BYTES);
         }
         self.writes.push(Write {
             hash: row.hash,
@@ -206,11 +322,16 @@ impl Writes {
         for (_, covered) in self.ordered.values_mut() {
             *covered = self.writes.len().min(*covered);
         }
+        if let Some(spill) = &mut self.spilled {
+            spill.truncate(stamp);
+            self.spilled.take_if(|spill| spill.is_empty());
+        }
     }
 
-    /// Takes one tree's writes out. The others keep their stamps.
+    /// Takes out the writes of one tree, which has none on disk. The others keep their stamps.
     pub fn extract(&mut self, tree: TreeId) -> Self {
         let (mut taken, next_stamp) = (Self::default(), self.next_stamp);
+        let spilled = self.spilled.take();
         let first = self.writes.iter().position(|write| write.tree == tree);
         let all = self.take_from(first.unwrap_or(self.writes.len()));
         self.ordered.remove(&tree);
@@ -220,7 +341,7 @@ impl Writes {
             target.next_stamp = write.stamp;
             target.push(RowKey { tree, key, hash: write.hash }, value, hint);
         }
-        self.next_stamp = next_stamp;
+        (self.next_stamp, self.spilled) = (next_stamp, spilled);
         taken
     }
 
@@ -246,7 +367,48 @@ impl Writes {
         tail
     }
 
-    /// At least the keys of `tree` that were written with stamps below `before`, in order. So a
+    /// Moves all writes to disk, but for those of the built-in trees. Every commit may write to those,
+    /// so their rows are left to the applier. If it fails or is dropped, nothing has changed.
+    pub async fn spill(&mut self, client: &Client) -> Result<()> {
+        let mut spill = self.spilled().cloned().unwrap_or_default();
+        let mut rest = &self.writes[..];
+        while let Some(first) = rest.first() {
+            let within_bytes = rest.partition_point(|it| it.offset - first.offset < BYTES_PER_FILE);
+            let (writes, later) = rest.split_at(within_bytes.min(WRITES_PER_FILE));
+            let mut sorted: Vec<_> = writes.iter().filter(|it| !it.tree.is_built_in()).collect();
+            sorted.sort_by(|left, right| {
+                self.compare(left, right).then(right.stamp.cmp(&left.stamp))
+            });
+            let mut file = FileWriter::new(client.engine().host(), sorted.len())?;
+            for (count, write) in sorted.into_iter().enumerate() {
+                let Row { tree, key, value, hint } = self.row(write);
+                file.push(Record {
+                    tree,
+                    key,
+                    stamp: write.stamp,
+                    value: value.map(Value::InMemory),
+                    is_checked: hint.is_checked(),
+                })?;
+                if count % 1024 == 1023 {
+                    client.pause().await?;
+                }
+            }
+            spill.add(file)?;
+            spill.compact(client).await?;
+            rest = later;
+        }
+        let spilled = (!spill.is_empty()).then(|| Box::new(spill));
+        *self = Self { spilled, ..self.copy_where(TreeId::is_built_in) };
+        Ok(())
+    }
+
+    /// The writes in memory to some trees, with their stamps.
+    fn copy_where(&self, wanted: impl Fn(TreeId) -> bool) -> Self {
+        let positions = (0..self.writes.len()).filter(|&at| wanted(self.writes[at].tree));
+        Self { next_stamp: self.next_stamp, ..self.copy(positions) }
+    }
+
+    /// At least the keys of `tree` in memory that were written with stamps below `before`, in order. So a
     /// statement that updates the rows that it scans does not index its own writes as it goes.
     pub fn ordered_keys(&mut self, tree: TreeId, before: u32) -> &BTreeSet<Key> {
         let (keys, covered) = self.ordered.entry(tree).or_default();
@@ -329,7 +491,8 @@ pub(crate) fn keys_in<'k>(
     keys: &mut Vec<Key>,
 ) {
     let partition = |is_before: &dyn Fn(&[u8]) -> bool| {
-        let (mut low, mut high) = (0, count);
+        let mut low = 0;
+        let mut high = count;
         while low < high {
             let middle = (low + high) / 2;
             if is_before(key(middle)) { low = middle + 1 } else { high = middle }
@@ -373,9 +536,9 @@ mod tests {
             assert_eq!((writes.stamp(), writes.all().len() + taken.all().len()), (120, 120));
             for at in 0..120 {
                 let (key, holder) = (key_of(at), if tree_of(at) == own { &taken } else { &writes });
-                let write = holder.find(RowKey::new(tree_of(at), &key), at + 1).unwrap();
+                let write = holder.find_in_memory(RowKey::new(tree_of(at), &key), at + 1).unwrap();
                 assert_eq!((write.stamp, holder.row(write).value), (at, Some(&[at as u8][..])));
-                assert!(writes.find(RowKey::new(own, &key), u32::MAX).is_none());
+                assert_eq!(writes.has(RowKey::new(own, &key), u32::MAX), Ok(false));
             }
         }
     }
@@ -397,10 +560,10 @@ mod tests {
             keys.truncate(kept as usize);
             for next in [500, 502, 2, 3, 502].map(u32::to_be_bytes) {
                 for probe in (0..510).map(u32::to_be_bytes) {
-                    let found = writes.find(row(&probe), u32::MAX);
+                    let found = writes.stamp_of(row(&probe), u32::MAX).unwrap();
                     let newest = keys.iter().rposition(|key| *key == probe);
-                    assert_eq!(found.map(|it| it.stamp), newest.map(|at| writes.all()[at].stamp));
-                    assert!(writes.find(row(&probe), 0).is_none());
+                    assert_eq!(found, newest.map(|at| writes.all()[at].stamp));
+                    assert!(writes.find(row(&probe), 0).unwrap().is_none());
                 }
                 writes.push(row(&next), None, Hint::default());
                 keys.push(next);

@@ -75,6 +75,7 @@ impl Locks {
         let (term, _) = space;
         let mut holders = self.table.other_holders(asker.id, hash ^ term);
         holders.extend(self.holder_in_run(space, key).filter(|holder| *holder != asker.id));
+        holders.extend(self.holders_on_disk(asker.id, space, key, hash ^ term));
         (!holders.is_empty()).then(|| {
             let owners = self.owners.lock();
             holders.iter().any(|id| owners.get(id).is_none_or(|it| it.written.may_have(hash)))

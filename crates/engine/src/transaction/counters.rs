@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use crate::commit::{Commit, RowKey, Writer, Writes};
+use crate::commit::{Commit, CommitNumber, RowKey, Writer, Writes};
 use crate::tree::Hint;
 use crate::{Padded, Result, TreeId};
 
@@ -37,9 +37,9 @@ struct Sequence {
     covered: u32,
     stride: u32,
     /// The commit that covers the current value.
-    commit: u64,
+    commit: CommitNumber,
     /// A later commit, and the number of steps that it covers beyond those.
-    further: Option<(u64, u32)>,
+    further: Option<(CommitNumber, u32)>,
     /// Whether some transaction has dropped it. Logging its position could then bring it back.
     may_be_dropped: bool,
 }
@@ -55,7 +55,7 @@ impl Writer {
     /// that this took.
     ///
     /// No step is covered from then on, so whoever takes another logs ahead again, in a later commit.
-    pub(crate) fn return_unused_steps(self: &Arc<Self>) -> Option<u64> {
+    pub(crate) fn return_unused_steps(self: &Arc<Self>) -> Option<CommitNumber> {
         let mut last = None;
         for shard in &self.sequences.0 {
             let (mut shard, mut writes) = (shard.lock(), Vec::new());
@@ -113,7 +113,7 @@ impl Transaction {
         Ok(next.map(|next| next.last))
     }
 
-    /// Also call this when the counter's `step` changes.
+    /// Sets a counter, outside the transaction. Call this too when the counter's `step` changes.
     pub async fn set_counter(&mut self, id: u64, to: Counter) -> Result<()> {
         let handle = self.writer()?.clone();
         handle.admit().await?;
@@ -124,7 +124,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// A replica sees the value that was logged ahead.
+    /// Reads a counter without stepping it. A replica sees the value that was logged ahead.
     pub async fn read_counter(&mut self, id: u64) -> Result<Option<Counter>> {
         if let Some(writer) = &self.writer
             && let Some(sequence) = writer.sequences.shard(id).lock().get(&id)
@@ -135,7 +135,7 @@ impl Transaction {
         self.read_stored(id).await
     }
 
-    /// Takes effect at commit. The id must not be used again.
+    /// Deletes a counter when the transaction commits. The id must not be used again.
     pub async fn drop_counter(&mut self, id: u64) -> Result<()> {
         if let Some(sequence) = self.writer()?.sequences.shard(id).lock().get_mut(&id) {
             sequence.may_be_dropped = true;
@@ -156,7 +156,7 @@ impl Transaction {
     }
 }
 
-fn log(writer: &Arc<Writer>, counters: &[(u64, Counter)]) -> Result<u64> {
+fn log(writer: &Arc<Writer>, counters: &[(u64, Counter)]) -> Result<CommitNumber> {
     let mut writes = Writes::default();
     for (id, counter) in counters {
         let value = [&counter.last.to_le_bytes()[..], &[counter.called.into()]].concat();
@@ -166,5 +166,5 @@ fn log(writer: &Arc<Writer>, counters: &[(u64, Counter)]) -> Result<u64> {
             Hint::default(),
         );
     }
-    writer.order(Commit::new(writes), || Ok(()))
+    writer.order(Commit::new(writes))
 }

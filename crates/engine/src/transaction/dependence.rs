@@ -18,12 +18,12 @@ use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::Transaction;
-use crate::commit::{RowKey, Seen};
+use crate::commit::{CommitNumber, RowKey, Seen};
 use crate::tree::KeyRange;
 use crate::view::State;
 use crate::{RowLock, Ticket, TreeId};
 
-/// Beyond these, a read depends on its page's batch.
+/// These bound the rows and ranges that are noted. Beyond them, a read depends on its page's batch.
 const MAX_ROWS: usize = 16;
 const MAX_RANGES: usize = 8;
 /// With early results, a statement's rows are told apart up to this many. It waits for the rest.
@@ -34,7 +34,8 @@ const MAX_EARLY_LOCKS: usize = 4096;
 /// The reads that are not in [`Transaction::seen`].
 #[derive(Default)]
 pub(super) struct Dependence {
-    /// Outlasts the transaction.
+    /// Whether rows that are locked for writing may be shown before they are durable. The setting
+    /// outlasts the transaction.
     early_results: bool,
     /// What a reply with rows need not wait for.
     deferred: Seen,
@@ -42,15 +43,16 @@ pub(super) struct Dependence {
     kept: Seen,
     /// The newest of the pages from which `hashes` and `ranges` were read.
     lsn: Lsn,
-    /// A collision would cause a needless wait.
+    /// The hashes of the rows. A collision would only cause a needless wait.
     hashes: SmallVec<[u64; MAX_ROWS]>,
     ranges: Vec<(TreeId, KeyRange)>,
     /// Only with early results: the hashes of rows from the overlay, each with its commit.
-    from_overlay: Vec<(u64, u64)>,
+    from_overlay: Vec<(u64, CommitNumber)>,
 }
 
 impl Transaction {
-    /// Covers all that this transaction has seen so far. Errors and its end wait for this (R2).
+    /// Returns a ticket that covers all that this transaction has seen so far. Errors and its end
+    /// wait for this (R2).
     #[inline]
     pub fn ticket(&mut self) -> Ticket {
         let mut ticket = self.ticket_for_rows();
@@ -58,7 +60,8 @@ impl Transaction {
         ticket
     }
 
-    /// Covers what the rows that are about to be sent may have been computed from.
+    /// Returns a ticket that covers what the rows that are about to be sent may have been computed
+    /// from.
     #[inline]
     pub fn ticket_for_rows(&mut self) -> Ticket {
         self.settle_reads();
@@ -86,7 +89,8 @@ impl Transaction {
         self.dependence.kept.add(self.seen);
     }
 
-    /// Call on using something that an earlier statement may have computed from its reads.
+    /// Makes later rows wait for the deferred reads again. Call on using something that an earlier
+    /// statement may have computed from its reads.
     #[inline]
     pub fn recall_deferred_reads(&mut self) {
         self.seen.add(self.dependence.deferred);
@@ -101,7 +105,7 @@ impl Transaction {
         }
     }
 
-    /// The transaction has read a write of its own, whose row it holds locked.
+    /// Notes that the transaction has read a write of its own, whose row it holds locked.
     #[inline]
     pub(super) fn depend_on_own_write(&mut self) {
         if !self.dependence.early_results {
@@ -109,9 +113,9 @@ impl Transaction {
         }
     }
 
-    /// The row was read from the overlay.
+    /// Notes that the row was read from the overlay.
     #[inline]
-    pub(super) fn depend_on_commit(&mut self, row: RowKey<'_>, commit: u64) {
+    pub(super) fn depend_on_commit(&mut self, row: RowKey<'_>, commit: CommitNumber) {
         let Dependence { early_results, from_overlay, .. } = &mut self.dependence;
         if *early_results && !row.tree.is_built_in() && from_overlay.len() < MAX_EARLY_ROWS {
             from_overlay.push((row.hash, commit));
@@ -120,7 +124,7 @@ impl Transaction {
         }
     }
 
-    /// The row was read as of a view that this transaction has had, from pages of batch `lsn`.
+    /// Notes that the row was read as of a view that this transaction has had, from pages of batch `lsn`.
     #[inline]
     pub(super) fn depend_on_row(&mut self, row: RowKey<'_>, lsn: Lsn) {
         let most = if self.dependence.early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
@@ -135,9 +139,19 @@ impl Transaction {
         }
     }
 
-    /// If not, the read has been accounted for.
+    /// The rows of `tree` may be as new as this batch, even in a leaf that is older. Ask after taking
+    /// the view in which they are read.
+    #[inline]
+    pub(super) fn relinked(&self, tree: TreeId) -> Lsn {
+        self.writer.as_ref().map_or(Lsn::ZERO, |writer| writer.notes.relinks.last(tree))
+    }
+
+    /// Says whether a read from pages of batch `lsn` must be noted, to be looked for later among
+    /// the commits in flight. If not, the read is accounted for here, by a dependence on that
+    /// batch.
     #[inline]
     fn is_unsure(&mut self, tree: TreeId, lsn: Lsn, has_room: bool) -> bool {
+        let lsn = lsn.max(self.relinked(tree));
         // The applier writes to built-in trees outside any commit.
         let unsure = has_room
             && !tree.is_built_in()
@@ -196,7 +210,7 @@ impl Transaction {
         }
     }
 
-    /// For a new transaction, which has seen nothing.
+    /// Starts afresh for a new transaction, which has seen nothing.
     pub(super) fn forget_reads(&mut self) {
         self.settle_reads_broadly();
         (self.seen, self.dependence.deferred, self.dependence.kept) = Default::default();

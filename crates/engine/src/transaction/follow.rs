@@ -6,6 +6,7 @@
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
 use crate::commit::{Fate, RowKey};
+use crate::lock::HeldRow;
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId, Wait};
 
 /// What a statement finds when it comes to lock a row of its snapshot.
@@ -17,9 +18,53 @@ pub enum Followed {
     Rewritten,
 }
 
+/// How far a transaction's row locks had got just before it locked a row.
+#[derive(Clone, Copy)]
+pub struct LockMark {
+    row_locks: usize,
+    stamp: u32,
+}
+
 impl Transaction {
-    /// Locks the newest version of the row that `snapshot` has at `key`, and leaves its key there.
-    /// Above READ COMMITTED, fails if another transaction has changed the row.
+    #[inline]
+    pub fn lock_mark(&self) -> LockMark {
+        LockMark { row_locks: self.count_row_locks(), stamp: self.writes.stamp() }
+    }
+
+    /// Releases the row locks that were taken since `mark`.
+    pub(super) fn unlock_since(&mut self, mark: LockMark) {
+        self.unlock_rows_since(mark.row_locks, mark.stamp);
+    }
+
+    /// Strengthens the `NoKeyUpdate` on a row to `Update`, if that needs no wait. Otherwise it frees
+    /// the weaker lock, unless that is older than `mark`, so that the holders of `KeyShare` can update
+    /// the row while the caller waits for them. The caller must not have written the row since `mark`.
+    pub async fn upgrade_or_unlock(
+        &mut self,
+        mark: LockMark,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<bool> {
+        let row = RowKey::new(tree, key);
+        match self.take_lock(row, RowLock::Update, Wait::No, None).await {
+            Err(Error::LockNotAvailable) => {}
+            other => return other,
+        }
+        let weaker = HeldRow { key: row.hash ^ self.term(), lock: RowLock::NoKeyUpdate };
+        // A lock that has moved to disk meanwhile stays.
+        let position = mark.row_locks.checked_sub(self.count_row_locks() - self.row_locks.len());
+        if let Some(position) = position.filter(|&at| self.row_locks.get(at) == Some(&weaker)) {
+            self.row_locks.remove(position);
+            self.update_locks.close_gap(mark.row_locks);
+            self.client.engine().locks.unlock_row(self.client.owner(), weaker);
+        } else if self.newest_in_run == Some(row.hash) && self.writes.stamp() == mark.stamp + 1 {
+            self.truncate_runs(mark.stamp);
+        }
+        Ok(false)
+    }
+
+    /// Locks the newest version of the row that `snapshot` has at `key`, and leaves that version's
+    /// key in `key`. Above READ COMMITTED, it fails if another transaction has changed the row.
     pub async fn follow_and_lock(
         &mut self,
         snapshot: &Snapshot,
@@ -44,7 +89,8 @@ impl Transaction {
             })
     }
 
-    /// Each key is locked before its notes are read, since its holder may be about to add one.
+    /// Follows a row from key to key, until it is found or is known to be deleted. Each key is
+    /// locked before its notes are read, since its holder may be about to add one.
     async fn follow(
         &mut self,
         snapshot: &Snapshot,
@@ -53,10 +99,10 @@ impl Transaction {
         mode: RowLock,
         wait: Wait,
     ) -> Result<Followed> {
-        let held = self.row_locks.len();
+        let mark = self.lock_mark();
         let mut arrived = snapshot.overlay().last_commit();
         if self.read_committed(snapshot, RowKey::new(tree, key)).await?.is_none()
-            && !self.wrote_since(snapshot, tree, key)
+            && !self.wrote_since(snapshot, tree, key)?
         {
             return Ok(Followed::Gone);
         }
@@ -70,12 +116,13 @@ impl Transaction {
                 }
                 (Fate::StayedOrDeleted | Fate::Unknown, _) => return Err(Error::ConcurrentUpdate),
                 (Fate::Deleted, _) => {
-                    self.unlock_rows(held);
+                    self.unlock_since(mark);
                     return Ok(Followed::Gone);
                 }
                 (Fate::Moved { commit, to }, _) => {
-                    self.unlock_rows(held);
-                    (arrived, *key) = (commit, to.into());
+                    self.unlock_since(mark);
+                    arrived = commit;
+                    *key = to.into();
                 }
             }
         }
@@ -91,7 +138,7 @@ impl Transaction {
         mode: RowLock,
         wait: Wait,
     ) -> Result<Followed> {
-        if self.wrote_since(snapshot, tree, key) {
+        if self.wrote_since(snapshot, tree, key)? {
             return Ok(Followed::Rewritten);
         }
         let locked = self.lock_row_of(only_if_same.then_some(snapshot), tree, key, mode, wait);

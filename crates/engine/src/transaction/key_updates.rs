@@ -1,11 +1,58 @@
 //! Telling which of a transaction's writes are key updates, and whether a row has had one since a
 //! snapshot. `commit/key_updates.rs` says what they are, and keeps the notes.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
-use super::Transaction;
+use super::{ROWS_BETWEEN_YIELDS, Transaction};
 use crate::commit::{Fate, KeyUpdated, RowKey};
+use crate::spill::Merged;
 use crate::{Error, Followed, Result, RowLock, Snapshot, TreeId, Wait};
+
+/// A transaction's `Update` locks, oldest first, whether they are in the lock table or on disk. It lists
+/// one more than can be noted, and then no later ones.
+#[derive(Default)]
+pub(super) struct UpdateLocks(SmallVec<[UpdateLock; 2]>);
+
+struct UpdateLock {
+    /// The lock's key in the table.
+    key: u64,
+    /// How many row locks the transaction had before it.
+    position: u32,
+    /// The row's writes from this stamp on are key updates.
+    stamp: u32,
+}
+
+impl UpdateLocks {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn are_too_many(&self) -> bool {
+        self.0.len() > KeyUpdated::MAX_ROWS
+    }
+
+    pub fn add(&mut self, key: u64, position: usize, stamp: u32) {
+        if !self.are_too_many() {
+            self.0.push(UpdateLock { key, position: position as u32, stamp });
+        }
+    }
+
+    /// Keeps those among the transaction's first `row_locks`.
+    #[inline]
+    pub fn truncate(&mut self, row_locks: usize) {
+        while self.0.last().is_some_and(|last| last.position as usize >= row_locks) {
+            self.0.pop();
+        }
+    }
+
+    /// Notes that the weaker lock at `position` has been released, so that the later ones move up.
+    pub fn close_gap(&mut self, position: usize) {
+        let later = self.0.iter_mut().rev().take_while(|lock| lock.position as usize > position);
+        later.for_each(|lock| lock.position -= 1);
+    }
+}
 
 impl Transaction {
     /// For the row that `snapshot` has at `key`. `None` if that has been forgotten. Until the row is
@@ -39,12 +86,12 @@ impl Transaction {
     ) -> Result<Followed> {
         let mut may_be_written = false;
         if self.has_key_update_since(snapshot, tree, key)? == Some(true) {
-            let (held, mut key) = (self.row_locks.len(), key.clone());
+            let (mark, mut key) = (self.lock_mark(), key.clone());
             match self.follow_and_lock(snapshot, tree, &mut key, RowLock::Share, wait).await {
                 Err(Error::LockNotAvailable) if wait == Wait::No => may_be_written = true,
                 waited => _ = waited?,
             }
-            self.unlock_rows(held);
+            self.unlock_since(mark);
         }
         match self.follow_and_lock(snapshot, tree, key, RowLock::KeyShare, wait).await? {
             // The row is busy if that lock's holder has written it, and free if not. Nothing here tells which.
@@ -63,7 +110,7 @@ impl Transaction {
     ) -> Result<()> {
         let (row, updated) =
             (RowKey::new(tree, key), self.has_key_update_since(snapshot, tree, key)?);
-        if updated == Some(false) || self.owns(tree) || self.writes.find(row, u32::MAX).is_some() {
+        if updated == Some(false) || self.owns(tree) || self.writes.has(row, u32::MAX)? {
             return Ok(());
         }
         if updated.is_none() {
@@ -77,35 +124,54 @@ impl Transaction {
 
     /// Takes `Update` on a row that has just been written, and makes a key update of that write.
     pub async fn upgrade_to_key_update(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
-        let held = self.update_stamps.len();
+        let held = self.update_locks.0.len();
         self.lock_row(tree, key, RowLock::Update, Wait::Block).await?;
-        if let Some(stamp) = self.update_stamps.get_mut(held) {
-            *stamp = 0;
+        if let Some(lock) = self.update_locks.0.get_mut(held) {
+            lock.stamp = 0;
         }
         Ok(())
     }
 
     /// Call before increments are settled. Deletions are left out, since departures tell of those.
-    pub(super) fn key_updated(&self) -> Option<KeyUpdated> {
-        let puts = self.writes.all().iter().filter(|write| self.writes.row(write).value.is_some());
-        let puts = puts.map(|write| (write.tree, write.hash, write.stamp));
-        let mut changes = puts.chain(self.increments.last_steps()).peekable();
-        changes.peek()?;
-        if self.update_stamps.len() > KeyUpdated::MAX_ROWS {
-            return Some(KeyUpdated::Trees(changes.map(|(tree, ..)| tree).collect()));
+    pub(super) async fn key_updated(&self) -> Result<Option<KeyUpdated>> {
+        if self.update_locks.are_too_many() {
+            let mut trees = FxHashSet::default();
+            self.visit_puts(|tree, _, _| _ = trees.insert(tree)).await?;
+            return Ok((!trees.is_empty()).then_some(KeyUpdated::Trees(trees)));
         }
-        let locks = self.row_locks.iter().filter(|held| held.lock == RowLock::Update);
-        let mut locked_at: FxHashMap<u64, u32> = locks
-            .map(|held| held.key ^ self.term())
-            .zip(self.update_stamps.iter().copied())
-            .collect();
+        // A lock that is on disk may be taken again, so the oldest entry for a row must win.
+        let locks = self.update_locks.0.iter().rev();
+        let mut locked_at: FxHashMap<u64, u32> =
+            locks.map(|lock| (lock.key ^ self.term(), lock.stamp)).collect();
         let mut rows = Vec::new();
-        for (tree, hash, stamp) in changes {
+        let note = |tree, hash, stamp| {
             if locked_at.get(&hash).is_some_and(|&locked| locked <= stamp) {
                 locked_at.remove(&hash);
                 rows.push((tree, hash));
             }
+        };
+        self.visit_puts(note).await?;
+        Ok((!rows.is_empty()).then_some(KeyUpdated::Rows(rows)))
+    }
+
+    /// Calls `visit` with the tree, the hash and the stamp of each write of a value, and of each row's
+    /// last increment.
+    async fn visit_puts(&self, mut visit: impl FnMut(TreeId, u64, u32)) -> Result<()> {
+        let puts = self.writes.all().iter().filter(|write| self.writes.row(write).value.is_some());
+        puts.for_each(|write| visit(write.tree, write.hash, write.stamp));
+        self.increments.last_steps().for_each(|(tree, hash, stamp)| visit(tree, hash, stamp));
+        let Some(spill) = self.writes.spilled().filter(|it| it.has_puts()) else { return Ok(()) };
+        let mut records = Merged::new(spill)?;
+        for count in 1u64.. {
+            let Some(record) = records.record() else { break };
+            if record.value.is_some() {
+                visit(record.tree, RowKey::new(record.tree, record.key).hash, record.stamp);
+            }
+            records.advance()?;
+            if count % u64::from(16 * ROWS_BETWEEN_YIELDS) == 0 {
+                self.client.pause().await?;
+            }
         }
-        (!rows.is_empty()).then_some(KeyUpdated::Rows(rows))
+        Ok(())
     }
 }

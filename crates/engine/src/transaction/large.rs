@@ -1,30 +1,24 @@
 //! What a large transaction does before it is ordered, so that the applier has little left to do and
 //! the commits behind it wait only briefly.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_log::{PAGE_SIZE, PageId};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
-use super::rows::Demand;
-use crate::commit::{Commit, Large, LoggedValues, Need, RowKey, Task, Write, Writes};
+use super::rows::{Demand, retained_leaves};
+use crate::commit::{Commit, Large, LoggedValues, Need, RowKey, Steps, Task, Write, Writes};
 use crate::tree::{
-    External, Graft, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Records, Reservation,
-    Shares, Sorted, Staged, Stager, Watch,
+    External, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, PrebuiltRun, Records, Shares,
+    Sorted, Staged, Stager, Watch,
 };
 use crate::{Error, Result, TreeId};
 
 /// Bounds the leaves that one commit pins in the cache.
 const MAX_PINNED_LEAVES: usize = 256 << 10;
-/// Evicted leaves that a commit asks for at once.
+/// A commit asks for this many evicted leaves at once.
 const COMMIT_READS: usize = 64;
-/// Steps of new pages that may be on their way to storage. Any other commit waits behind these.
-const STEPS_IN_FLIGHT: usize = 3;
-/// The same while there are no others to wait, so that storage's round trip does not bound a load.
-const STEPS_IN_FLIGHT_ALONE: usize = 16;
 /// The applier merges a commit that is below these and [`MIN_STAGED_ROWS`] in a few milliseconds, so it
 /// is not staged.
 const MIN_STAGED_BYTES: usize = 2 << 20;
@@ -40,40 +34,9 @@ const GAIN_SHARE: usize = 4;
 const BYTES_PER_UNSTAGED_LEAF: usize = 2 * PAGE_SIZE;
 /// Long values for which the applier finds pages at a time, while other commits wait.
 const VALUES_PER_RESERVATION: usize = 256;
-const CANCEL_CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// See [`crate::commit::Writer::staging_turn`].
 type Turn = tokio::sync::OwnedMutexGuard<()>;
-
-/// Paces the steps in which one commit's new pages are logged.
-struct Steps {
-    /// The commits of the last few steps, oldest first.
-    in_flight: VecDeque<u64>,
-    /// How many are known to be durable.
-    durable: usize,
-    /// Of all so far.
-    bytes: usize,
-    /// The writer's count before the first step.
-    small_commits: u64,
-}
-
-impl Steps {
-    fn new(small_commits: u64) -> Self {
-        Self { in_flight: VecDeque::new(), durable: 0, bytes: 0, small_commits }
-    }
-
-    /// The commit of the last step, or zero.
-    fn last(&self) -> u64 {
-        self.in_flight.back().copied().unwrap_or(0)
-    }
-
-    /// How many may be in flight. That grows by one for each that became durable, as long as nobody
-    /// else has committed since the first.
-    fn window(&self, small_commits: u64) -> usize {
-        let growth = if small_commits == self.small_commits { self.durable } else { 0 };
-        (STEPS_IN_FLIGHT + growth).min(STEPS_IN_FLIGHT_ALONE)
-    }
-}
 
 impl Transaction {
     /// Does as much of the applier's work as can be done ahead, and fetches the leaves for the rest.
@@ -82,15 +45,19 @@ impl Transaction {
         if !self.writer()?.has_room_for(Need::of(commit, 0, 0).unless_dropping(commit)) {
             return Err(Error::DiskFull);
         }
-        let shares = Shares(self.writer()?.log.batch_bytes());
+        let shares = self.writer()?.shares();
         let (mut leaves, blind) = needed_leaves(&commit.writes, shares);
         let Commit { writes, large: Some(large), .. } = commit else {
-            return self.fetch_leaves(leaves, false).await.map(|()| (Need::Upkeep(0), None));
+            leaves.extend(commit.writes.all().iter().filter_map(|write| write.hint.parent_id()));
+            leaves.dedup();
+            self.fetch_leaves(leaves, false).await?;
+            self.retain_leaves_again(&commit.writes);
+            return Ok((Need::Upkeep(0), None));
         };
         let pages = leaves.len().max(writes.memory() / PAGE_SIZE);
         shares.check_commit(pages)?;
-        let (mut steps, mut turn) = (Steps::new(self.writer()?.small_commits()), None);
-        self.build_grafts(writes, large, &mut steps).await?;
+        let (mut steps, mut turn) = (self.steps(Need::Growth(0))?, None);
+        self.prebuild_leaves(writes, large, &mut steps).await?;
         if self.is_worth_staging(writes, large, leaves.len()) {
             let last_writes = large.sorted.iter().map(|&at| &writes.all()[at as usize]);
             writes.logged = self.log_values(long_writes(writes, last_writes), &mut steps).await?;
@@ -98,7 +65,7 @@ impl Transaction {
             turn = self.stage_again_if_spoiled(writes, large, &mut leaves, &mut steps).await?;
         }
         // The commit's batch stamps the new pages, so it must not be the one that makes them.
-        self.writer()?.progress.applied(steps.last()).await?;
+        steps.applied().await?;
         let left = large.staged.as_ref().map_or(0, Staged::left_to_applier);
         if let Some(staged) = &large.staged {
             // Spoiled leaves are fetched too, unless they would only push each other out.
@@ -110,8 +77,22 @@ impl Transaction {
         }
         let unstaged = leaves.len().max(left);
         self.fetch_leaves(leaves, true).await?;
+        self.retain_leaves_again(writes);
         self.charge_for_unstaged(large)?;
-        Ok((Need::of(commit, unstaged, steps.bytes).with_blind(blind), turn))
+        Ok((Need::of(commit, unstaged, steps.logged_bytes()).with_blind(blind), turn))
+    }
+
+    /// Another commit's batch may have ended a leaf's hold since it was written.
+    fn retain_leaves_again(&self, writes: &Writes) {
+        for leaf in retained_leaves(writes) {
+            self.view.base.cache.hold(leaf);
+            self.view.base.cache.retain(leaf);
+        }
+    }
+
+    /// Begins to log pages ahead. `need` says which kind of room they may take.
+    pub(super) fn steps(&self, need: Need) -> Result<Steps> {
+        Ok(Steps::new(self.writer()?.clone(), self.client.clone(), need))
     }
 
     /// Divides a tree's writes so that the applier holds only a share of the cache for each part. A part has
@@ -125,7 +106,7 @@ impl Transaction {
             return Ok(Vec::new());
         }
         // The leaves that the last spill makes count too.
-        let last_spill = self.trees.as_ref().map_or(0, |trees| trees.last_spill());
+        let last_spill = self.trees.as_ref().map(|trees| trees.last_spill()).unwrap_or_default();
         self.writer()?.progress.applied(last_spill).await?;
         let positions = self.writes.last_in_order(positions);
         let (mut parts, mut start) = (Vec::new(), 0);
@@ -158,14 +139,14 @@ impl Transaction {
         let mut long = long_writes(writes, writes.all().iter().filter(|write| write.tree == tree));
         long.retain(|(write, _)| {
             let row = RowKey { tree, key: writes.key(write), hash: write.hash };
-            writes.find(row, u32::MAX).is_some_and(|last| last.stamp == write.stamp)
+            writes.find_in_memory(row, u32::MAX).is_some_and(|last| last.stamp == write.stamp)
         });
         if long.iter().map(|(_, value)| value.len()).sum::<usize>() < MIN_STAGED_BYTES {
             return Ok(None);
         }
-        let mut steps = Steps::new(self.writer()?.small_commits());
+        let mut steps = self.steps(Need::Growth(0))?;
         let logged = self.log_values(long, &mut steps).await?;
-        self.writer()?.progress.applied(steps.last()).await?;
+        steps.applied().await?;
         Ok(logged)
     }
 
@@ -175,27 +156,20 @@ impl Transaction {
         long: Vec<(&Write, &[u8])>,
         steps: &mut Steps,
     ) -> Result<Option<Box<LoggedValues>>> {
-        let (handle, mut logged) = (self.writer()?, Box::<LoggedValues>::default());
+        let mut logged = Box::<LoggedValues>::default();
         let (pages, mut step) = (logged.pages.clone(), Records::default());
         for values in long.chunks(VALUES_PER_RESERVATION) {
             let lengths = values.iter().map(|(_, value)| External::pages_for(value.len()));
-            let task = Task::Reserve { lengths: lengths.collect(), pages: pages.clone() };
-            let mut next = pages.0.lock().len();
-            handle.progress.applied(handle.writer.order_task(task, Writes::default())?).await?;
+            let (reserved, mut next) = (steps.reserve(lengths.collect(), &pages).await?, 0);
             for (write, value) in values {
-                let external = External::new(pages.0.lock()[next], value);
+                let external = External::new(reserved[next], value);
                 next += external.extent().pages as usize;
                 logged.by_stamp.insert(write.stamp, external);
-                for page in 0..external.extent().pages {
-                    external.write_page(page, value, &mut step);
-                    if step.len() == PAGES_PER_STEP {
-                        self.log_ahead(std::mem::take(&mut step), pages.clone(), steps).await?;
-                    }
-                }
+                steps.log_value((external, value), &mut step, &pages).await?;
             }
         }
         if step.len() > 0 {
-            self.log_ahead(step, pages, steps).await?;
+            steps.log(step, &pages).await?;
         }
         Ok((!long.is_empty()).then_some(logged))
     }
@@ -216,7 +190,7 @@ impl Transaction {
             return Ok(None);
         }
         let handle = self.writer()?.clone();
-        let turn = self.unless_cancelled(handle.staging_turn.clone().lock_owned()).await?;
+        let turn = self.client.unless_cancelled(handle.staging_turn.clone().lock_owned()).await?;
         let mut worth_a_pass = many..usize::MAX;
         loop {
             handle.progress.applied(handle.last_commit()).await?;
@@ -241,16 +215,6 @@ impl Transaction {
         }
     }
 
-    pub(super) async fn unless_cancelled<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
-        let mut wait = std::pin::pin!(wait);
-        loop {
-            match self.client.engine().host.timeout(CANCEL_CHECK_EVERY, &mut wait).await {
-                Some(outcome) => return Ok(outcome),
-                None => self.client.check_cancelled()?,
-            }
-        }
-    }
-
     /// The applier pins all the leaves that it merges in a round. Those that the cache cannot spare
     /// room for are memory that this client causes.
     fn charge_for_unstaged(&self, large: &mut Large) -> Result<()> {
@@ -268,31 +232,36 @@ impl Transaction {
     }
 
     /// Has the leaves for long runs of new keys logged ahead.
-    async fn build_grafts(
+    async fn prebuild_leaves(
         &mut self,
         writes: &Writes,
         large: &mut Large,
         steps: &mut Steps,
     ) -> Result<()> {
-        let Large { sorted, grafts, .. } = large;
+        let Large { sorted, prebuilt_runs, .. } = large;
         let row = |at: usize| writes.row(&writes.all()[sorted[at] as usize]);
-        *grafts = Graft::find(sorted.len(), row);
+        *prebuilt_runs = PrebuiltRun::find(sorted.len(), row);
 
-        for graft in grafts {
+        for prebuilt_run in prebuilt_runs {
             tracing::debug!("building leaves ahead of a commit");
-            let mut rest = graft.rows.clone();
+            let mut rest = prebuilt_run.rows.clone();
             while !rest.is_empty() {
-                let leaves =
-                    graft.pack(&mut rest, PAGES_PER_STEP, row, self.view.base.cache.first_column);
-                self.log_ahead(leaves, graft.pages.clone(), steps).await?;
+                let leaves = prebuilt_run.pack(
+                    &mut rest,
+                    PAGES_PER_STEP,
+                    row,
+                    self.view.base.cache.first_column,
+                );
+                steps.log(leaves, &prebuilt_run.pages).await?;
             }
         }
         Ok(())
     }
 
     fn is_worth_staging(&self, writes: &Writes, large: &Large, leaves: usize) -> bool {
-        let grafted: usize = large.grafts.iter().map(|graft| graft.rows.len()).sum();
-        let rows = large.sorted.len() - grafted;
+        let prebuilt: usize =
+            large.prebuilt_runs.iter().map(|prebuilt_run| prebuilt_run.rows.len()).sum();
+        let rows = large.sorted.len() - prebuilt;
         rows >= MIN_STAGED_ROWS
             || rows * (writes.memory() / writes.all().len()) >= MIN_STAGED_BYTES
             || leaves >= self.many_leaves()
@@ -315,11 +284,11 @@ impl Transaction {
         handle.progress.applied(handle.writer.order_task(watching, Writes::default())?).await?;
 
         let sorted = Sorted { writes, positions: &large.sorted };
-        let grafted = large.grafts.iter().map(Graft::rows_with_ends).collect();
+        let prebuilt = large.prebuilt_runs.iter().map(PrebuiltRun::rows_with_ends).collect();
         // What is logged ahead counts again at the commit.
         let has_room = handle.has_room_for(Need::Growth(2 * (leaves.len() * PAGE_SIZE) as u64));
-        let shares = Shares(handle.log.batch_bytes());
-        let mut stager = Stager::new(watch, sorted, grafted, shares, has_room);
+        let shares = handle.shares();
+        let mut stager = Stager::new(watch, sorted, prebuilt, shares, has_room);
         if let Some(earlier) = large.staged.take() {
             stager.resume(earlier);
         }
@@ -327,40 +296,16 @@ impl Transaction {
             self.pause().await?;
             self.refresh()?;
             stager.advance(&self.view.base).await?;
-            while let Some(pages) = stager.take_step() {
-                self.log_ahead(pages, stager.reservation(), steps).await?;
+            while let Some(leaves) = stager.take_step() {
+                steps.log(leaves, &stager.reservation()).await?;
             }
         }
         large.staged = Some(stager.finish());
         Ok(())
     }
 
-    /// Logs some new pages between other commits, no faster than storage takes them.
-    async fn log_ahead(
-        &self,
-        leaves: Records,
-        pages: Arc<Reservation>,
-        steps: &mut Steps,
-    ) -> Result<()> {
-        let handle = self.writer()?.clone();
-        tokio::task::yield_now().await;
-        self.client.check_cancelled()?;
-        while steps.in_flight.len() >= steps.window(handle.small_commits())
-            && let Some(oldest) = steps.in_flight.pop_front()
-        {
-            handle.wait_for_durable(oldest).await?;
-            steps.durable += 1;
-        }
-        handle.admit().await?;
-        steps.bytes += leaves.bytes();
-        let (need, task) = (Need::Growth(leaves.bytes() as u64), Task::Prebuild { leaves, pages });
-        let order = || handle.writer.order_task(task, Writes::default());
-        steps.in_flight.push_back(handle.within_room(need, order)?);
-        Ok(())
-    }
-
-    /// Brings back the leaves that were evicted since they were written, so that the wait is this
-    /// transaction's and not the applier's.
+    /// Brings back the leaves that were evicted since they were written, and the parents of those
+    /// that were written blind, so that the wait is this transaction's and not the applier's.
     ///
     /// A small one that others are queued behind does not wait. The queue would move at one read from
     /// storage a commit, and so keep everyone in it for long enough to lose their leaves too.
@@ -374,7 +319,7 @@ impl Transaction {
         leaves.retain(|&leaf| cache.peek(leaf, |_| ()).is_none());
         let locks = &self.client.engine().locks;
         if !is_large && self.row_locks.iter().any(|&row| locks.is_awaited(row)) {
-            leaves.drain(..).for_each(|leaf| cache.prefetch(leaf));
+            leaves.drain(..).for_each(|leaf| _ = cache.prefetch(leaf));
         }
         for leaves in leaves.chunks(COMMIT_READS) {
             self.client.check_cancelled()?;
@@ -409,7 +354,8 @@ fn needed_leaves(writes: &Writes, shares: Shares) -> (Vec<PageId>, usize) {
             continue;
         };
         if spares_blind && write.hint.is_blind() {
-            let (row, demand) = (writes.row(write), demands.entry(leaf).or_default());
+            let row = writes.row(write);
+            let demand = demands.entry(leaf).or_default();
             demand.add(row.key, row.value);
             if demand.is_met_by(write.hint) {
                 continue;

@@ -1,25 +1,30 @@
 //! Reading and writing single rows.
 
+use std::borrow::Cow;
+
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Lsn, PageId};
 
 use super::{Isolation, Transaction};
 use crate::cache::Base;
-use crate::commit::{Departure, RowKey};
+use crate::commit::{CommitNumber, Departure, RowKey, Writes};
 use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
-use crate::tree::{External, HEADROOM, Hint, Need, lookup, lookup_for, lookup_locked, lookup_near};
+use crate::tree::{External, Gap, HEADROOM, Hint, Need, lookup, lookup_locked, lookup_near};
 use crate::{
-    Blob, Error, Foresight, MAX_KEY_BYTES, MAX_VALUE_BYTES, Result, RowLock, Snapshot, TreeId, Wait,
+    Blob, Error, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Result, RowLock, Snapshot,
+    TreeId, Wait,
 };
 
-/// Bounds the memory of one transaction's buffered writes.
+/// Bounds the writes that cannot spill, which are those to the catalog and of increments.
 pub(super) const MAX_WRITE_BYTES: usize = 1 << 30;
 /// The cache keeps the leaves of so many writes for the applier. A longer transaction would push other
 /// clients' pages out, and lose its own before it commits all the same.
 const MAX_HELD_LEAVES: usize = 1024;
 /// Each rollback to a savepoint goes through the writes that are left, unless there are more than this.
 const MAX_REFILTERED_WRITES: usize = 1024;
+/// The leaves of so many writes are also retained, which keeps them even beyond the cache's bound.
+const MAX_RETAINED_LEAVES: usize = 32;
 
 /// The last key that was looked up for writing, and where it was.
 #[derive(Default)]
@@ -32,6 +37,8 @@ pub(super) struct LastRead {
     same_leaf_as_of: Option<Lsn>,
     /// The leaf of the last blind write, and what the writes to it in a row have asked of it.
     blind_run: (Option<PageId>, Demand),
+    /// Where a load last inserted.
+    pub gap: Option<Box<Gap>>,
 }
 
 /// What some writes ask of a leaf's summary.
@@ -83,7 +90,7 @@ impl LastRead {
         self.same_leaf_as_of.is_some() && self.tree == Some(tree)
     }
 
-    /// What to give [`lookup_near`], if that is worth trying.
+    /// Returns the hint to give [`lookup_near`], if that shortcut is worth trying.
     #[inline]
     pub fn near(&self, tree: TreeId, base: &Base) -> Option<Hint> {
         (self.same_leaf_as_of == Some(base.lsn()) && self.tree == Some(tree)).then_some(self.hint)
@@ -98,7 +105,9 @@ impl LastRead {
 
     #[inline]
     fn set(&mut self, row: RowKey<'_>, hint: Hint) {
-        (self.tree, self.hint, self.same_leaf_as_of) = (Some(row.tree), hint, None);
+        self.tree = Some(row.tree);
+        self.hint = hint;
+        self.same_leaf_as_of = None;
         self.key.clear();
         self.key.extend_from_slice(row.key);
     }
@@ -110,30 +119,45 @@ pub(super) struct Newest {
     pub source: Source,
 }
 
+/// Where a row's value was found: in the transaction's own writes, in a commit of the overlay, or
+/// in pages as of some batch.
 #[derive(Clone, Copy)]
 pub(crate) enum Source {
     Own,
-    Commit(u64),
+    Commit(CommitNumber),
     Pages(ledgerline_log::Lsn),
+}
+
+#[inline]
+pub(super) fn to_blob(value: Cow<'_, [u8]>) -> Blob {
+    Blob::from_slice(&value)
+}
+
+/// Lists the leaves that a transaction retains for these writes, once the cache has begun to evict.
+#[inline]
+pub(super) fn retained_leaves(writes: &Writes) -> impl Iterator<Item = PageId> {
+    writes.all().iter().take(MAX_RETAINED_LEAVES).filter_map(|write| write.hint.searched_leaf())
 }
 
 impl Transaction {
     /// Starts on keys that will probably be wanted soon, all at once. It waits for nothing, and
     /// changes no answer.
-    pub fn expect(&mut self, mut foresight: Box<Foresight>) {
+    pub fn prefetch_keys(&mut self, mut key_prefetch: Box<KeyPrefetch>) {
         if self.refresh().is_err() {
             return;
         }
-        foresight.descend(&self.view.base);
+        self.send_for(&mut key_prefetch, false);
         let Some(writer) = &self.writer else { return };
-        for (tree, key) in foresight.keys() {
+        for (tree, key) in key_prefetch.keys() {
             let hash = RowKey::new(tree, key).hash;
-            self.client.engine().locks.expect_row(hash ^ writer.term);
-            self.view.chunks.iter().for_each(|chunk| chunk.expect(hash));
+            self.client.engine().locks.prefetch_row(hash ^ writer.term);
+            self.view.chunks.iter().for_each(|chunk| chunk.prefetch(hash));
         }
-        self.foresight = Some(foresight);
+        self.key_prefetch = Some(key_prefetch);
     }
 
+    /// Reads a row as `snapshot` sees it, with the transaction's own earlier writes. It takes no
+    /// lock.
     pub async fn get(
         &mut self,
         snapshot: &Snapshot,
@@ -145,8 +169,8 @@ impl Transaction {
         }
         let row = RowKey::new(tree, key);
         self.check_not_newer(snapshot, tree)?;
-        if let Some(write) = self.writes.find(row, snapshot.stamp) {
-            let value = self.writes.row(write).value.map(Blob::from_slice);
+        if let Some(write) = self.writes.find(row, snapshot.stamp)? {
+            let value = write.value.map(to_blob);
             self.depend_on_own_write();
             return Ok(value);
         }
@@ -164,9 +188,9 @@ impl Transaction {
         self.with_own_increments(row, committed, snapshot.stamp)
     }
 
-    /// Locks a row and returns its newest value, own writes included; `None`, and no lock, if there
-    /// is no such row. Above READ COMMITTED, fails if it was written since the snapshot, even if
-    /// that created it. An UPDATE by primary key needs no `get` first.
+    /// Locks a row and returns its newest value, own writes included. If there is no such row, it
+    /// returns `None` and keeps no lock. Above READ COMMITTED, it fails if the row was written
+    /// since the snapshot, even if that created it. An UPDATE by primary key needs no `get` first.
     pub fn lock_row(
         &mut self,
         tree: TreeId,
@@ -177,8 +201,9 @@ impl Transaction {
         self.lock_row_of(None, tree, key, mode, wait)
     }
 
-    /// The same, but a row that left its key after `snapshot` is gone, even if another has that key;
-    /// and one that `snapshot` lacks is not waited for.
+    /// Locks the row that `snapshot` has at `key`, and returns its newest value as
+    /// [`Transaction::lock_row`] does. A row that left its key after `snapshot` counts as gone,
+    /// even if another has that key now, and a row that `snapshot` lacks is not waited for.
     pub async fn lock_row_of(
         &mut self,
         snapshot: Option<&Snapshot>,
@@ -187,15 +212,21 @@ impl Transaction {
         mode: RowLock,
         wait: Wait,
     ) -> Result<Option<Blob>> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        // Above READ COMMITTED, fix the transaction's snapshot and check that it can show this row.
         if self.isolation != Isolation::ReadCommitted && self.fixed.is_none() {
             self.statement()?;
         }
         if let Some(fixed) = &self.fixed {
             self.check_not_newer(snapshot.unwrap_or(&fixed.snapshot), tree)?;
         }
-        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        let row = RowKey::new(tree, key);
+        let held = self.row_locks.len();
         let stamp = self.writes.stamp();
-        // Without a snapshot the caller may be following a row, and may want to free this lock alone.
+        // Take the lock, as part of a run if possible. Without a snapshot the caller may be
+        // following a row, and may want to free this lock alone.
         let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
         if in_run {
             self.hold_in_run(row);
@@ -203,6 +234,7 @@ impl Transaction {
         } else if !self.take_lock(row, mode, wait, snapshot).await? {
             return Ok(None);
         }
+        // Read the newest version under the lock, and note what the reply now depends on (R2).
         let newest = self.read_newest(row, Need::Value).await?;
         match newest.source {
             // This lock lets others write, so a page that is ahead of the view may have their value.
@@ -211,11 +243,13 @@ impl Transaction {
             }
             source => self.depend_on(row, source),
         }
+        // Check that version against the snapshot, as the row may have been changed or replaced.
         let value = match self.fixed.is_some() && !tree.is_built_in() && !self.owns(tree) {
             true => Box::pin(self.check_unchanged(row, mode, newest, snapshot)).await?,
             false if self.was_replaced(snapshot, row, &newest)? => None,
             false => newest.value,
         };
+        // A row that is not there keeps no lock.
         if value.is_none() {
             self.unlock_rows(held);
             if in_run {
@@ -225,32 +259,41 @@ impl Transaction {
         self.with_own_increments(row, value, u32::MAX)
     }
 
-    /// The newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that lock gives
-    /// the snapshot's value, and only the caller can tell whether the two have the same unique keys.
+    /// Returns the newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that
+    /// lock gives the snapshot's value, and only the caller can tell whether the two have the same
+    /// unique keys.
     pub async fn newest_of_locked(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
         Ok(self.read_newest(RowKey::new(tree, key), Need::Value).await?.value)
     }
 
     /// Whether this transaction wrote the key after `snapshot` was taken.
     #[inline]
-    pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> bool {
-        self.writes.stamp() > snapshot.stamp && {
-            let row = RowKey::new(tree, key);
-            self.writes.find(row, u32::MAX).is_some_and(|write| write.stamp >= snapshot.stamp)
-                || self.increments.has_since(row, snapshot.stamp)
+    pub fn wrote_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Result<bool> {
+        if self.writes.stamp() <= snapshot.stamp {
+            return Ok(false);
         }
+        let row = RowKey::new(tree, key);
+        Ok(self.writes.stamp_of(row, u32::MAX)?.is_some_and(|stamp| stamp >= snapshot.stamp)
+            || self.increments.has_since(row, snapshot.stamp))
     }
 
     /// The stamp of the first such write or increment.
     #[inline]
-    pub fn first_write_since(&self, snapshot: &Snapshot, tree: TreeId, key: &[u8]) -> Option<u32> {
+    pub fn first_write_since(
+        &self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<Option<u32>> {
         if self.writes.stamp() <= snapshot.stamp {
-            return None;
+            return Ok(None);
         }
         let row = RowKey::new(tree, key);
         // A row that has a buffered write takes no more increments.
-        (self.increments.first_since(row, snapshot.stamp))
-            .or_else(|| self.writes.find_first(row, snapshot.stamp).map(|write| write.stamp))
+        match self.increments.first_since(row, snapshot.stamp) {
+            None => self.writes.first_stamp(row, snapshot.stamp),
+            first => Ok(first),
+        }
     }
 
     /// The stamp that its next write or increment will have. Stamps only rise.
@@ -259,16 +302,19 @@ impl Transaction {
         self.writes.stamp()
     }
 
-    /// Inserts and returns `None`, or returns the value that is already there, unlocked. Waits for
-    /// other writers of the key. Above READ COMMITTED, fails if the snapshot has a row there that
-    /// was deleted since.
+    /// Inserts a row and returns `None`. If the key is taken, it returns the value that is there,
+    /// and keeps no new lock on it. It waits for other writers of the key.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
-        let (row, held) = (RowKey::new(tree, key), self.row_locks.len());
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        let row = RowKey::new(tree, key);
+        let held = self.row_locks.len();
         let in_run = self.lock_in_run(row).await?;
         if !in_run {
             self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         }
-        let newest = self.read_newest(row, Need::Value).await?;
+        let newest = self.read_newest_for(row, Need::Value, Some(value)).await?;
         self.depend_on(row, newest.source);
         if newest.value.is_some() {
             self.unlock_rows(held);
@@ -277,9 +323,6 @@ impl Transaction {
             }
             self.note_duplicate(row, newest.source)?;
             return self.with_own_increments(row, newest.value, u32::MAX);
-        }
-        if self.fixed.is_some() {
-            Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
         }
         if self.last_read.lacks_room(key, Some(value)) {
             Box::pin(self.read_newest(row, Need::Leaf)).await?;
@@ -293,7 +336,7 @@ impl Transaction {
     pub fn is_merely_locked(&self, tree: TreeId, key: &[u8]) -> bool {
         let row = RowKey::new(tree, key);
         self.may_be_written_by_holder(row) == Some(false)
-            && self.writes.find(row, u32::MAX).is_none()
+            && self.writes.has(row, u32::MAX) == Ok(false)
     }
 
     fn may_be_written_by_holder(&self, row: RowKey<'_>) -> Option<bool> {
@@ -317,7 +360,8 @@ impl Transaction {
     /// Lets others pass the locks of rows whose writes a rollback to a savepoint has undone.
     pub(super) fn forget_undone_writes(&self) {
         let (writes, increments) = (self.writes.all(), self.increments.last_steps());
-        if writes.len() + increments.len() <= MAX_REFILTERED_WRITES {
+        let are_all_at_hand = self.writes.spilled().is_none();
+        if are_all_at_hand && writes.len() + increments.len() <= MAX_REFILTERED_WRITES {
             let written = writes.iter().map(|write| write.hash);
             self.client.owner().written.retain(written.chain(increments.map(|(_, hash, _)| hash)));
         }
@@ -328,13 +372,13 @@ impl Transaction {
     pub async fn find_duplicate(&mut self, tree: TreeId, key: &[u8]) -> Result<Option<Blob>> {
         self.writer()?;
         let (row, latest) = (RowKey::new(tree, key), self.latest()?);
-        let (value, source) = if let Some(write) = self.writes.find(row, u32::MAX) {
-            (self.writes.row(write).value.map(Blob::from_slice), Source::Own)
-        } else if let Some(written) = latest.overlay().find(row) {
-            (written.value.map(Blob::from_slice), Source::Commit(written.commit))
+        let (value, source) = if let Some(write) = self.writes.find(row, u32::MAX)? {
+            (write.value.map(to_blob), Source::Own)
+        } else if let Some(written) = latest.overlay().find(row)? {
+            (written.value.map(to_blob), Source::Commit(written.commit))
         } else {
             let found = lookup(&latest.view.base, tree, key, true).await?;
-            (found.value, Source::Pages(found.lsn))
+            (found.value, Source::Pages(found.lsn.max(self.relinked(tree))))
         };
         if value.is_none() {
             return Ok(None);
@@ -344,14 +388,18 @@ impl Transaction {
         self.with_own_increments(row, value, u32::MAX)
     }
 
-    /// Takes `NoKeyUpdate`, which is free just after `lock_row`.
+    /// Writes a row, whether or not its key has one already. It first locks the row in
+    /// `NoKeyUpdate` mode, which costs nothing just after `lock_row` has taken that lock.
     pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
         self.write(row, Some(value)).await
     }
 
-    /// Takes `Update`.
+    /// Deletes a row, after locking it in `Update` mode.
     pub fn delete(&mut self, tree: TreeId, key: &[u8]) -> impl Future<Output = Result<()>> {
         self.vacate(tree, key, None)
     }
@@ -369,13 +417,19 @@ impl Transaction {
         self.insert(tree, to, value).await
     }
 
+    /// Deletes the row at `key`, and records for other transactions that it is gone or has moved
+    /// `to` another key.
     async fn vacate(&mut self, tree: TreeId, key: &[u8], to: Option<&[u8]>) -> Result<()> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::Update, Wait::Block, None).await?;
         let stamp = self.writes.stamp();
         self.write(row, None).await?;
-        if !self.owns(tree) {
-            self.departed.push((stamp, Departure::new(row, to)));
+        let departure = Departure::new(row, to);
+        if !self.owns(tree) && departure.adds_to(&self.departed) {
+            self.departed.push((stamp, departure));
         }
         Ok(())
     }
@@ -388,6 +442,9 @@ impl Transaction {
         value: Option<&[u8]>,
     ) -> Result<()> {
         self.writer()?;
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
         if self.has_run_long(1) {
             self.pause().await?;
         }
@@ -396,18 +453,18 @@ impl Transaction {
         self.buffer(row, value, hint.unchecked())
     }
 
-    /// The committed value in a snapshot.
+    /// Reads a row's committed value in `snapshot`, from the overlay or else from the pages.
     #[inline]
     pub(super) async fn read_committed(
         &mut self,
         snapshot: &Snapshot,
         row: RowKey<'_>,
     ) -> Result<Option<Blob>> {
-        if let Some(written) = snapshot.overlay().find(row) {
+        if let Some(written) = snapshot.overlay().find(row)? {
             self.depend_on_commit(row, written.commit);
-            return Ok(written.value.map(Blob::from_slice));
+            return Ok(written.value.map(to_blob));
         }
-        let found = lookup(&snapshot.view.base, row.tree, row.key, true).await?;
+        let found = self.cold_keys.look_up(&snapshot.view, row).await?;
         self.depend_on_row(row, found.lsn);
         Ok(found.value)
     }
@@ -421,7 +478,8 @@ impl Transaction {
         }
     }
 
-    /// False, with no lock, if it would have to wait for a row that is not in `snapshot`.
+    /// Locks a row. It returns false, and takes no lock, if it would have to wait for a row that is
+    /// not in `snapshot`.
     #[inline]
     pub(super) async fn take_lock(
         &mut self,
@@ -446,10 +504,10 @@ impl Transaction {
             self.pause().await?;
         }
         self.charge_for_rows(0)?;
-        self.view.chunks.iter().for_each(|chunk| chunk.expect(row.hash));
+        self.view.chunks.iter().for_each(|chunk| chunk.prefetch(row.hash));
         if !self.owns(row.tree) {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
-                Some(true) if self.keep_granted(row, wanted) => {}
+                Some(true) if self.keep_granted(row, wanted)? => {}
                 Some(false) => {}
                 Some(true) | None => {
                     return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await;
@@ -459,6 +517,7 @@ impl Transaction {
         Ok(true)
     }
 
+    /// Does the slow part of `take_lock`, for a lock that could not be had at once.
     async fn wait_for_lock(
         &mut self,
         row: RowKey<'_>,
@@ -471,64 +530,105 @@ impl Transaction {
         if wanted.lock <= RUN_LOCK && locks.holds_in_run(owner, (self.term(), row.tree), row.key) {
             return Ok(true);
         }
+        if let Some(spilling) = &self.spilling
+            && spilling.locks.covers(row.tree, row.key, wanted)?
+        {
+            return Ok(true);
+        }
         // A row that many wait for is in the overlay, so this seldom reads a page.
         if let Some(snapshot) = snapshot
-            && self.writes.find(row, u32::MAX).is_none()
-            && self.view.newest_write(row).is_none_or(|newest| newest.value.is_none())
+            && !self.writes.has(row, u32::MAX)?
+            && self.view.newest_write(row)?.is_none_or(|newest| newest.value.is_none())
             && self.read_committed(snapshot, row).await?.is_none()
         {
             self.note_read(row);
             return Ok(false);
         }
         loop {
-            let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted) {
+            let locks = &self.client.engine().locks;
+            let owner = self.client.owner();
+            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted)? {
                 return Ok(true);
             }
         }
     }
 
-    /// Takes note of a lock that the table has just granted. False if it was taken back, because
-    /// the key is in another transaction's run.
+    /// Takes note of a lock that the table has just granted. Returns false if it was taken back,
+    /// because another transaction holds the key in a run or on disk.
     #[inline]
-    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> bool {
-        let (locks, owner) = (&self.client.engine().locks, self.client.owner());
-        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted);
+    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> Result<bool> {
+        let locks = &self.client.engine().locks;
+        let owner = self.client.owner();
+        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted)?;
         if is_kept {
             self.hold_row(granted);
+            self.locked_trees.add(row.tree);
         }
-        is_kept
+        Ok(is_kept)
     }
 
-    /// Also leaves the key's place in `last_read`. The value means nothing unless that is the need.
+    /// Finds a key's newest version, whatever the snapshot, and leaves the key's place in
+    /// `last_read`. The value that it returns means nothing unless `need` is `Need::Value`.
     #[inline]
-    pub(super) async fn read_newest(&mut self, row: RowKey<'_>, need: Need) -> Result<Newest> {
+    pub(super) fn read_newest(
+        &mut self,
+        row: RowKey<'_>,
+        need: Need,
+    ) -> impl Future<Output = Result<Newest>> {
+        self.read_newest_for(row, need, None)
+    }
+
+    /// Does the work of `read_newest`. An insert passes the value that the key will get as
+    /// `inserted`, so that storage can be probed for the key in place of reading its leaf (R14).
+    #[inline]
+    async fn read_newest_for(
+        &mut self,
+        row: RowKey<'_>,
+        need: Need,
+        inserted: Option<&[u8]>,
+    ) -> Result<Newest> {
         let whole = need == Need::Value;
-        if let Some(write) = self.writes.find(row, u32::MAX) {
+        // The transaction's own write is newer than any commit.
+        if let Some(write) = self.writes.find(row, u32::MAX)? {
             self.last_read.set(row, write.hint);
-            let value = self.writes.row(write).value.filter(|_| whole).map(Blob::from_slice);
+            let value = write.value.filter(|_| whole).map(to_blob);
             return Ok(Newest { value, source: Source::Own });
         }
+        // Next come the commits in the overlay of the newest view.
         self.refresh()?;
-        if let Some(written) = self.view.newest_write(row) {
+        if let Some(written) = self.view.newest_write(row)? {
             self.last_read.set(row, Hint::default());
-            let value = written.value.filter(|_| whole).map(Blob::from_slice);
+            let value = written.value.filter(|_| whole).map(to_blob);
             return Ok(Newest { value, source: Source::Commit(written.commit) });
         }
-        let base = &self.view.base;
+        // Otherwise the pages have the answer. Try the shortcuts that never wait, and then a full
+        // descent, which may read from storage.
+        let (base, relinked) = (&self.view.base, self.relinked(row.tree));
         let at_hand = (self.last_read.near(row.tree, base))
             .and_then(|earlier| lookup_near(earlier, base, row.key))
-            .or_else(|| self.foresight.as_ref()?.resume(need, base, row.tree, row.key))
+            .or_else(|| {
+                self.key_prefetch.as_ref()?.resume(need, (base, relinked), row.tree, row.key)
+            })
             .or_else(|| lookup_locked(need, base, row.tree, row.key));
         let found = match at_hand {
             Some(found) => found,
-            None => Box::pin(lookup_for(need, base, row.tree, row.key, whole)).await?,
+            None => {
+                if self.may_read_ahead() {
+                    Box::pin(self.read_ahead_of(row)).await?;
+                }
+                let (view, cold_keys) = (&self.view, &mut self.cold_keys);
+                match whole {
+                    true => Box::pin(cold_keys.probe_or_read(view, row, inserted)).await?,
+                    false => Box::pin(cold_keys.read(&view.base, row, Purpose::Read, need)).await?,
+                }
+            }
         };
-        self.last_read.set_from_pages(row, found.hint, base);
-        Ok(Newest { value: found.value, source: Source::Pages(found.lsn) })
+        self.last_read.set_from_pages(row, found.hint, &self.view.base);
+        Ok(Newest { value: found.value, source: Source::Pages(found.lsn.max(relinked)) })
     }
 
-    /// The newest version of a row that is locked for increments, and that has no buffered write.
+    /// Reads the newest version of a row that is locked for increments, and that has no buffered
+    /// write.
     pub(super) async fn read_to_settle(&mut self, row: RowKey<'_>) -> Result<Option<Committed>> {
         let Newest { value, source } = self.read_newest(row, Need::Value).await?;
         Ok(value.map(|value| Committed { value, source, hint: self.last_read.hint }))
@@ -540,9 +640,14 @@ impl Transaction {
         self.buffer(row, value, hint)
     }
 
-    /// What is read here goes no further, so no reply need wait for it.
+    /// Finds the hint that tells the applier where a write goes. What is read here goes no further,
+    /// so no reply need wait for it.
     #[inline]
     async fn hint_for(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<Hint> {
+        // The applier will never see this row.
+        if self.writes.spilled().is_some() && !row.tree.is_built_in() {
+            return Ok(Hint::default());
+        }
         if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {
             self.read_newest(row, Need::Hint).await?;
         }
@@ -552,6 +657,8 @@ impl Transaction {
         Ok(self.last_read.hint)
     }
 
+    /// Adds a write, or a delete if `value` is `None`, to the transaction's buffer. No page changes
+    /// until the commit is applied. The caller must hold whatever lock guards the key.
     #[inline]
     pub(super) fn buffer(
         &mut self,
@@ -559,6 +666,7 @@ impl Transaction {
         value: Option<&[u8]>,
         hint: Hint,
     ) -> Result<()> {
+        // Check the limits on size, and charge the client for the memory.
         let value_bytes = value.map_or(0, <[u8]>::len);
         let limits = [
             ("the size of a key", row.key.len(), MAX_KEY_BYTES),
@@ -570,15 +678,26 @@ impl Transaction {
             return Err(Error::TooLarge { what, limit });
         }
         self.charge_for_rows(row.key.len() + value_bytes)?;
+        // If the cache has begun to evict, ask it to keep the leaf, which the applier will need.
         if !self.has_writes() {
             self.turnover = self.view.base.cache.turnover();
         }
         let holds = self.turnover > 0 && self.writes.all().len() < MAX_HELD_LEAVES;
         if let Some(leaf) = hint.searched_leaf().filter(|_| holds) {
             self.view.base.cache.hold(leaf);
+            if self.writes.all().len() < MAX_RETAINED_LEAVES {
+                self.view.base.cache.retain(leaf);
+            }
         }
         if let Some(trees) = &mut self.trees {
             trees.count_write(row.tree, row.key.len() + value_bytes);
+        }
+        // Reuse the buffers of an earlier commit, if there are any to spare.
+        if !self.writes.has_buffers()
+            && let Some(spare) = self.writer.as_ref().and_then(|writer| writer.spares.take())
+        {
+            self.writes.use_buffers(spare.buffers);
+            self.spare_commit = Some(spare.commit);
         }
         self.client.owner().written.add(row.hash);
         self.writes.push(row, value, hint);

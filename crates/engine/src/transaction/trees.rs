@@ -6,11 +6,12 @@ use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::MAX_WRITE_BYTES;
-use crate::commit::{Commit, Need, RowKey, Task, Writes};
+use crate::commit::{Commit, CommitNumber, Need, RowKey, Task, Writes};
 use crate::tree::{Hint, check_stretch, estimate_size};
 use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
-/// Small, so that one spill keeps the applier from other commits for under a millisecond.
+/// A new tree's rows go to its pages once this much is buffered. It is small, so that one spill
+/// keeps the applier from other commits for under a millisecond.
 const SPILL_BYTES: usize = 192 << 10;
 /// A spill copies the other trees' writes, so it waits until it has this fraction of all that is buffered.
 const SPILL_SHARE: usize = 8;
@@ -19,29 +20,30 @@ const WRITE_OVERHEAD: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Trees {
-    /// Those that this transaction created, which nobody else can see; with the bytes buffered for
-    /// each, while it may spill.
+    /// The trees that this transaction created, which nobody else can see. Each has the bytes
+    /// buffered for it, for as long as it may spill.
     own: FxHashMap<TreeId, Option<usize>>,
     /// How many of those have [`SPILL_BYTES`] or more.
     waiting_to_spill: usize,
-    /// Those that may be doomed when it ends.
+    /// The trees that may be doomed when the transaction ends.
     suspects: Vec<Arc<OnceLock<TreeId>>>,
     /// The commits of the last two spills.
-    spills: [u64; 2],
+    spills: [CommitNumber; 2],
 }
 
 impl Trees {
+    /// Keeps the rows of the trees created so far from going to their pages before the commit.
     /// Spilled rows could not be rolled back to a savepoint, short of dropping the tree.
     pub fn stop_spilling(&mut self) {
         self.own.values_mut().for_each(|buffered| *buffered = None);
         self.waiting_to_spill = 0;
     }
 
-    pub fn last_spill(&self) -> u64 {
+    pub fn last_spill(&self) -> CommitNumber {
         self.spills[1]
     }
 
-    pub fn last_spill_if_spilling(&self) -> Option<u64> {
+    pub fn last_spill_if_spilling(&self) -> Option<CommitNumber> {
         self.own.values().any(Option::is_some).then(|| self.last_spill())
     }
 
@@ -69,7 +71,8 @@ impl Trees {
 }
 
 impl Transaction {
-    /// TRUNCATE is `create_tree` and `drop_tree`.
+    /// Creates an empty tree, which nobody else sees until the commit. TRUNCATE is `create_tree`
+    /// and `drop_tree`.
     pub async fn create_tree(&mut self) -> Result<TreeId> {
         let handle = self.writer()?.clone();
         handle.admit().await?;
@@ -84,7 +87,8 @@ impl Transaction {
         Ok(tree)
     }
 
-    /// The pages come back after the commit. The caller's locks must keep other writers out.
+    /// Drops a tree, whose pages are freed after the commit. The caller's locks must keep other
+    /// writers out.
     pub async fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
         assert!(!tree.is_built_in(), "a built-in tree cannot be dropped");
         self.write_unlocked(TreeId::DOOMED, &tree.key(), Some(&[])).await?;
@@ -92,7 +96,7 @@ impl Transaction {
         Ok(())
     }
 
-    /// Frees what is buffered for a tree that it has dropped. No savepoint may be open.
+    /// Frees what is buffered in memory for a tree that it has dropped. No savepoint may be open.
     pub fn discard_writes(&mut self, tree: TreeId) {
         drop(self.writes.extract(tree));
     }
@@ -102,9 +106,10 @@ impl Transaction {
         self.writes.memory()
     }
 
-    /// Call after each row of a bulk load. If `tree` was created since the last savepoint and much
-    /// is buffered, moves its rows to unpublished pages, where no size limit applies; otherwise
-    /// free. Snapshots that are already open must not read `tree` afterwards.
+    /// Moves the buffered rows of `tree` to unpublished pages, where no size limit applies, if the
+    /// tree was created since the last savepoint and much is buffered. Otherwise it does nothing,
+    /// so call it after each row of a bulk load. Snapshots that are already open must not read
+    /// `tree` afterwards.
     #[inline]
     pub async fn spill(&mut self, tree: TreeId) -> Result<()> {
         if self.trees.as_ref().is_some_and(|trees| trees.should_spill(tree, self.writes.memory())) {
@@ -140,7 +145,7 @@ impl Transaction {
         check_stretch(&snapshot.view.base, tree, from, entries).await
     }
 
-    /// Whether this transaction created it.
+    /// Says whether this transaction created the tree.
     #[inline]
     pub fn owns(&self, tree: TreeId) -> bool {
         self.trees.as_ref().is_some_and(|trees| trees.own.contains_key(&tree))
@@ -178,7 +183,7 @@ impl Transaction {
         let number = handle.within_room(need, || {
             let mut spill = Commit::spill(tree, part.unwrap_or_else(|| self.writes.extract(tree)));
             spill.writes.logged = logged;
-            handle.writer.order(spill, || Ok(()))
+            handle.writer.order(spill)
         })?;
         let trees = self.trees.as_mut().expect("the tree is its own");
         trees.spills = [trees.spills[1], number];

@@ -10,7 +10,7 @@ use super::{Extent, MAX_CELL_BYTES, MAX_VALUE_BYTES, NO_TREE, Records};
 use crate::cache::Base;
 use crate::{Blob, Result};
 
-/// What is left of a page after one cell's slot and lengths.
+/// Each page holds this much of a value: what is left after one cell's slot and lengths.
 const PIECE_BYTES: usize = CAPACITY - 5;
 const READ_AHEAD_PAGES: usize = 32;
 const BAD_EXTERNAL: Malformed = Malformed("external value");

@@ -13,7 +13,7 @@ pub(crate) struct Shares(pub usize);
 
 impl Shares {
     /// When a round makes more new pages than this, they go ahead in batches of this size.
-    pub fn prelude(self) -> usize {
+    pub fn early_batch(self) -> usize {
         (self.0 / 4).clamp(2 * PAGE_SIZE, 2 << 20)
     }
 
@@ -38,6 +38,19 @@ impl Shares {
     /// The same for leaves that only lose rows, while storage has no room for copies of them.
     pub fn staged_removals(self) -> usize {
         self.0 / 4
+    }
+
+    /// How many pages may be split in a round that is to go without early batches. Each split logs
+    /// at most two pages, and `other_bytes` are set aside.
+    pub fn splits(self, other_bytes: usize) -> usize {
+        self.0.saturating_sub(other_bytes) / (2 * PAGE_SIZE)
+    }
+
+    /// Checks the bytes that linking a spilled commit adds to its batch. A batch links at most one.
+    pub fn check_link(self, bytes: usize) -> Result<()> {
+        let limit = self.0 / 3;
+        let what = "for the storage nodes' journal_mb, the log that publishes this transaction";
+        if bytes > limit { Err(Error::TooLarge { what, limit }) } else { Ok(()) }
     }
 
     /// A commit is published by one batch, which cannot be split. That may take half a journal.

@@ -21,6 +21,8 @@ const MAX_REGIONS: usize = (1 << 32) / REGION_PAGES;
 const MARKS_KEY: &[u8] = &[1];
 /// Bounds the bitmaps that one erasure has the applier read.
 const REGIONS_PER_ERASURE: usize = 4;
+/// A change to a bitmap, or to its marks, is logged in pieces of so many bytes.
+const STRIDE: usize = 32;
 const BAD_BITMAP: Malformed = Malformed("map of free pages");
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,11 +35,16 @@ impl Extent {
     pub fn single(page: PageId) -> Self {
         Self { first: page, pages: 1 }
     }
+
+    pub fn ids(self) -> impl Iterator<Item = PageId> {
+        (self.first.0..).take(self.pages as usize).map(PageId)
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Header {
-    /// Earlier regions are full. Spares a new writer the reading of every bitmap.
+    /// The first region that may have a free page. It spares a new writer the reading of every
+    /// bitmap.
     first_open: u32,
     trees_created: u32,
     /// No region has marks outside this range, which includes its start and not its end.
@@ -94,13 +101,15 @@ pub(crate) async fn has_marks(base: &Base) -> Result<bool> {
 
 pub(crate) struct Space {
     cache: Arc<Cache>,
-    /// As logged and as it is now. `None` until first needed.
+    /// The header as it is logged and as it is now, or `None` until it is first needed.
     header: Option<(Header, Header)>,
-    /// By region: no free extent is longer. Regions past the end are unexplored.
+    /// For each region, a length that no free extent of it exceeds. Regions past the end are
+    /// unexplored.
     longest: Vec<u32>,
     /// The bitmaps that this batch has looked at.
     regions: BTreeMap<usize, Region>,
-    /// Held back until the batch ends, as a batch has only one record for a page.
+    /// The extents that this batch frees. They are held back until the batch ends, as a batch has
+    /// only one record for a page.
     freed: Vec<Extent>,
     /// Pages that count as used here, and as free in the log; each list with whose it is.
     reservations: Vec<(Weak<Reservation>, Vec<PageId>)>,
@@ -117,14 +126,14 @@ pub(crate) struct Space {
 }
 
 struct Region {
-    /// `None` if the bitmap has never been written.
+    /// The bitmap as it is logged, or `None` if it has never been written.
     logged: Option<Vec<u8>>,
     /// `None` if its page has no cell for them.
     logged_marks: Option<Marks>,
     bits: Vec<u8>,
     /// The pages that this batch has taken.
     taken: Marks,
-    /// Earlier bytes are full.
+    /// The first byte of `bits` that may have a free page.
     first_open: usize,
 }
 
@@ -194,8 +203,8 @@ impl Space {
     /// Makes reserved pages used in the log too.
     pub async fn claim(&mut self, reservation: &Arc<Reservation>) -> Result<()> {
         let pages = reservation.0.lock().clone();
-        for &page in &pages {
-            self.region(locate(page).0).await?;
+        for of_region in pages.chunk_by(|&left, &right| share_a_region(left, right)) {
+            self.region(locate(of_region[0]).0).await?;
         }
         self.unreserve(&pages);
         self.forget(reservation);
@@ -280,11 +289,18 @@ impl Space {
     /// Ends the batch, with the records for what it allocated and freed. Of the pages that it frees,
     /// it has `emptied` some itself.
     pub async fn finish(&mut self, emptied: &[PageId], records: &mut Records) -> Result<()> {
-        for Extent { first, pages } in std::mem::take(&mut self.freed) {
-            let (index, offset) = locate(first);
-            self.region(index).await?.give_back(offset, pages as usize)?;
-            (offset..offset + pages as usize).for_each(|page| self.unerased.insert((index, page)));
-            self.cache.counters.pages_freed.inc_by(pages.into());
+        let freed = std::mem::take(&mut self.freed);
+        for of_region in freed.chunk_by(|left, right| share_a_region(left.first, right.first)) {
+            let index = locate(of_region[0].first).0;
+            let region = self.region(index).await?;
+            for &Extent { first, pages } in of_region {
+                region.give_back(locate(first).1, pages as usize)?;
+            }
+            for page in of_region.iter().copied().flat_map(Extent::ids) {
+                self.unerased.insert(locate(page));
+            }
+            let pages = of_region.iter().map(|extent| u64::from(extent.pages)).sum();
+            self.cache.counters.pages_freed.inc_by(pages);
             self.reopen(index).await?;
         }
         for &page in emptied {
@@ -373,9 +389,28 @@ impl Space {
     }
 }
 
+/// Bounds what the bitmaps and their marks add to a batch that takes or frees these pages.
+pub(super) fn bitmap_bytes(pages: impl Iterator<Item = PageId>) -> usize {
+    const PIECE_BYTES: usize = STRIDE + 8;
+    let mut pieces = Vec::new();
+    for piece in pages.map(|page| page.0 as usize / (8 * STRIDE)) {
+        if pieces.last() != Some(&piece) {
+            pieces.push(piece);
+        }
+    }
+    pieces.sort_unstable();
+    pieces.dedup();
+    let pieces_of_marks = pieces.chunk_by(|left, right| left / 8 == right / 8).count();
+    (pieces.len() + pieces_of_marks) * PIECE_BYTES
+}
+
 /// A page's region, and its place in that.
 fn locate(page: PageId) -> (usize, usize) {
     (page.0 as usize / REGION_PAGES, page.0 as usize % REGION_PAGES)
+}
+
+fn share_a_region(left: PageId, right: PageId) -> bool {
+    locate(left).0 == locate(right).0
 }
 
 fn flip(bitmap: &mut [u8], page: usize) {
@@ -442,7 +477,6 @@ impl Region {
 
     /// Logs what differs from the page as it was last logged.
     fn log(&mut self, index: usize, bits: Vec<u8>, marks: Marks, records: &mut Records) {
-        const STRIDE: usize = 32;
         let marks = (self.logged_marks.is_some() || marks != Marks::NONE).then_some(marks);
         records.change(PageId((index * REGION_PAGES) as u64), |mut change| {
             if self.logged.is_none() {

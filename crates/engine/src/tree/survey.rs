@@ -17,7 +17,7 @@ pub struct TreeSize {
     pub pages: u64,
 }
 
-/// Takes the middle page of each level as typical.
+/// Estimates a tree's size, by taking the middle page of each level as typical.
 pub(crate) async fn estimate_size(base: &Base, tree: TreeId) -> Result<TreeSize> {
     let mut size = TreeSize { rows: 1, pages: 0 };
     let mut next = Some((tree.root(), None));

@@ -3,8 +3,7 @@
 //! A path can come to name another folder, by a mount, a rename or a link. So files are reached only
 //! through the handle that was locked.
 
-use std::fs::{self, TryLockError};
-use std::io;
+use std::fs::TryLockError;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -12,14 +11,15 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
+use std::{fs, io};
 
 use futures::future::BoxFuture;
 use rustix::fs::{Advice, AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::uncached::{self, Uncached};
+use super::uncached::Uncached;
 use super::vmclock::VmClock;
-use super::{memo, random_reads};
+use super::{memo, random_reads, uncached};
 use crate::{Birth, Disk, File, KernelCache, Memo, RandomReader};
 
 /// A file system that reports no size is full only when it refuses a write.
@@ -56,7 +56,8 @@ impl Folder {
         }
     }
 
-    /// For looking at a node's files: takes no lock, and refuses every change.
+    /// Opens a node's folder in order to look at its files. The disk takes no lock, and refuses
+    /// every change.
     pub fn read_only(path: &Path) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
@@ -127,7 +128,8 @@ fn generation_of(file: &fs::File) -> Option<u64> {
     (outcome == 0).then_some(words[0].into())
 }
 
-/// A folder whose own name is not durable would take all its synced files with it.
+/// Creates a folder, and makes its name durable. A folder whose own name is not durable would take
+/// all its synced files with it.
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();

@@ -4,9 +4,10 @@ mod disk;
 mod frame;
 mod greeting;
 mod link;
-mod lobby;
 mod memo;
 mod network;
+mod objects;
+mod pending;
 mod random_reads;
 mod ring;
 mod runtime;
@@ -19,15 +20,16 @@ use std::sync::Arc;
 
 pub use disk::Folder;
 pub use greeting::WIRE_VERSION;
-pub use lobby::{Lobby, Place};
 pub use network::{TcpNetwork, bind};
+pub use objects::{check_object_store_url, object_store};
+pub use pending::{PendingConnections, PendingSlot};
 pub use runtime::{HALT_TARGET, TokioRuntime, strangers_thread};
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics};
 
-/// A host on the current tokio runtime. With `tls`, it talks only to holders of a certificate from
-/// the same authority.
+/// Returns a host on the current tokio runtime. With `tls`, it talks only to holders of a
+/// certificate from the same authority.
 pub fn host(tls: Option<Tls>) -> Host {
     let metrics = Metrics::default();
     Host {

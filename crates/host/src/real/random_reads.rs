@@ -60,7 +60,8 @@ impl RandomReader for Reader {
     fn read(&self, offset: u64, length: usize) -> BoxFuture<'_, io::Result<Vec<u8>>> {
         Box::pin(async move {
             let skipped = (offset % self.alignment as u64) as usize;
-            let (offset, needed) = (offset - skipped as u64, skipped + length);
+            let offset = offset - skipped as u64;
+            let needed = skipped + length;
             let buffer = Buffer::new(needed.next_multiple_of(self.alignment), self.alignment);
             let (done, outcome) = oneshot::channel();
             if let Err(read) = ring::start(Read { file: self.file.clone(), offset, buffer, done }) {

@@ -1,30 +1,40 @@
 //! Running one node: what every role shares, and the two roles that need little else.
 
+pub mod console;
 mod db;
+mod health;
+pub mod http;
+mod log_queue;
+pub mod logging;
+mod read_only;
 mod traffic;
-mod vitals;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-use ledgerline_host::real::{self, Folder};
-use ledgerline_host::{BoxFuture, Gauge, Host, Metrics};
+use db::Db;
+use ledgerline_host::real::Folder;
+use ledgerline_host::{BoxFuture, Gauge, Host, Metrics, real};
+use logging::Recent;
+use read_only::ReadOnly;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
-use crate::config::{Cluster, Node, Role};
-use crate::control::{Answer, Call, Controlled};
-use crate::local::Home;
-use crate::logging::{self, Recent};
+use crate::config::archive::RealOrigins;
+use crate::config::{Cluster, Node, Role, metadata};
+use crate::process::Home;
 use crate::status::Report;
-use crate::{console, http, metadata};
-use db::Db;
+use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A writer that has been closed stays this long, so that its answer gets out and no replica takes
+/// over while the others are being stopped. Then it goes, in case whoever asked has died.
+const LINGER: Duration = Duration::from_secs(2);
 
 pub fn block_on<T>(
     threads: usize,
@@ -50,7 +60,7 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     block_on(threads, serve(cluster, node))
 }
 
-/// What control calls can reach.
+/// Holds what control calls can reach.
 struct Controls {
     name: String,
     recent: Recent,
@@ -58,6 +68,7 @@ struct Controls {
     damaged_groups: Option<Gauge>,
     set_aside_disks: Option<Gauge>,
     db: OnceLock<Arc<Db>>,
+    read_only: OnceLock<ReadOnly>,
     stop: Notify,
 }
 
@@ -73,10 +84,11 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         set_aside_disks: (node.role == Role::Storage)
             .then(|| ledgerline_storage::set_aside_disks(&host.metrics)),
         db: OnceLock::new(),
+        read_only: OnceLock::new(),
         stop: Notify::new(),
     });
     let handler = controls.clone();
-    host.network = Arc::new(Controlled {
+    host.network = Arc::new(ControlNetwork {
         bad_frames: Arc::new(ledgerline_host::BadFrames::new(&host)),
         inner: host.network,
         handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
@@ -125,13 +137,18 @@ async fn start(
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;
     let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback()).map(|tls| tls.server);
-    let url = console::url(&node.public(&http_address), tls.is_some());
+    let url = node.public(&http_address).http_url(tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
     let serve_http =
         |routes: Router| http::start(listener, tls, routes.route("/metrics", get(scrape)));
 
     match node.role {
+        Role::Db if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) => {
+            serve_http(Router::new())?;
+            let read_only = ReadOnly::start(cluster, node, host, origin).await?;
+            controls.read_only.get_or_init(|| read_only);
+        }
         Role::Db => {
             let db = Db::start(cluster, node, host, url)?;
             serve_http(controls.db.get_or_init(|| db).routes(cluster, host)?)?;
@@ -144,7 +161,7 @@ async fn start(
         Role::Storage => {
             serve_http(Router::new())?;
             let folder = folder.context("the node has no data folder")?;
-            let config = storage_config(cluster, node, url);
+            let config = storage_config(cluster, node, url)?;
             ledgerline_storage::start(
                 host.clone(),
                 folder,
@@ -171,7 +188,11 @@ async fn halt_if_displaced(host: Host, folder: Arc<Folder>) {
     ));
 }
 
-fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_storage::Config {
+fn storage_config(
+    cluster: &Cluster,
+    node: &Node,
+    url: String,
+) -> anyhow::Result<ledgerline_storage::Config> {
     let mut limits = ledgerline_storage::Limits::default();
     if let Some(megabytes) = cluster.journal_mb {
         if megabytes < limits.journal_bytes >> 20 {
@@ -188,7 +209,7 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
     if cluster.direct_reads == Some(true) {
         limits.kernel_cache = ledgerline_host::KernelCache::Bypass;
     }
-    ledgerline_storage::Config {
+    Ok(ledgerline_storage::Config {
         name: node.name.clone(),
         zone: node.zone.clone().unwrap_or_default(),
         listen: node.listen.to_string(),
@@ -196,33 +217,47 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
         http_address: Some(url),
         own_store: cluster.with_role(Role::Meta).next().map(|it| it.advertised().to_string()),
         limits,
-    }
+        archive: cluster.archive_settings()?,
+        origins: Some(Arc::new(RealOrigins)),
+    })
 }
 
 impl Controls {
-    async fn answer(self: Arc<Self>, call: Call) -> Answer {
+    async fn answer(self: Arc<Self>, call: ControlRequest) -> ControlReply {
         match (call, self.db.get()) {
-            (Call::Report { history }, db) => Answer::Report(Box::new(Report {
+            (ControlRequest::Report { history }, db) => ControlReply::Report(Box::new(Report {
                 name: self.name.clone(),
                 pid: std::process::id(),
                 home: Home::of_this_process(),
                 events: if history { self.recent.events() } else { Vec::new() },
-                db: db.map(|db| db.report(history)),
+                db: db.map(|db| db.report(history)).or(self.read_only.get().map(ReadOnly::report)),
                 damaged_groups: self.damaged_groups.as_ref().map_or(0, |it| it.get() as usize),
                 set_aside_disks: self.set_aside_disks.as_ref().map_or(0, |it| it.get() as usize),
             })),
-            (Call::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
-                Ok(successor) => Answer::HandedTo(successor),
-                Err(error) => Answer::Refused(error.to_string()),
+            (ControlRequest::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
+                Ok(successor) => ControlReply::HandedTo(successor),
+                Err(error) => ControlReply::Refused(error.to_string()),
             },
-            (Call::HandOver { .. }, None) => Answer::Refused("this is not a database node".into()),
-            (Call::Stop { name }, _) if name != self.name => {
-                Answer::Refused(format!("this is {}, not {name}", self.name))
+            (ControlRequest::AdoptSuperuser, Some(db)) => match db.adopt_superuser().await {
+                Ok(()) => ControlReply::Adopted,
+                Err(error) => ControlReply::Refused(error.to_string()),
+            },
+            (ControlRequest::Close, Some(db)) => {
+                let closed = db.close().await;
+                tokio::spawn(async move {
+                    tokio::time::sleep(LINGER).await;
+                    self.stop.notify_one();
+                });
+                closed.map_or_else(ControlReply::Refused, |()| ControlReply::Stopping)
             }
-            (Call::Stop { .. }, _) => {
+            (ControlRequest::Stop { name }, _) if name != self.name => {
+                ControlReply::Refused(format!("this is {}, not {name}", self.name))
+            }
+            (ControlRequest::Stop { .. }, _) => {
                 self.stop.notify_one();
-                Answer::Stopping
+                ControlReply::Stopping
             }
+            (_, None) => ControlReply::Refused("this is not a database node".into()),
         }
     }
 }
@@ -259,7 +294,7 @@ impl Signals {
         })
     }
 
-    /// Whether to stop gracefully (SIGTERM), or at once (SIGINT).
+    /// Waits for a signal, and says whether to stop gracefully (SIGTERM), or at once (SIGINT).
     pub async fn next(&mut self) -> bool {
         tokio::select! {
             _ = self.terminate.recv() => true,

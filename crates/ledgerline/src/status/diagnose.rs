@@ -16,15 +16,15 @@ use super::{DbReport, NodeRole, NodeView, Problem, Report, Status, Trouble};
 use crate::config::Cluster;
 
 const NAMED_NODES: usize = 5;
-/// Under load even a fresh snapshot has some log after it, which is no news.
+/// Under load even a fresh snapshot has some log after it, which is not worth reporting.
 const YOUNGEST_SNAPSHOT_SHOWN: Duration = Duration::from_secs(5);
 /// A snapshot is shown once it holds back this much log, or a quarter of its limit if that is less.
 const SHOWN_SNAPSHOT_BYTES: u64 = 256 << 20;
 
-/// What the nodes' reports say that [`Status`] does not show.
+/// Holds what the nodes' reports say that [`Status`] does not show.
 #[derive(Clone, Copy)]
 pub(super) struct Findings<'a> {
-    pub holder: Option<&'a DbReport>,
+    pub leader: Option<&'a DbReport>,
     pub blockage: Option<&'a Blockage>,
     pub old_metadata: Option<OldMetadata>,
     pub is_local: bool,
@@ -66,7 +66,7 @@ pub(super) fn problems(
     if let Some(old) = findings.old_metadata {
         // Nothing will mend itself, so the usual explanations and their remedies would mislead.
         let remedy = "There can be no failover, repair or node start until an operator puts the \
-                      current metadata back or uses `ledgerline rebuild-metadata`. See \
+                      current metadata back or empties the store. See \
                       OldMetadata in the runbook.";
         problems.push(problem(sentence(&old.to_string()), remedy));
         return problems;
@@ -81,7 +81,7 @@ pub(super) fn problems(
     }
     if let Err(error) = records {
         let remedy = match status.writable {
-            true if findings.holder.and_then(cannot_grow).is_some() => {
+            true if findings.leader.and_then(cannot_grow).is_some() => {
                 "Restore it: the volume's growth, failover, repair and node starts wait for it."
             }
             true => "Commits and reads go on without it; failover, repair and node starts wait.",
@@ -94,20 +94,20 @@ pub(super) fn problems(
             "TRUNCATE and DROP still work, and a small DELETE may. See DiskFull in the runbook.";
         problems.push(problem("Inserts and updates are refused for lack of disk space.", remedy));
     }
-    problems.extend(findings.holder.and_then(cannot_grow));
+    problems.extend(findings.leader.and_then(cannot_grow));
     problems.extend(short_groups(status));
 
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     let is_unexplained =
         |node: &&NodeView| node.role != NodeRole::Meta && !losses.contains_key(&*node.name);
     for node in status.nodes.iter().filter(is_unexplained) {
-        // Without a writer every replica is stale, which is no news.
+        // Without a writer every replica is stale, which is not worth reporting.
         // Nor is it that a node cannot reach a store which we cannot reach either.
-        let is_news = |trouble: &Trouble| match trouble {
+        let is_worth_reporting = |trouble: &Trouble| match trouble {
             Trouble::NoMetadata => records.is_ok(),
             _ => status.writable || *trouble < Trouble::Stale,
         };
-        if let Some(trouble) = node.trouble.filter(is_news) {
+        if let Some(trouble) = node.trouble.filter(is_worth_reporting) {
             alike.entry((trouble, node.role)).or_default().push(node);
         }
     }
@@ -118,10 +118,10 @@ pub(super) fn problems(
     problems
 }
 
-fn cannot_grow(holder: &DbReport) -> Option<Problem> {
-    let is_full = holder.volume.fleet.as_ref()?.headroom_bytes == 0;
-    let is_refused = holder.volume.metadata_write_error.is_some();
-    (is_full && (holder.volume.metadata_unreachable || is_refused)).then(|| {
+fn cannot_grow(leader: &DbReport) -> Option<Problem> {
+    let is_full = leader.volume.fleet.as_ref()?.headroom_bytes == 0;
+    let is_refused = leader.volume.metadata_write_error.is_some();
+    (is_full && (leader.volume.metadata_unreachable || is_refused)).then(|| {
         problem(
             "Inserts and updates are refused, as the volume cannot grow without the metadata store.",
             "They resume by themselves once it answers. See MetadataUnreachable in the runbook.",
@@ -139,7 +139,7 @@ pub(super) fn read_only_store(error: &str) -> Problem {
 /// Nodes that last started in another zone, or at another address, than the file gives them.
 pub(super) fn misplaced(cluster: &Cluster, records: &Records) -> Option<Problem> {
     let listed = BTreeMap::from_iter(cluster.nodes.iter().map(|node| (&node.name, node)));
-    let differences = records.members().into_iter().filter_map(|registered| {
+    let differences = records.known_nodes().into_iter().filter_map(|registered| {
         let (name, node) = listed.get_key_value(&registered.name)?;
         match (&registered.zone, &node.zone) {
             (Some(used), Some(listed)) if used != listed => {
@@ -277,6 +277,7 @@ fn mend_tear(at: Lsn, volume: Option<&VolumeState>) -> String {
 
 fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Records>) -> Problem {
     let databases = || status.nodes.iter().filter(|node| node.up && node.sql.is_some());
+    // Several causes may hold at once. The first that does is the one reported.
     if let Some(blockage) = findings.blockage {
         let remedy = match blockage.reason {
             Reason::GrowthNotRecorded => "It resumes by itself once the store answers.",
@@ -307,17 +308,17 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             "Some groups have fewer than four copies.",
             "Commits wait until nodes return, or repair makes a fourth.",
         )
-    } else if findings.holder.is_some_and(DbReport::is_withholding) {
+    } else if findings.leader.is_some_and(DbReport::is_withholding) {
         problem(
             "Commits wait, as a silent database node may have missed a change of seats.",
             "They resume by themselves about ten seconds after it, if the metadata store answers.",
         )
-    } else if let Some(writer) = findings.holder.filter(|holder| holder.is_stalled()) {
+    } else if let Some(writer) = findings.leader.filter(|leader| leader.is_stalled()) {
         let (name, seconds) = (&writer.volume.name, writer.oldest_commit.as_secs());
         let remedy = "Storage is not the cause. Look for a very large transaction; `ledgerline \
                       switchover` ends it. See CommitsStalled in the runbook.";
         problem(format!("A commit has waited {seconds} s inside {name}."), remedy)
-    } else if let Some(writer) = findings.holder.filter(|it| it.login_failure.is_some()) {
+    } else if let Some(writer) = findings.leader.filter(|it| it.login_failure.is_some()) {
         let what = format!("The writer, {}, does not let clients in.", writer.volume.name);
         problem(what, "`ledgerline switchover` replaces it.")
     } else if let Some(writer) = status.writer() {

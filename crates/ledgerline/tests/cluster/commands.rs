@@ -3,7 +3,7 @@
 use std::process::Stdio;
 use std::time::Duration;
 
-use crate::harness::{
+use ledgerline_testbed::{
     Cluster, Signal, Site, complaint, ledgerline, query, succeed, until, workload,
 };
 

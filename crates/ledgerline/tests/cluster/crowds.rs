@@ -4,7 +4,7 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::task::JoinSet;
 
-use crate::harness::{Cluster, query, until};
+use ledgerline_testbed::{Cluster, query, until};
 
 const CROWD: usize = 64;
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use rustix::fs::OFlags;
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, PATIENCE, connect, ledgerline, query, until};
+use ledgerline_testbed::{Cluster, PATIENCE, connect, ledgerline, query, until};
 
 /// Writes to a pipe until it takes nothing more.
 fn fill(pipe: &OwnedFd) {

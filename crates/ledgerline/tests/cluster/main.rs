@@ -1,7 +1,9 @@
 //! Whole clusters of real processes, driven only through the command line and their sockets.
 //! One binary, because each one is slow to link.
 
+mod access;
 mod audit;
+mod backups;
 mod bad_disks;
 mod bad_input;
 mod clients;
@@ -9,13 +11,15 @@ mod commands;
 mod console;
 mod crowds;
 mod differential;
-mod doors;
+mod exported_snapshots;
 mod failover;
 mod formats;
-mod harness;
+mod haproxy;
 mod health;
+mod large;
 mod logs;
 mod main_job;
+mod notify;
 mod operations;
 mod repair;
 mod replicas;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use tokio::process::Command;
 
-use crate::harness::{
+use ledgerline_testbed::{
     Cluster, Status, Store, complaint, http, ledgerline, query, run, succeed, until,
 };
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, Signal, complaint};
+use ledgerline_testbed::{Cluster, Signal, complaint};
 
 const SMALL: &str = "--storage-nodes 6 --replicas 1 --groups 8";
 

@@ -15,7 +15,8 @@ use ledgerline_meta::{Error, Put, Store, read, update};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::contract::{self, AppendCheck, contract_tests, put};
+use crate::contract;
+use crate::contract::{AppendCheck, contract_tests, put};
 
 const MEMBERS: usize = 3;
 /// Below the ephemeral ports, any of which a connection could take while its member is down.

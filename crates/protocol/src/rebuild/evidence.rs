@@ -10,10 +10,10 @@ use ledgerline_log::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::most_seats;
-use crate::NodeId;
 use crate::doubt::OLD_DISKS;
 use crate::layout::WRITE_QUORUM;
 use crate::message::AssignmentId;
+use crate::{JournalPosition, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,7 +33,7 @@ pub struct Account {
     pub zone: String,
     /// That of its assignment, if it had one.
     pub layout_version: Option<u64>,
-    pub position: u64,
+    pub position: JournalPosition,
 }
 
 impl Evidence {
@@ -42,7 +42,7 @@ impl Evidence {
         &self,
         disk: NodeId,
         assignment: Option<AssignmentId>,
-        position: u64,
+        position: JournalPosition,
     ) -> bool {
         let is_admitted = assignment.is_some_and(|id| id.epoch > self.epoch);
         let now = (assignment.map(|id| id.layout_version), position);

@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline_host::Instant;
+use ledgerline_protocol::BootNumber;
+use ledgerline_protocol::JournalPosition;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::doubt::{LocalMark, Reach, Trust};
 use ledgerline_protocol::message::Boot;
@@ -56,7 +58,7 @@ struct World {
     process: Option<Process>,
     metadata: Metadata,
     metadata_copy: Option<Metadata>,
-    /// The holder's own mark of the node, and whether it has recorded its cut.
+    /// The leader's own mark of the node, and whether it has recorded its cut.
     mark: Mark,
     open: bool,
     /// The frames that commits since the last cut rest on.
@@ -65,7 +67,7 @@ struct World {
     starts_left: u8,
     /// Nothing has happened to the node but kills, on a machine that keeps marks.
     only_killed: bool,
-    /// What a recovering holder has just concluded.
+    /// What a recovering leader has just concluded.
     trust: Option<Trust>,
 }
 
@@ -91,7 +93,7 @@ enum Step {
 
 impl Disk {
     fn reach(self) -> Reach {
-        let position = self.frames.count_ones().into();
+        let position = JournalPosition(self.frames.count_ones().into());
         Reach { author: self.admitted.author_at(position), position, orders: 0 }
     }
 }
@@ -101,17 +103,17 @@ impl World {
     fn begin(&mut self, machine: usize) -> Option<LocalMark> {
         self.starts_left = self.starts_left.checked_sub(1).filter(|_| self.process.is_none())?;
         let Metadata { boot, mark } = self.metadata;
-        let highest = boot.max(mark.boot).max(self.disk.admitted.number);
+        let highest = boot.max(mark.boot.0).max(self.disk.admitted.number.0);
         // No two draws are alike, and a later one may be the higher or the lower.
         let random = [100, 10, 1000][usize::from(self.starts_left)];
         let last = self.memories[machine];
-        let number = LocalMark::next_boot(last, highest, random);
+        let number = LocalMark::next_boot(last, BootNumber(highest), random);
         self.memories[machine] = Some(LocalMark::at_start(last, number, self.disk.reach()));
         self.only_killed &= machine == 0;
         self.memories[machine]
     }
 
-    /// `None` if the holder does not believe the reply, which then changes nothing that matters here.
+    /// `None` if the leader does not believe the reply, which then changes nothing that matters here.
     fn reply(&mut self) -> Option<()> {
         let process = self.process.as_mut().filter(|it| it.mark.reach == self.disk.reach())?;
         let mut roster = Roster::new(NOW, &BTreeMap::from([(NODE, self.mark)]));
@@ -137,14 +139,16 @@ impl World {
                 let (mark, found) = (self.begin(machine)?, self.disk.reach());
                 let boot =
                     Boot { number: mark.boot, position: found.position, author: found.author };
-                self.metadata.boot = mark.boot;
+                self.metadata.boot = mark.boot.0;
                 self.process = Some(Process { machine, boot, mark, admitted: false });
             }
             Step::DieBeforeRegistering { machine } => _ = self.begin(machine)?,
-            Step::DieAfterRegistering { machine } => self.metadata.boot = self.begin(machine)?.boot,
+            Step::DieAfterRegistering { machine } => {
+                self.metadata.boot = (self.begin(machine)?.boot).0
+            }
             Step::DieWithoutAMark => {
                 let memories = self.memories;
-                self.metadata.boot = self.begin(0)?.boot;
+                self.metadata.boot = (self.begin(0)?.boot).0;
                 (self.memories, self.only_killed) = (memories, false);
             }
             Step::Kill => self.process = None,
@@ -193,7 +197,7 @@ impl Model for Scope {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let boot = Boot { number: 1, ..Boot::default() };
+        let boot = Boot { number: BootNumber(1), ..Boot::default() };
         let disk = Disk { frames: 0, admitted: boot };
         let local = LocalMark::at_start(None, boot.number, disk.reach());
         let mark = Mark { boot: boot.number, checked: true, ..Mark::default() };
@@ -202,7 +206,7 @@ impl Model for Scope {
             copy: None,
             memories: [Some(local), None],
             process: Some(Process { machine: 0, boot, mark: local, admitted: true }),
-            metadata: Metadata { boot: boot.number, mark },
+            metadata: Metadata { boot: boot.number.0, mark },
             metadata_copy: None,
             mark,
             open: true,

@@ -3,13 +3,14 @@
 use ledgerline_log::{BatchHeader, Epoch, Lsn};
 use ledgerline_protocol::doubt::Continuity;
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::layout::Seat;
+use ledgerline_protocol::layout::Member;
 use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
 use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::status::{Blockage, Doubt, Reason};
+use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_protocol::{History, NodeId};
 
 use crate::{at, layout, lsn};
@@ -38,11 +39,11 @@ use Fate::*;
 /// Whether the cut keeps the commit, or why there is none `millis` after the replies.
 fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
     let (layout, mut history, commit) = (layout(6, 1), History::default(), lsn("1/1"));
-    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
-    let mark = Mark { boot: 1, checked: true, ..Mark::default() };
+    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
+    let mark = Mark { boot: BootNumber(1), checked: true, ..Mark::default() };
     let mut roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
     let mut recovery = Recovery::new(at(0), true);
-    for (index, (seat, fate)) in layout.groups[0].iter().zip(fates).enumerate() {
+    for (index, (member, fate)) in layout.groups[0].iter().zip(fates).enumerate() {
         let (number, boots, began_old) = match fate {
             Silent => continue,
             Running => (1, 0, false),
@@ -56,8 +57,8 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
             RebootedInACheckedCopy => Some(0),
             _ => None,
         };
-        let boot = Boot { number, ..Boot::default() };
-        roster.check(at(0), seat.voter.node, boot, 0);
+        let boot = Boot { number: BootNumber(number), ..Boot::default() };
+        roster.check(at(0), member.voter.node, boot, JournalPosition(0));
         let continuity = Continuity { boots, began_old };
         let has_it = index < 4
             && matches!(
@@ -66,11 +67,18 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
             );
         let header = BatchHeader { lsn: commit, previous: Lsn::ZERO, groups: 1 };
         let (above, batches) = (has_it.then_some(commit), Vec::from_iter(has_it.then_some(header)));
-        let (segment, above) = (seat.voter.id, Vec::from_iter(above));
+        let (segment, above) = (member.voter.id, Vec::from_iter(above));
         let segments = vec![SegmentReport { segment, settled: Lsn::ZERO, above }];
         recovery.handle_report(
-            seat.voter.node,
-            Report { boot, batches, segments, continuity, copied_after, ..Report::default() },
+            member.voter.node,
+            Report {
+                boot,
+                batches,
+                segments,
+                continuity,
+                copied_after: copied_after.map(BootNumber),
+                ..Report::default()
+            },
         );
     }
     let quorum = Quorum::default();
@@ -194,16 +202,16 @@ fn no_word_is_asked_for_an_old_disk_when_the_others_would_do() {
     assert_eq!((doubt.doubtful.len(), doubt.old), (2, Vec::new()));
 }
 
-/// The metadata is from a repair, and some newcomers have been seated since. Three of the group know (R13).
+/// The metadata is from a repair, and some learners have been seated since. Three of the group know (R13).
 #[test]
 fn replies_that_suffice_for_a_layout_in_doubt_include_one_from_any_three_that_hold_seats_now() {
     let (mut layout, history, quorum) = (layout(6, 1), History::default(), Quorum::default());
     for index in 0..3 {
         let (new, voter) = (NodeId(100 + index as u64), layout.groups[0][index].voter.node);
         layout.nodes.insert(new, layout.nodes[&voter].clone());
-        layout.groups[0][index].newcomer = Some(layout.new_segment(new));
+        layout.groups[0][index].learner = Some(layout.new_segment(new));
     }
-    let segments = Vec::from_iter(layout.groups[0].iter().flat_map(Seat::segments));
+    let segments = Vec::from_iter(layout.groups[0].iter().flat_map(Member::segments));
     let mark = Mark { checked: true, ..Mark::default() };
     let roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
     let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
@@ -218,23 +226,22 @@ fn replies_that_suffice_for_a_layout_in_doubt_include_one_from_any_three_that_ho
                 .handle_report(it.node, Report { segments: vec![segment], ..Report::default() });
         }
         recovery.advance(at(0), facts);
-        let may_be_unheard = |seat: &&Seat| seat.segments().any(|it| !repliers.contains(&it));
+        let may_be_unheard = |member: &&Member| member.segments().any(|it| !repliers.contains(&it));
         let unheard = layout.groups[0].iter().filter(may_be_unheard).count();
         assert_eq!(recovery.cut().is_some(), unheard < 3, "{repliers:?}");
     }
 }
 
-/// A batch that is not acknowledged is on a newcomer, and on so many voters, and nobody ever copies it.
+/// A batch that is not acknowledged is on a learner, and on so many voters, and nobody ever copies it.
 /// All seven nodes answer. Gives the cut that is recorded while the layout is in doubt.
 fn cut_when_a_newcomers_batch_is_not_copied(voters_with_it: usize) -> Option<Lsn> {
     let (mut layout, mut history, batch) = (layout(6, 1), History::default(), lsn("1/1"));
-    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
+    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
     let (new, voter) = (NodeId(100), layout.groups[0][0].voter.node);
     layout.nodes.insert(new, layout.nodes[&voter].clone());
-    let newcomer = layout.new_segment(new);
-    layout.groups[0][0].newcomer = Some(newcomer);
-    let segments =
-        Vec::from_iter([newcomer].into_iter().chain(layout.groups[0].map(|it| it.voter)));
+    let learner = layout.new_segment(new);
+    layout.groups[0][0].learner = Some(learner);
+    let segments = Vec::from_iter([learner].into_iter().chain(layout.groups[0].map(|it| it.voter)));
     let mark = Mark { checked: true, ..Mark::default() };
     let mut roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
     let (mut quorum, mut recovery) = (Quorum::default(), Recovery::new(at(0), true));
@@ -244,7 +251,7 @@ fn cut_when_a_newcomers_batch_is_not_copied(voters_with_it: usize) -> Option<Lsn
         for (index, it) in segments.iter().enumerate() {
             let above = Vec::from_iter((index <= voters_with_it).then_some(batch));
             let complete = above.last().copied().unwrap_or_default();
-            roster.check(at(millis), it.node, Boot::default(), 0);
+            roster.check(at(millis), it.node, Boot::default(), JournalPosition(0));
             quorum.handle_progress(it.node, Progress { segment: it.id, complete });
             let Some(attempt) = recovery.wants_report(it.node) else { continue };
             let header = |&lsn| BatchHeader { lsn, previous: Lsn::ZERO, groups: 1 };

@@ -3,23 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_log::{Epoch, GroupId, Lsn};
+use ledgerline_protocol::JournalPosition;
 use ledgerline_protocol::failover::could_repair_unaided;
 use ledgerline_protocol::message::{Assign, Assigned, AssignmentId, Description};
 use ledgerline_protocol::rebuild::{
     Grounds, LostNode, Rebuilt, Unsafe, Witness, check_fleet, rebuild, rebuild_on,
 };
-use ledgerline_protocol::{DurablePoint, History, Layout, NodeId, placement};
+use ledgerline_protocol::{BootNumber, DurablePoint, History, Layout, NodeId, placement};
 
 use crate::{layout, lsn, registrations};
 
 fn nodes_of(layout: &Layout, group: GroupId) -> Vec<NodeId> {
-    layout.groups[group.index()].iter().map(|seat| seat.voter.node).collect()
+    layout.groups[group.index()].iter().map(|member| member.voter.node).collect()
 }
 
 /// What the node's disk says once it has been told of the layout.
 fn witness(layout: &Layout, id: NodeId) -> Witness {
-    let assigned = layout.iter().filter_map(|(group, seats)| {
-        let segment = seats.iter().find(|seat| seat.voter.node == id)?.voter.id;
+    let assigned = layout.iter().filter_map(|(group, members)| {
+        let segment = members.iter().find(|member| member.voter.node == id)?.voter.id;
         let peers = nodes_of(layout, group).into_iter().filter(|peer| *peer != id).collect();
         Some(Assigned { group, segment, voting: true, peers })
     });
@@ -29,7 +30,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
     let assignment = Assign {
         names: Vec::new(),
         id: AssignmentId { epoch: Epoch(1), layout_version: layout.version },
-        boot: 1,
+        boot: BootNumber(1),
         history: History::default(),
         geometry: layout.geometry,
         segments,
@@ -44,7 +45,14 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
         assignment: Some(assignment),
     };
     let durable = DurablePoint::default();
-    Witness { id, epoch: Epoch(1), description, complete: BTreeMap::new(), position: 0, durable }
+    Witness {
+        id,
+        epoch: Epoch(1),
+        description,
+        complete: BTreeMap::new(),
+        position: JournalPosition(0),
+        durable,
+    }
 }
 
 fn declare(layout: &Layout, id: NodeId) -> LostNode {
@@ -139,7 +147,7 @@ fn a_replaced_disk_neither_keeps_its_seat_nor_is_missed() {
     let mut witnesses: Vec<_> = (0..9).map(NodeId).map(account).collect();
     for _ in 0..2 {
         let rebuilt = rebuild(&witnesses, &[]).unwrap().state.layout;
-        assert!(after.groups[0].iter().all(|seat| rebuilt.groups[0].contains(seat)));
+        assert!(after.groups[0].iter().all(|member| rebuilt.groups[0].contains(member)));
         witnesses.retain(|witness| witness.id != voters[0]);
     }
 }
@@ -148,18 +156,18 @@ fn a_replaced_disk_neither_keeps_its_seat_nor_is_missed() {
 fn a_lost_newcomer_is_no_fourth_lost_voter() {
     let layout = layout(9, 1);
     let voters = nodes_of(&layout, GroupId(0));
-    let newcomer = [0, 3, 6].map(NodeId).into_iter().find(|id| !voters.contains(id)).unwrap();
+    let learner = [0, 3, 6].map(NodeId).into_iter().find(|id| !voters.contains(id)).unwrap();
     let account = |&id: &NodeId| {
         let mut witness = witness(&layout, id);
         let assign = witness.description.assignment.as_mut().unwrap();
-        assign.segments[0].peers.push(newcomer);
-        assign.addresses.push((newcomer, layout.nodes[&newcomer].address.clone()));
+        assign.segments[0].peers.push(learner);
+        assign.addresses.push((learner, layout.nodes[&learner].address.clone()));
         witness
     };
     let witnesses: Vec<_> = voters[3..].iter().map(account).collect();
-    let lost = [voters[0], voters[1], newcomer, voters[2]].map(|id| declare(&layout, id));
+    let lost = [voters[0], voters[1], learner, voters[2]].map(|id| declare(&layout, id));
     let rebuilt = rebuild(&witnesses, &lost).unwrap().state.layout;
-    assert!(layout.groups[0][3..].iter().all(|seat| rebuilt.groups[0].contains(seat)));
+    assert!(layout.groups[0][3..].iter().all(|member| rebuilt.groups[0].contains(member)));
 }
 
 #[test]
@@ -227,12 +235,12 @@ fn just_after_a_repair(complete: Lsn) -> (Layout, [Witness; 3]) {
     for (old, new) in [NodeId(1), NodeId(4)].into_iter().zip(new_disks) {
         layout.nodes.insert(new, configured.nodes[&old].clone());
     }
-    let newcomer = layout.new_segment(new_disks[0]);
+    let learner = layout.new_segment(new_disks[0]);
     let named = Vec::from_iter(layout.nodes.keys().copied());
     let account = |id: NodeId| {
         let mut witness = witness(&layout, id);
-        let voter = layout.groups[0].iter().map(|seat| seat.voter).find(|it| it.node == id);
-        let (segment, voting) = (voter.unwrap_or(newcomer).id, voter.is_some());
+        let voter = layout.groups[0].iter().map(|member| member.voter).find(|it| it.node == id);
+        let (segment, voting) = (voter.unwrap_or(learner).id, voter.is_some());
         let peers = Vec::from_iter(named.iter().copied().filter(|peer| *peer != id));
         let assign = witness.description.assignment.as_mut().unwrap();
         assign.addresses = peers.iter().map(|it| (*it, layout.nodes[it].address.clone())).collect();
@@ -259,7 +267,7 @@ fn a_zone_and_a_node_may_be_lost_just_after_another_zone_was_repaired() {
     assert_eq!(too_few, Err(Unsafe::TooFewLeft(GroupId(0))));
 }
 
-/// The holder heard the others before they were lost. Its successor would wait for them (W367).
+/// The leader heard the others before they were lost. Its successor would wait for them (W367).
 #[test]
 fn no_successor_takes_over_for_a_repair_if_it_would_await_the_witnesses_of_a_rebuild() {
     let layout = layout(9, 1);
@@ -289,7 +297,7 @@ fn an_operators_word_seats_the_newcomers_of_an_empty_group() {
     let voters = rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses).unwrap();
     assert!(witnesses.iter().all(|witness| voters.contains(&witness.id)));
 
-    // An empty newcomer is no copy of a group that has slices, or of which no voter is left.
+    // An empty learner is no copy of a group that has slices, or of which no voter is left.
     let (too_few, mut unvoted) = (Err(Unsafe::TooFewLeft(GroupId(0))), witnesses.clone());
     witnesses[0].complete.values_mut().for_each(|it| *it = lsn("1/100"));
     assert_eq!(rebuild_as_told(Grounds::OperatorsWord, &configured, &witnesses), too_few);

@@ -11,13 +11,14 @@ use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
 use ledgerline_protocol::roster::{Roster, Verdict};
-use ledgerline_protocol::{DurablePoint, History, Layout, NodeId};
+use ledgerline_protocol::{BootNumber, DurablePoint, History, JournalPosition, Layout, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
-const CHECKED: Boot = Boot { number: 1, position: 0, author: 0 };
-const RESTARTED: Boot = Boot { number: 2, position: 10, author: 1 };
-
+const CHECKED: Boot =
+    Boot { number: BootNumber(1), position: JournalPosition(0), author: BootNumber(0) };
+const RESTARTED: Boot =
+    Boot { number: BootNumber(2), position: JournalPosition(10), author: BootNumber(1) };
 /// Six nodes and two groups. Epoch 1 wrote 1/1 to both groups, 1/2 to group 0, and 1/3 to group 1.
 struct Script {
     layout: Layout,
@@ -28,15 +29,23 @@ struct Script {
     /// What the nodes that report from now on have been told.
     told: DurablePoint,
 }
-
 impl Script {
     fn new() -> Self {
         let (layout, mut history, mut quorum) =
             (layout(6, 2), History::default(), Quorum::default());
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
         quorum.set_layout(&layout);
         let marks = layout.nodes.keys().map(|&node| {
-            (node, Mark { position: 10, boot: 1, checked: true, author: 1, ..Mark::default() })
+            (
+                node,
+                Mark {
+                    position: JournalPosition(10),
+                    boot: BootNumber(1),
+                    checked: true,
+                    author: BootNumber(1),
+                    ..Mark::default()
+                },
+            )
         });
         Self {
             roster: Roster::new(at(0), &marks.collect()),
@@ -51,7 +60,7 @@ impl Script {
     /// The node reports these slices of each group.
     fn report(&mut self, millis: u64, node: u64, boot: Boot, slices: [&[&str]; 2]) {
         let node = NodeId(node);
-        assert_eq!(self.roster.check(at(millis), node, boot, 10), Verdict::Sound);
+        assert_eq!(self.roster.check(at(millis), node, boot, JournalPosition(10)), Verdict::Sound);
         let mut report = Report {
             attempt: self.recovery.wants_report(node).unwrap_or(0),
             boot,
@@ -59,8 +68,8 @@ impl Script {
             digest: self.told.digest,
             ..Report::default()
         };
-        for (seats, slices) in self.layout.groups.iter().zip(slices) {
-            let segment = seats.iter().find(|seat| seat.voter.node == node).unwrap().voter.id;
+        for (members, slices) in self.layout.groups.iter().zip(slices) {
+            let segment = members.iter().find(|member| member.voter.node == node).unwrap().voter.id;
             let above: Vec<Lsn> = slices.iter().map(|text| lsn(text)).collect();
             report.batches.extend(above.iter().map(|&lsn| match lsn.sequence() {
                 1 => BatchHeader { lsn, previous: Lsn::ZERO, groups: 2 },
@@ -90,19 +99,16 @@ impl Script {
         self.ask(millis, |recovery, _| recovery.cut().cloned())
     }
 }
-
 fn cut_of(reports: [[&[&str]; 2]; 3]) -> Tails {
     let mut script = Script::new();
     (0..).zip(reports).for_each(|(node, slices)| script.report(0, node, CHECKED, slices));
     script.cut(0).unwrap()
 }
-
 #[test]
 fn the_cut_takes_slices_from_whichever_replier_has_them() {
     let cut = cut_of([[&["1/1", "1/2"], &[]], [&[], &["1/1", "1/3"]], [&[], &[]]]);
     assert_eq!(cut, Tails { lsn: lsn("1/3"), groups: vec![lsn("1/2"), lsn("1/3")] });
 }
-
 #[test]
 fn an_idle_group_is_told_from_a_lost_slice() {
     assert_eq!(
@@ -112,13 +118,11 @@ fn an_idle_group_is_told_from_a_lost_slice() {
     );
     assert_eq!(cut_of([[&["1/1", "1/2"], &[]]; 3]).lsn, Lsn::ZERO, "group 1 lost its part in 1/1");
 }
-
 #[test]
 fn a_batch_after_one_that_is_wholly_lost_is_not_taken() {
     let cut = cut_of([[&["1/1"], &["1/1", "1/3"]]; 3]);
     assert_eq!(cut, Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] });
 }
-
 /// Group 1's part of 1/1 is on no replier's disk, so some of those are old.
 #[test]
 fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
@@ -140,7 +144,6 @@ fn no_cut_starts_from_a_durable_point_until_the_repliers_have_all_its_slices() {
         assert_eq!(script.cut(500).as_ref(), Some(&whole));
     }
 }
-
 #[test]
 fn a_word_for_one_tear_does_not_open_the_volume_on_disks_that_lack_more_of_that_point() {
     let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
@@ -156,7 +159,6 @@ fn a_word_for_one_tear_does_not_open_the_volume_on_disks_that_lack_more_of_that_
     assert_eq!((cut, second.unwrap().at), (None, first.unwrap().at));
     assert!(recover([&["1/1"], &[]], second).0.is_some());
 }
-
 #[test]
 fn a_torn_point_is_cut_from_only_if_it_is_the_accepted_one_and_every_disk_has_reported() {
     let whole = Tails { lsn: lsn("1/2"), groups: vec![lsn("1/2"), lsn("1/1")] };
@@ -176,27 +178,27 @@ fn a_torn_point_is_cut_from_only_if_it_is_the_accepted_one_and_every_disk_has_re
     }
     script.recovery.set_accepted_tear(Some(tear));
     assert_eq!(script.cut(0).as_ref(), Some(&torn));
+    assert!(script.recovery.is_torn());
 
     // Once it is recorded, the next recovery is an ordinary one, whatever the nodes were told before.
     let (mut script, digest) = (Script::new(), DurablePoint::of(&torn).digest);
     script.told = DurablePoint::of(&whole);
-    script.history.push(Cut { epoch: Epoch(2), at: torn.lsn, nonce: 0, digest });
+    script.history.push(Cut { epoch: Epoch(2), at: torn.lsn, digest, ..Cut::default() });
     (0..3).for_each(|node| script.report(0, node, CHECKED, slices));
     assert_eq!(script.cut(0), Some(torn));
+    assert!(!script.recovery.is_torn());
 }
-
 /// Rebuilt metadata has only the history, and the nodes may know no more than that either.
 #[test]
 fn the_last_cut_is_checked_against_its_digest_like_any_durable_point() {
     let whole = Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] };
     let (mut script, digest) = (Script::new(), DurablePoint::of(&whole).digest);
-    script.history.push(Cut { epoch: Epoch(2), at: whole.lsn, nonce: 0, digest });
+    script.history.push(Cut { epoch: Epoch(2), at: whole.lsn, digest, ..Cut::default() });
     (0..5).for_each(|node| script.report(0, node, CHECKED, [&["1/1"], &[]]));
     assert_eq!(script.cut(0), None);
     script.report(0, 5, CHECKED, [&[], &["1/1"]]);
     assert_eq!(script.cut(0), Some(whole));
 }
-
 #[test]
 fn a_durable_point_that_an_older_build_stored_without_a_digest_is_believed() {
     let mut script = Script::new();
@@ -204,7 +206,6 @@ fn a_durable_point_that_an_older_build_stored_without_a_digest_is_believed() {
     (0..3).for_each(|node| script.report(0, node, CHECKED, [&["1/1"], &["1/1"]]));
     assert_eq!(script.cut(0), Some(Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] }));
 }
-
 #[test]
 fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
     let mut script = Script::new();
@@ -223,7 +224,6 @@ fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
     assert!(script.recovery.poll_open(at(699)).is_none());
     assert!(script.recovery.poll_open(at(700)).is_some());
 }
-
 /// A group in which the cut has no slice is held by any disk, but the commit may have been its first.
 #[test]
 fn a_cut_waits_for_the_report_of_its_fourth_copy_and_takes_in_what_that_has() {
@@ -236,7 +236,6 @@ fn a_cut_waits_for_the_report_of_its_fourth_copy_and_takes_in_what_that_has() {
     script.report(20, 0, CHECKED, first);
     assert_eq!(script.ask(20, Recovery::poll_record), Some(lsn("1/1")));
 }
-
 #[test]
 fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
     let mut script = Script::new();
@@ -247,7 +246,6 @@ fn recovery_starts_over_when_the_only_copy_of_a_kept_batch_dies() {
     (1..4).for_each(|node| script.report(1500, node, CHECKED, [&[], &[]]));
     assert_eq!(script.cut(1500).unwrap().lsn, Lsn::ZERO);
 }
-
 /// Node 0 alone has 1/1, and nobody ever copies it. So many nodes answer throughout, and so many of
 /// those also answer a second fence. Returns the cut that is recorded, and the one in hand at the end.
 fn cuts_while_nothing_is_copied(answering: u64, reporting: u64, durable: Lsn) -> [Option<Lsn>; 2] {
@@ -255,7 +253,10 @@ fn cuts_while_nothing_is_copied(answering: u64, reporting: u64, durable: Lsn) ->
     script.recovery.handle_durable(durable);
     for millis in (0..9000).step_by(100) {
         for node in 0..answering {
-            assert_eq!(script.roster.check(at(millis), NodeId(node), CHECKED, 10), Verdict::Sound);
+            assert_eq!(
+                script.roster.check(at(millis), NodeId(node), CHECKED, JournalPosition(10)),
+                Verdict::Sound
+            );
             if millis == 0 || node < reporting {
                 script.report(
                     millis,
@@ -269,12 +270,10 @@ fn cuts_while_nothing_is_copied(answering: u64, reporting: u64, durable: Lsn) ->
     }
     [recorded, script.cut(9000).map(|cut| cut.lsn)]
 }
-
 #[test]
 fn a_batch_that_does_not_get_copied_is_cut_if_the_other_reports_suffice() {
     assert_eq!(cuts_while_nothing_is_copied(5, 5, Lsn::ZERO), [Some(Lsn::ZERO); 2]);
 }
-
 #[test]
 fn a_batch_that_may_have_been_acknowledged_is_kept_however_long_it_takes_to_copy() {
     let cases = [(4, 4, Lsn::ZERO), (5, 4, Lsn::ZERO), (5, 3, Lsn::ZERO), (6, 6, lsn("1/1"))];
@@ -283,7 +282,6 @@ fn a_batch_that_may_have_been_acknowledged_is_kept_however_long_it_takes_to_copy
         assert_eq!(cuts, [None, Some(lsn("1/1"))], "{answering} answer, {reporting} report");
     }
 }
-
 #[test]
 fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
     let doubtful = || {
@@ -308,104 +306,153 @@ fn a_node_that_restarted_unseen_needs_a_fourth_reply_or_an_operator() {
     script.roster.handle_registrations(&script.layout, &vouched);
     assert!(script.cut(500).is_some());
 }
-
 #[test]
 fn a_rolled_back_disk_is_condemned_for_good_and_an_old_boot_is_not_heard() {
     let (mut roster, node) = (Script::new().roster, NodeId(0));
-    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
+    assert_eq!(roster.check(at(0), node, CHECKED, JournalPosition(20)), Verdict::Sound);
     assert_eq!(
-        roster.check(at(1), node, Boot { number: 2, position: 20, author: 1 }, 25),
+        roster.check(
+            at(1),
+            node,
+            Boot { number: BootNumber(2), position: JournalPosition(20), author: BootNumber(1) },
+            JournalPosition(25)
+        ),
         Verdict::Sound
     );
-    assert_eq!(roster.check(at(2), node, CHECKED, 30), Verdict::Outdated);
+    assert_eq!(roster.check(at(2), node, CHECKED, JournalPosition(30)), Verdict::Outdated);
     assert_eq!(
-        roster.check(at(3), node, Boot { number: 3, position: 24, author: 2 }, 99),
+        roster.check(
+            at(3),
+            node,
+            Boot { number: BootNumber(3), position: JournalPosition(24), author: BootNumber(2) },
+            JournalPosition(99)
+        ),
         Verdict::Condemned
     );
     assert_eq!(
-        roster.check(at(4), node, Boot { number: 4, position: 99, author: 3 }, 99),
+        roster.check(
+            at(4),
+            node,
+            Boot { number: BootNumber(4), position: JournalPosition(99), author: BootNumber(3) },
+            JournalPosition(99)
+        ),
         Verdict::Condemned
     );
 }
-
 #[test]
 fn the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address() {
     let (Script { mut roster, mut layout, .. }, node) = (Script::new(), NodeId(0));
-    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
+    assert_eq!(roster.check(at(0), node, CHECKED, JournalPosition(20)), Verdict::Sound);
     for (number, position, verdict) in [(2, 19, Verdict::Condemned), (3, 20, Verdict::Sound)] {
         layout.nodes.get_mut(&node).unwrap().address = format!("elsewhere-{number}");
         roster.set_layout(&layout);
         assert_eq!(
-            roster.check(at(1), node, Boot { number, position, author: 1 }, position),
+            roster.check(
+                at(1),
+                node,
+                Boot {
+                    number: BootNumber(number),
+                    position: JournalPosition(position),
+                    author: BootNumber(1)
+                },
+                JournalPosition(position)
+            ),
             verdict
         );
     }
 }
-
 /// A machine that was put back with its memory goes on writing, and can grow past its mark.
 #[test]
 fn a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving() {
     let (Script { mut roster, mut layout, .. }, node) = (Script::new(), NodeId(0));
     let ack = |round, position| Ack { boot: CHECKED, round, position, ..Ack::default() };
-    assert_eq!(roster.check(at(0), node, CHECKED, 20), Verdict::Sound);
-    roster.note(at(0), node, &ack(1, 20));
-    roster.check_order(node, &ack(2, 19));
-    assert_eq!(roster.check(at(1), node, CHECKED, 19), Verdict::Condemned);
+    assert_eq!(roster.check(at(0), node, CHECKED, JournalPosition(20)), Verdict::Sound);
+    roster.note(at(0), node, &ack(1, JournalPosition(20)));
+    roster.check_order(node, &ack(2, JournalPosition(19)));
+    assert_eq!(roster.check(at(1), node, CHECKED, JournalPosition(19)), Verdict::Condemned);
 
     layout.nodes.get_mut(&node).unwrap().address = "elsewhere".to_owned();
     roster.set_layout(&layout);
-    let grown = Boot { number: 2, position: 21, author: 1 };
-    assert_eq!(roster.check(at(2), node, grown, 21), Verdict::Condemned);
+    let grown =
+        Boot { number: BootNumber(2), position: JournalPosition(21), author: BootNumber(1) };
+    assert_eq!(roster.check(at(2), node, grown, JournalPosition(21)), Verdict::Condemned);
 }
-
 /// Boot 1 wrote up to frame 400. Boot 2 ran on a copy that was taken at frame 10.
 #[test]
 fn a_disk_with_more_frames_is_condemned_if_another_copy_of_it_has_acknowledged_since() {
     let verdict = |copy_reached, author| {
         let (mut roster, node) = (Script::new().roster, NodeId(0));
         assert_eq!(roster.check(at(0), node, RESTARTED, copy_reached), Verdict::Sound);
-        roster.check(at(1), node, Boot { number: 4, position: 400, author }, 400)
+        roster.check(
+            at(1),
+            node,
+            Boot { number: BootNumber(4), position: JournalPosition(400), author },
+            JournalPosition(400),
+        )
     };
-    assert_eq!(verdict(11, 1), Verdict::Condemned);
-    assert_eq!(verdict(10, 1), Verdict::Sound, "the copy wrote nothing");
-    assert_eq!(verdict(11, 2), Verdict::Sound, "it is the copy itself");
-    assert_eq!(verdict(11, 3), Verdict::Sound, "a later holder admitted boot 3");
+    assert_eq!(verdict(JournalPosition(11), BootNumber(1)), Verdict::Condemned);
+    assert_eq!(
+        verdict(JournalPosition(10), BootNumber(1)),
+        Verdict::Sound,
+        "the copy wrote nothing"
+    );
+    assert_eq!(
+        verdict(JournalPosition(11), BootNumber(2)),
+        Verdict::Sound,
+        "it is the copy itself"
+    );
+    assert_eq!(
+        verdict(JournalPosition(11), BootNumber(3)),
+        Verdict::Sound,
+        "a later holder admitted boot 3"
+    );
 }
-
 /// Boot 3 ran on an old copy, and boot 2 on the disk that now returns.
 #[test]
 fn a_copy_that_had_nothing_beyond_the_mark_does_not_condemn_the_disk_that_went_on_from_it() {
     for (found, verdict) in [(10, Verdict::Sound), (11, Verdict::Condemned)] {
         let (mut roster, node) = (Script::new().roster, NodeId(0));
-        roster.check(at(0), node, Boot { number: 3, position: found, author: 1 }, found);
-        let returned = Boot { number: 4, position: 400, author: 2 };
-        assert_eq!(roster.check(at(1), node, returned, 400), verdict);
+        roster.check(
+            at(0),
+            node,
+            Boot { number: BootNumber(3), position: JournalPosition(found), author: BootNumber(1) },
+            JournalPosition(found),
+        );
+        let returned =
+            Boot { number: BootNumber(4), position: JournalPosition(400), author: BootNumber(2) };
+        assert_eq!(roster.check(at(1), node, returned, JournalPosition(400)), verdict);
     }
 }
-
 /// Boot 3 finds a copy that is beyond its mark, and boot 2 ran on the disk that now returns.
 #[test]
 fn a_copy_condemns_the_disk_that_went_on_from_it_only_once_recovery_has_counted_on_it() {
-    let (copy, node) = (Boot { number: 3, position: 11, author: 1 }, NodeId(0));
-    let returned = Boot { number: 4, position: 400, author: 2 };
+    let (copy, node) = (
+        Boot { number: BootNumber(3), position: JournalPosition(11), author: BootNumber(1) },
+        NodeId(0),
+    );
+    let returned =
+        Boot { number: BootNumber(4), position: JournalPosition(400), author: BootNumber(2) };
     let claim = |marks| {
         let mut roster = Roster::new(at(0), &marks);
         roster.start_looking();
         roster
     };
     let mut first = claim(Script::new().roster.marks());
-    first.check(at(0), node, copy, 11);
+    first.check(at(0), node, copy, JournalPosition(11));
     assert!(first.is_kept_waiting(node));
-    assert_eq!(first.clone().check(at(1), node, returned, 400), Verdict::Sound);
+    assert_eq!(first.clone().check(at(1), node, returned, JournalPosition(400)), Verdict::Sound);
 
     let mut second = claim(first.marks());
     second.start_counting();
-    assert_eq!(second.clone().check(at(1), node, returned, 400), Verdict::Sound);
+    assert_eq!(second.clone().check(at(1), node, returned, JournalPosition(400)), Verdict::Sound);
     // The copy is heard before the cut is found, or after.
     first.start_counting();
-    second.check(at(1), node, copy, 11);
+    second.check(at(1), node, copy, JournalPosition(11));
     for roster in [first, second] {
         assert!(!roster.is_kept_waiting(node));
-        assert_eq!(claim(roster.marks()).check(at(2), node, returned, 400), Verdict::Condemned);
+        assert_eq!(
+            claim(roster.marks()).check(at(2), node, returned, JournalPosition(400)),
+            Verdict::Condemned
+        );
     }
 }

@@ -1,10 +1,11 @@
-//! What the holder takes storage's room to be.
+//! What the leader takes storage's room to be.
 
 use ledgerline_log::Epoch;
-use ledgerline_protocol::holder::Holder;
-use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply};
+use ledgerline_protocol::leader::Leader;
+use ledgerline_protocol::message::{Ack, Boot, Health, Reply, ReplyBody};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::relay::FanOut;
+use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_protocol::{History, NodeId};
 
 use crate::{at, layout, registrations};
@@ -15,7 +16,7 @@ const MB: u64 = 1 << 20;
 fn room_with(spare: [u64; 6], answering: &[u64]) -> u64 {
     let state = VolumeState {
         epoch: Epoch(1),
-        holder: Default::default(),
+        leader: Default::default(),
         history: History::default(),
         layout: layout(6, 1),
         marks: Default::default(),
@@ -26,19 +27,23 @@ fn room_with(spare: [u64; 6], answering: &[u64]) -> u64 {
         store_mark: None,
         sealed: false,
     };
-    let mut holder =
-        Holder::new(at(0), state, registrations(6), FanOut::Direct, Default::default(), true);
+    let mut leader =
+        Leader::new(at(0), state, registrations(6), FanOut::Direct, Default::default(), true);
     for (millis, node) in (0..6).map(|it| (1, it)).chain(answering.iter().map(|&it| (1300, it))) {
         let (journal_bytes, usable_bytes) = (16 * MB, (16 + spare[node as usize]) * MB);
         let ack = Ack {
-            boot: Boot { number: 1, position: 0, author: 0 },
+            boot: Boot {
+                number: BootNumber(1),
+                position: JournalPosition(0),
+                author: BootNumber(0),
+            },
             health: Health { journal_bytes, usable_bytes, ..Health::default() },
             ..Ack::default()
         };
-        let reply = Reply { from: NodeId(node), view: holder.view(), body: Answer::Ack(ack) };
-        holder.handle_reply(at(millis), reply);
+        let reply = Reply { from: NodeId(node), view: leader.view(), body: ReplyBody::Ack(ack) };
+        leader.handle_reply(at(millis), reply);
     }
-    holder.room(at(1300)).for_growth / MB
+    leader.room(at(1300)).for_growth / MB
 }
 
 #[test]

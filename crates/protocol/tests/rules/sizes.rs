@@ -6,7 +6,7 @@ use ledgerline_host::MAX_MESSAGE_BYTES;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::holder::{Action, Holder};
+use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::relay::FanOut;
 
@@ -32,11 +32,12 @@ fn fence_after(failovers: u32, nodes: u64) {
             at: Lsn::first(Epoch(epoch)),
             nonce: u64::MAX,
             digest: Default::default(),
+            is_torn: false,
         });
     }
     let state = VolumeState {
         epoch: Epoch(failovers + 2),
-        holder: Default::default(),
+        leader: Default::default(),
         history,
         layout: layout(nodes, 40),
         marks: BTreeMap::new(),
@@ -47,10 +48,10 @@ fn fence_after(failovers: u32, nodes: u64) {
         inherited_layout: None,
         rebuilt_from: None,
     };
-    let mut holder =
-        Holder::new(at(0), state, registrations(nodes), FanOut::Relays, Default::default(), false);
+    let mut leader =
+        Leader::new(at(0), state, registrations(nodes), FanOut::Relays, Default::default(), false);
     let mut sent = 0;
-    while let Some(action) = holder.poll_action() {
+    while let Some(action) = leader.poll_action() {
         if let Action::Send { frame, .. } = action {
             assert!(frame.len() <= MAX_MESSAGE_BYTES, "a frame of {} bytes", frame.len());
             sent += frame.len() as u64;

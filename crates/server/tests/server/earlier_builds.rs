@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::encoding::encode;
+use ledgerline_catalog::{Catalog, CatalogCache, Function, KeySource, Object, RelationKind};
 use ledgerline_engine::{Isolation, TreeId};
-use ledgerline_sql::catalog::encoding::encode;
-use ledgerline_sql::catalog::{Catalog, CatalogCache, Function, KeySource, Object, RelationKind};
 
 use crate::node::Node;
 
@@ -19,7 +19,10 @@ async fn upgraded(schema: &str) -> Node {
     node.client().await.batch_execute(schema).await.unwrap();
     let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
     let mut catalog = Arc::<Catalog>::default();
-    CatalogCache::default().refresh(&mut transaction, &mut catalog).await.unwrap();
+    CatalogCache::new(ledgerline_sql::system_catalog())
+        .refresh(&mut transaction, &mut catalog)
+        .await
+        .unwrap();
     for function in catalog.functions().filter(|it| it.body.contains(CAST)) {
         let function = Function { body: function.body.replace(CAST, ""), ..(**function).clone() };
         let key = function.oid.to_be_bytes();

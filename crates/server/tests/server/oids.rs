@@ -1,6 +1,6 @@
 //! The counter of oids goes round, and no oid means two things at once.
 
-use ledgerline_sql::catalog::{FIRST_USER_OID, set_oid_counter};
+use ledgerline_catalog::{FIRST_USER_OID, set_oid_counter};
 use tokio_postgres::Client;
 
 use crate::node::{Node, code, connect, until};

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_log::{GroupId, Lsn, Slices};
-use ledgerline_protocol::message::{Ack, Answer, Append, Ask, Progress, Reply, Request};
-use ledgerline_protocol::{NodeId, View, codec};
+use ledgerline_protocol::message::{Ack, Append, Progress, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::{JournalPosition, NodeId, View, codec};
 use ledgerline_simhost::{Envelope, MachineId, Tampering};
 use parking_lot::Mutex;
 
@@ -27,7 +27,7 @@ struct Forger {
     claimed: BTreeMap<GroupId, Progress>,
     lost_frames: u64,
     /// Where the journal truly ends, once the node has said.
-    position: Option<u64>,
+    position: Option<JournalPosition>,
 }
 
 impl LostLife {
@@ -35,8 +35,8 @@ impl LostLife {
     pub fn prepare(world: &World, node: &Node) -> Option<Self> {
         let referee = world.referee();
         let (state, &disk) = (referee.recorded()?, referee.disks_of(node.name()).last()?);
-        let own = state.layout.iter().filter_map(|(group, seats)| {
-            let voter = seats.iter().find(|seat| seat.voter.node == disk)?.voter;
+        let own = state.layout.iter().filter_map(|(group, members)| {
+            let voter = members.iter().find(|member| member.voter.node == disk)?.voter;
             Some((group, Progress { segment: voter.id, complete: referee.copies.complete(voter) }))
         });
         let nodes = world.all().into_iter().filter(|node| node.kind() != Kind::Meta);
@@ -60,12 +60,12 @@ impl LostLife {
     }
 
     /// The position that the node has been made to claim, if that is more than it has.
-    pub fn position(&self) -> Option<u64> {
+    pub fn position(&self) -> Option<JournalPosition> {
         let Forger { position, lost_frames, .. } = *self.0.lock();
-        position.filter(|_| lost_frames > 0).map(|position| position + lost_frames)
+        position.filter(|_| lost_frames > 0).map(|it| JournalPosition(it.0 + lost_frames))
     }
 
-    pub fn is_marked(&self, world: &World, position: Option<u64>) -> bool {
+    pub fn is_marked(&self, world: &World, position: Option<JournalPosition>) -> bool {
         let disk = self.0.lock().disk;
         let mark = world.recorded().and_then(|state| Some(state.marks.get(&disk)?.position));
         position.is_some() && mark >= position
@@ -77,12 +77,12 @@ impl Forger {
         let &Envelope { from, to, dialled, message } = envelope;
         if to == self.machine && dialled && self.fleet.contains(&from) {
             let mut request: Request = codec::decode(message).ok()?;
-            let Ask::Append(append) = &mut request.body else { return None };
+            let RequestBody::Append(append) = &mut request.body else { return None };
             (request.view == self.view).then(|| self.withhold(append))?;
             Some(codec::encode(&request))
         } else if from == self.machine && !dialled {
             let mut reply: Reply = codec::decode(message).ok()?;
-            let Answer::Ack(ack) = &mut reply.body else { return None };
+            let ReplyBody::Ack(ack) = &mut reply.body else { return None };
             (reply.from == self.disk && reply.view == self.view).then(|| self.claim(ack))?;
             Some(codec::encode(&reply))
         } else {
@@ -106,7 +106,7 @@ impl Forger {
 
     fn claim(&mut self, ack: &mut Ack) {
         self.position = self.position.max(Some(ack.position));
-        ack.position += self.lost_frames;
+        ack.position.0 += self.lost_frames;
         ack.segments = self.claimed.values().copied().collect();
     }
 }

@@ -155,9 +155,9 @@ pub async fn put_back_metadata(mut strike: Strike<'_>) {
 impl Strike<'_> {
     fn cast(&mut self, old: usize) -> Option<Plot> {
         let layout = &self.world.recorded()?.layout;
-        let seats = self.rng.pick(&layout.groups);
+        let members = self.rng.pick(&layout.groups);
         let name = |disk| &layout.nodes[&disk].name;
-        let mut voters = Vec::from(seats.map(|seat| self.world.named(name(seat.voter.node))));
+        let mut voters = Vec::from(members.map(|member| self.world.named(name(member.voter.node))));
         self.rng.shuffle(&mut voters);
         let lagging = voters.split_off(4);
         let mut informed = voters.split_off(old);
@@ -207,7 +207,7 @@ impl Strike<'_> {
     ) {
         let mut restarted = match self.rng.chance(0.7) {
             true => self.world.of_kind(Kind::Database),
-            false => vec![self.holder()],
+            false => vec![self.leader()],
         };
         if self.rng.chance(0.2) {
             restarted.extend_from_slice(&plot.lagging);

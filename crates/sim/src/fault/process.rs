@@ -9,7 +9,7 @@ use crate::run::is_operator_asked;
 
 /// Long enough for a replica to replace a writer that is silent.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(4);
-/// Long enough for a holder to confirm a store that has restarted, and too short for much else.
+/// Long enough for a leader to confirm a store that has restarted, and too short for much else.
 const WATCH_TIME: Duration = Duration::from_millis(2600);
 
 pub async fn kill(mut strike: Strike<'_>) {
@@ -22,8 +22,8 @@ pub async fn cut_power(mut strike: Strike<'_>) {
     strike.take_down(&[node], |node| node.power_off()).await;
 }
 
-pub async fn kill_holder(mut strike: Strike<'_>) {
-    let node = strike.holder();
+pub async fn kill_leader(mut strike: Strike<'_>) {
+    let node = strike.leader();
     strike.take_down(&[node], |node| node.kill()).await;
 }
 
@@ -34,7 +34,7 @@ pub async fn pause(mut strike: Strike<'_>) {
 
 /// A database node wakes with no sign that time has passed, and often hears nothing at first.
 pub async fn pause_with_clock(mut strike: Strike<'_>) {
-    let node = if strike.rng.chance(0.5) { strike.holder() } else { strike.any(Kind::Database) };
+    let node = if strike.rng.chance(0.5) { strike.leader() } else { strike.any(Kind::Database) };
     let world = strike.world;
     strike.announce(&node);
     world.referee().stopped_clocks.insert(node.id());
@@ -57,18 +57,18 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
     world.referee().watches.handle_clock_leap(node.id(), world.sim.now());
 }
 
-pub async fn pause_holder(mut strike: Strike<'_>) {
-    let node = strike.holder();
+pub async fn pause_leader(mut strike: Strike<'_>) {
+    let node = strike.leader();
     freeze(strike, &[node]).await;
 }
 
-/// The holder wakes just as a replica decides to replace it, and so is fenced while hard at work.
+/// The leader wakes just as a replica decides to replace it, and so is fenced while hard at work.
 pub async fn raise_false_alarm(mut strike: Strike<'_>) {
-    let (holder, world) = (strike.holder(), strike.world);
-    strike.announce(&holder);
-    holder.pause();
+    let (leader, world) = (strike.leader(), strike.world);
+    strike.announce(&leader);
+    leader.pause();
     let claim = world.sim.timeout(MOMENT_PATIENCE, world.events.next(Moment::Claims)).await;
-    holder.resume();
+    leader.resume();
     let Some(Ok(claimant)) = claim else { return };
     let (claimant, delay) = (world.node(claimant), strike.rng.any_scale(Duration::from_secs(1)));
     claimant.pause();
@@ -78,14 +78,14 @@ pub async fn raise_false_alarm(mut strike: Strike<'_>) {
     claimant.resume();
     if strike.rng.chance(0.5) {
         world.sim.sleep(strike.rng.any_scale(LONGEST_BURST)).await;
-        network::cut_off(strike, vec![holder]).await;
+        network::cut_off(strike, vec![leader]).await;
     }
 }
 
-/// A zone, and perhaps one more node, and perhaps the holder.
+/// A zone, and perhaps one more node, and perhaps the leader.
 pub async fn stop_zone(mut strike: Strike<'_>) {
     let mut nodes = strike.zone();
-    let more = [strike.any(Kind::Storage), strike.holder()];
+    let more = [strike.any(Kind::Storage), strike.leader()];
     nodes.extend(more.into_iter().filter(|_| strike.rng.chance(0.4)));
     stop_somehow(strike, &nodes).await;
 }
@@ -107,21 +107,21 @@ pub async fn stop_metadata(mut strike: Strike<'_>) {
     stop_somehow(strike, &[node]).await;
 }
 
-/// The store restarts as the holder and three copies are lost. Only a claimant has watched that, and it
+/// The store restarts as the leader and three copies are lost. Only a claimant has watched that, and it
 /// is restarted in turn before it has a fourth copy. The next one must need no operator (R13).
 pub async fn restart_store_and_claimant(mut strike: Strike<'_>) {
     let (chaos, world) = (strike.chaos, strike.world);
-    let (holder, zone) = (strike.holder(), strike.rng.below(3));
+    let (leader, zone) = (strike.leader(), strike.rng.below(3));
     let mut lost = world.storage_in(zone);
     lost.extend(world.storage_in((zone + 1) % 3).into_iter().skip(1));
-    lost.push(holder.clone());
+    lost.push(leader.clone());
     strike.announce(&lost);
     for node in &lost {
         chaos.keep_down(node);
         node.kill();
     }
     chaos.restart(&world.named("meta"));
-    world.within(FAILOVER_PATIENCE, || world.holder().is_some_and(|it| it != holder)).await;
+    world.within(FAILOVER_PATIENCE, || world.leader().is_some_and(|it| it != leader)).await;
     world.sim.sleep(WATCH_TIME).await;
     world.of_kind(Kind::Database).iter().for_each(|node| chaos.restart(node));
     world.within(WATCH_TIME, || is_operator_asked(world)).await;

@@ -49,13 +49,13 @@ impl WatchedStore {
         let (node, mut referee) = (self.world.node(self.machine), self.world.referee());
         if let Some((_, state)) = referee.recorded.as_ref().filter(|it| it.0 == version) {
             let holds = |role| matches!(role, Role::Writer | Role::Recovering);
-            // A holder confirms nothing until some copy of the first group has shown it a clock.
-            let is_first = |id| state.layout.groups[0].iter().any(|seat| seat.voter.node == id);
+            // A leader confirms nothing until some copy of the first group has shown it a clock.
+            let is_first = |id| state.layout.groups[0].iter().any(|member| member.voter.node == id);
             let hears = |fleet: FleetStatus| {
                 let answers = |state| matches!(state, StorageState::Up | StorageState::DiskFull);
                 fleet.storage.iter().any(|it| is_first(it.id) && answers(it.state))
             };
-            let is_holder = state.holder.name == node.name()
+            let is_holder = state.leader.name == node.name()
                 && node.status().is_some_and(|it| {
                     it.epoch == state.epoch && holds(it.role) && it.fleet.is_some_and(hears)
                 });
@@ -63,7 +63,7 @@ impl WatchedStore {
         }
     }
 
-    /// Passes a call on. One that fails excuses a holder that confirms nothing.
+    /// Passes a call on. One that fails excuses a leader that confirms nothing.
     async fn call<T>(
         &self,
         call: impl Future<Output = Result<T, Unavailable>>,

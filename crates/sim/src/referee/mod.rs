@@ -59,7 +59,7 @@ struct Lease {
 }
 
 fn voters(layout: &Layout) -> Vec<Segment> {
-    layout.groups.iter().flatten().map(|seat| seat.voter).collect()
+    layout.groups.iter().flatten().map(|member| member.voter).collect()
 }
 
 impl Referee {
@@ -68,12 +68,13 @@ impl Referee {
         self.recorded.as_ref().map(|(_, state)| state)
     }
 
-    /// Each layout that a recovery could find.
+    /// Lists each layout that a recovery could find.
     pub fn possible_layouts(&self) -> impl Iterator<Item = &Layout> {
         self.recorded().into_iter().chain(&self.proposed).map(|state| &state.layout)
     }
 
-    /// For a metadata store that has been wiped, and so counts its versions from the start.
+    /// Forgets the recorded metadata, because the store has been wiped, and so counts its versions
+    /// from the start.
     pub fn forget_metadata(&mut self) {
         (self.recorded, self.proposed) = (None, Vec::new());
         self.metadata_is_old = true;
@@ -93,8 +94,8 @@ impl Referee {
         }
     }
 
-    /// For a copy from before the last cut that stands in for the store for a while. Its holder may not
-    /// yet know that it is deposed, and write its marks or name a newcomer there. It must have the present layout.
+    /// For a copy from before the last cut that stands in for the store for a while. Its leader may not
+    /// yet know that it is deposed, and write its marks or name a learner there. It must have the present layout.
     pub fn expect_old_copy(&mut self, revision: Revision) {
         let layout = &self.recorded().expect("it was copied").layout;
         assert_eq!(layout.version, revision.layout_version);
@@ -115,7 +116,8 @@ impl Referee {
             })
     }
 
-    /// For old copies of the metadata and of enough disks that the next cut will be `kept`.
+    /// Notes that old copies have been put back, of the metadata and of enough disks that the next
+    /// cut will be `kept`.
     pub fn lose_commits_after(&mut self, kept: Lsn) {
         self.forget_metadata();
         self.log.unsettle_after(kept);
@@ -159,7 +161,9 @@ impl Referee {
                 }
             }
             let changed = (next.layout.iter().zip(&before.layout.groups))
-                .filter(|((_, new), old)| new.map(|seat| seat.voter) != old.map(|seat| seat.voter))
+                .filter(|((_, new), old)| {
+                    new.map(|member| member.voter) != old.map(|member| member.voter)
+                })
                 .map(|((group, _), _)| (group, self.log.tail_of(group, Lsn::MAX)));
             if before.rebuilt_from.is_some() {
                 // No set has four copies yet, as the seats of lost disks were given empty segments.
@@ -168,11 +172,11 @@ impl Referee {
                     for (new, old) in next.layout.groups[group.index()].iter().zip(old) {
                         let is_ready =
                             new.voter == old.voter || self.copies.complete(new.voter) >= tail;
-                        ensure!(is_ready, NewcomerCaughtUp, "{:?} lacks {tail}", new.voter);
+                        ensure!(is_ready, LearnerCaughtUp, "{:?} lacks {tail}", new.voter);
                     }
                 }
             } else if let Some(short) = self.copies.shortfall(&next.layout, changed) {
-                violation!(NewcomerCaughtUp, "in the new set of voters, {short}");
+                violation!(LearnerCaughtUp, "in the new set of voters, {short}");
             }
         }
         if !self.proposed.iter().any(|known| **known == next) {

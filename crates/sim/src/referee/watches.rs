@@ -1,6 +1,6 @@
 //! Whether a claimant may ask for an operator's word because the metadata store has restarted (R13).
 //!
-//! It may only if the store did restart, no holder has watched it since, and the claimant has kept no
+//! It may only if the store did restart, no leader has watched it since, and the claimant has kept no
 //! watch of its own. All limits here leave the product a margin.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use ledgerline_simhost::MachineId;
 
 /// Half of what the product allows.
 const LONGEST_GAP: Duration = Duration::from_secs(5);
-/// A holder has had its chance to confirm the store after so many looks, with no failed call between.
+/// A leader has had its chance to confirm the store after so many looks, with no failed call between.
 const LOOKS_TO_CONFIRM: u32 = 4;
 /// Reads that are closer together may be those of one look.
 const LOOKS_APART: Duration = Duration::from_millis(450);
@@ -19,7 +19,7 @@ const LOOKS_APART: Duration = Duration::from_millis(450);
 #[derive(Default)]
 pub struct Watches {
     store_starts: u32,
-    /// The last start of the store that was its first, or that a holder has watched.
+    /// The last start of the store that was its first, or that a leader has watched.
     watched_start: u32,
     nodes: BTreeMap<MachineId, Watcher>,
     in_doubt: BTreeSet<(MachineId, Epoch)>,
@@ -30,7 +30,7 @@ struct Watcher {
     watched_until: Option<Duration>,
     /// Until then it may find that a clock has leapt, and give its watch up.
     unsettled_until: Duration,
-    /// As a watching holder, since the store last started.
+    /// As a watching leader, since the store last started.
     looks: u32,
     next_look: Duration,
     /// When it last asked for the store's confirmation with no watch, and `watched_start` then.

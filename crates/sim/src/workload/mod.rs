@@ -3,6 +3,7 @@
 //! Clients run inside the database processes, where connections would; what they remember is kept
 //! outside, so it outlives any crash.
 
+mod chains;
 mod counters;
 mod entries;
 mod lists;
@@ -33,9 +34,10 @@ use crate::cluster::World;
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
 
 trait Workload: Send + Sync {
-    /// One transaction that writes.
+    /// Runs one transaction that writes.
     fn write<'a>(&'a self, session: &'a mut Session) -> BoxFuture<'a, Result<()>>;
-    /// One transaction that only reads. If `everything`, it checks all that the workload stored.
+    /// Runs one transaction that only reads. If `everything`, it checks all that the workload
+    /// stored.
     fn read<'a>(&'a self, session: &'a mut Session, everything: bool) -> BoxFuture<'a, Result<()>>;
 }
 
@@ -63,6 +65,7 @@ impl Workloads {
             (0.3, Box::new(entries::Entries::draw(rng))),
             (0.15, Box::new(runs::Runs::default())),
             (0.3, Box::new(purses::Purses::draw(rng))),
+            (0.3, Box::new(chains::Chains::default())),
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
@@ -83,7 +86,7 @@ impl Workloads {
         self.pace.lock().only_read_until = until;
     }
 
-    /// No client begins another request.
+    /// Stops the clients from beginning any more requests.
     pub fn stop(&self) {
         self.pace.lock().stopped = true;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledgerline_log::{Lsn, PAGE_SIZE};
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::events::Moment;
@@ -195,10 +195,10 @@ fn a_late_page_read_is_hedged_to_another_copy() {
         };
         let mut first = None;
         stage.lose(move |sent| {
-            if let Some(Ask::ReadPage(_)) = sent.ask() {
+            if let Some(RequestBody::ReadPage(_)) = sent.ask() {
                 first.get_or_insert(sent.to);
             }
-            Some(sent.from) == first && matches!(sent.answer(), Some(Answer::Page { .. }))
+            Some(sent.from) == first && matches!(sent.answer(), Some(ReplyBody::Page { .. }))
         });
         let read =
             stage.sim.timeout(20 * MILLISECOND, client.read(0, client.point().unwrap())).await;
@@ -297,7 +297,7 @@ async fn restart_slowly_on_empty_folders_and_then_on_the_disks(stage: &Stage) ->
     }
     stage.wait(2 * SECOND).await;
     // The large group stands for one that takes longer to copy than the restart does.
-    stage.lose(|sent| matches!(sent.answer(), Some(Answer::Peer(bytes)) if bytes.len() > 2000));
+    stage.lose(|sent| matches!(sent.answer(), Some(ReplyBody::Peer(bytes)) if bytes.len() > 2000));
     let (storage, mut disks) = (stage.of_kind(Kind::Storage), Vec::new());
     for node in &storage {
         node.power_off();
@@ -1203,7 +1203,7 @@ fn four_full_disks_are_replaced() {
     play(six_nodes, async |stage| replace_four_full_disks(stage, false).await);
 }
 
-/// A known limit (W245): three voters must store the newcomers' names before any is seated.
+/// A known limit (W245): three voters must store the learners' names before any is seated.
 #[test]
 #[should_panic(expected = "never happened: the batch is durable")]
 fn four_full_disks_are_replaced_though_they_have_no_room_to_overwrite() {
@@ -1419,7 +1419,7 @@ fn two_damaged_disks_of_six_are_given_up_when_recovery_needs_one_of_their_nodes(
     });
 }
 
-/// Only a1, a newcomer, keeps the last commits. It has `harm` done, and starts with three old disks.
+/// Only a1, a learner, keeps the last commits. It has `harm` done, and starts with three old disks.
 /// Gives its id.
 async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) -> NodeId {
     let (right, old) = (stage.named("a1"), stage.nodes("meta a2 b1 b2 c1 c2"));
@@ -1428,11 +1428,11 @@ async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) ->
     let copies = Vec::from_iter(old.iter().map(|it| it.drive().image()));
     stage.wipe(std::slice::from_ref(&right));
     stage.boot(&right);
-    stage.until("it is a newcomer", || !stage.newcomers().is_empty()).await;
+    stage.until("it is a newcomer", || !stage.learners().is_empty()).await;
     old[0].power_off();
     stage.commit_many(50).await;
     stage.wait(15 * SECOND).await;
-    assert!(!stage.newcomers().is_empty());
+    assert!(!stage.learners().is_empty());
 
     let disk = stage.disk_of(&right);
     stage.power_off(&stage.all());

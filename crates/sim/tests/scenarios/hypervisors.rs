@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_log::Lsn;
-use ledgerline_protocol::message::Answer;
+use ledgerline_protocol::message::ReplyBody;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::status::Reason;
 
@@ -134,7 +134,7 @@ fn a_counter_that_could_not_be_read_at_the_start_is_still_watched() {
         stage.always("the boot goes on", 3 * SECOND, || boot() == started).await;
         show(&node, Some(1));
         stage.wait(3 * SECOND).await;
-        assert!(boot() > started + 1, "the node goes on as if it had lost nothing");
+        assert!(boot() > started.next(), "the node goes on as if it had lost nothing");
     });
 }
 
@@ -161,7 +161,7 @@ fn a_boot_acknowledges_nothing_once_the_counter_has_changed_even_in_the_middle_o
             let count = late.clone();
             stage.lose(move |sent| {
                 let is_old =
-                    matches!(sent.answer(), Some(Answer::Ack(it)) if it.boot.number == ended);
+                    matches!(sent.answer(), Some(ReplyBody::Ack(it)) if it.boot.number == ended);
                 count.fetch_add((sent.from == id && is_old).into(), Relaxed);
                 false
             });

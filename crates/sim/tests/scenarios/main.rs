@@ -3,6 +3,7 @@
 //! Time here is simulated and work takes none, so a bound on it tests the protocol's waits and
 //! timeouts, and says nothing of any machine's speed.
 
+mod archive;
 mod bulk;
 mod client;
 mod clocks;
@@ -20,6 +21,7 @@ mod overload;
 mod planted;
 mod rebuilding;
 mod recovery;
+mod restore;
 mod rivals;
 mod rollback;
 mod room;

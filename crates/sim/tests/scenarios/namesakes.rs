@@ -1,6 +1,6 @@
 //! A second process under a node's name, on a copy of its disk or on an empty one (R16).
 
-use ledgerline_protocol::message::{Ask, Request};
+use ledgerline_protocol::message::{Request, RequestBody};
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
 use ledgerline_protocol::{NodeId, codec};
 use ledgerline_sim::cluster::{Kind, Node};
@@ -21,10 +21,10 @@ fn set_cut(stage: &Stage, one: &Node, other: &Node) {
     stage.sim.net().cut(other.id(), one.id());
 }
 
-/// Whether some group has a voter or a newcomer at the node's address.
+/// Whether some group has a voter or a learner at the node's address.
 fn is_seated(stage: &Stage, node: &Node) -> bool {
     let layout = &stage.recorded().unwrap().layout;
-    let mut segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
+    let mut segments = layout.groups.iter().flatten().flat_map(|member| member.segments());
     segments.any(|segment| layout.nodes[&segment.node].address == node.address())
 }
 
@@ -413,7 +413,11 @@ fn a_running_original_is_never_left_for_a_clones_earlier_boot() {
                 stage.writer().unwrap().kill();
             }
             if is_called {
-                let ask = Request { to: NodeId(0), view: Default::default(), body: Ask::Describe };
+                let ask = Request {
+                    to: NodeId(0),
+                    view: Default::default(),
+                    body: RequestBody::Describe,
+                };
                 let host = stage.named("b1").process().unwrap().host();
                 let (caller, address) = (host.clone(), clone.address());
                 host.spawn(async move {

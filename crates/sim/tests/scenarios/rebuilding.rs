@@ -1,7 +1,7 @@
 //! Rebuilding the metadata from accounts that disagree, or are out of date.
 
 use ledgerline_log::GroupId;
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::message::RequestBody;
 use ledgerline_protocol::rebuild::{Grounds, Unsafe, Witness, rebuild_on};
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::rebuilding::lost_node;
@@ -45,8 +45,8 @@ fn a_rebuild_from_old_accounts_opens_nothing_and_harms_no_disk() {
         stage.power_off(&storage);
         let old = witnesses(stage).await;
         stage.restart(&storage);
-        for seat in [0, 2, 4] {
-            drain(stage, &stage.voters(0)[seat]).await;
+        for member in [0, 2, 4] {
+            drain(stage, &stage.voters(0)[member]).await;
         }
         let acknowledged = stage.commit().await;
         stage.wait(SECOND).await;
@@ -69,10 +69,10 @@ async fn seat_a_newcomer_unheard(stage: &Stage) -> (Vec<Node>, Node) {
     stage.commit().await;
     let voters = stage.voters(0);
     admin::drain(&*stage.bystander, voters[2].name()).await.unwrap();
-    stage.until("a newcomer is recorded", || !stage.newcomers().is_empty()).await;
-    let heir = stage.newcomers()[0].clone();
+    stage.until("a newcomer is recorded", || !stage.learners().is_empty()).await;
+    let heir = stage.learners()[0].clone();
     let told = stage.recorded().unwrap().layout.version;
-    let is_later = move |sent: &Sent| matches!(sent.ask(), Some(Ask::Assign(assign)) if assign.id.layout_version > told);
+    let is_later = move |sent: &Sent| matches!(sent.ask(), Some(RequestBody::Assign(assign)) if assign.id.layout_version > told);
     stage.lose(is_later);
     stage.until("it is seated", || stage.voters(0).contains(&heir)).await;
     (voters, heir)
@@ -92,8 +92,8 @@ fn a_newcomer_that_was_seated_unheard_is_not_outvoted_after_a_rebuild() {
         let others = stage.all().into_iter().filter(|node| *node != heir && !node.is_running());
         stage.restart(&Vec::from_iter(others));
         stage.wait(SECOND).await;
-        for seat in [2, 4, 5] {
-            admin::vouch(&*stage.bystander, voters[seat].name()).await.unwrap();
+        for member in [2, 4, 5] {
+            admin::vouch(&*stage.bystander, voters[member].name()).await.unwrap();
         }
         stage.always("nothing opens", 10 * SECOND, || stage.writer().is_none()).await;
         let blockage = stage.blockage().unwrap();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_log::Epoch;
 use ledgerline_meta::{self as meta, Store};
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_sim::cluster::Node;
 use ledgerline_volume::status::Role;
@@ -28,7 +28,7 @@ async fn claim_twice(stage: &Stage, taken: &str) -> (Node, Arc<dyn Store>) {
     stage.boot(&rival);
     stage.until("the rival follows", || stage.serves(&rival)).await;
 
-    let is_decree = |ask: &Ask| !matches!(ask, Ask::Inquire { .. });
+    let is_decree = |ask: &RequestBody| !matches!(ask, RequestBody::Inquire { .. });
     stage.lose(move |sent| sent.ask().is_some_and(is_decree));
     writer.power_off();
     stage.until("both claim", || is_recovering(&heir) && is_recovering(&rival)).await;
@@ -38,7 +38,7 @@ async fn claim_twice(stage: &Stage, taken: &str) -> (Node, Arc<dyn Store>) {
         (rival.id(), Vec::from_iter(stage.nodes(taken).iter().map(|it| it.id())));
     stage.lose(move |sent| {
         sent.ask().is_some() && (sent.from == rival_id) != taken.contains(&sent.to)
-            || matches!(sent.answer(), Some(Answer::Report(_) | Answer::Ack(_)))
+            || matches!(sent.answer(), Some(ReplyBody::Report(_) | ReplyBody::Ack(_)))
     });
     stage.wait(300 * MILLISECOND).await;
     stage.stop_steering();

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use futures::future::join;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
+use ledgerline_protocol::BootNumber;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::layout::Layout;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
     VolumeState,
@@ -41,7 +42,7 @@ pub async fn stored_volume(stage: &Stage) -> VolumeState {
 /// Zone c misses some commits, and zone b, with `bystanders`, is cut off. Then the metadata and zone
 /// a go back to before those commits, and an operator wrongly has the volume open. Gives the cut, and
 /// the last lost batch.
-async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
+pub async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) -> (Lsn, Lsn) {
     let kept = stage.commit().await;
     stage.wait(2 * SECOND).await;
     let restored = stage.nodes("meta a1 a2");
@@ -175,7 +176,7 @@ fn metadata_from_an_earlier_epoch_stops_no_commit_and_is_never_claimed_on() {
     });
 }
 
-/// A copy from before a failover stands in for the store, and a late write of its holder changes the layout there.
+/// A copy from before a failover stands in for the store, and a late write of its leader changes the layout there.
 fn change_the_layout_of_an_old_copy(change: impl Fn(&mut Layout)) {
     play(six_nodes, async |stage| {
         let meta = stage.named("meta");
@@ -217,7 +218,7 @@ fn the_referee_objects_to_other_voters_on_an_old_copy() {
 }
 
 /// An old copy counts its versions again, so the one that the writer expects may come to name another value.
-/// The referee passes over a newcomer that is named there (W724).
+/// The referee passes over a learner that is named there (W724).
 #[test]
 fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
     play(spare_nodes, async |stage| {
@@ -630,7 +631,7 @@ fn old_metadata_is_refused_by_a_writer_that_was_cut_off_with_the_replaced_nodes(
             stage.wait(60 * SECOND).await;
             let (layout, disk) =
                 (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
-            let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
+            let is_seated = layout.groups.iter().flatten().any(|member| member.voter.node == disk);
             assert!(!is_seated, "the writer goes on without acknowledged commits");
             assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
         });
@@ -676,7 +677,7 @@ pub async fn restore_and_expect_wait(stage: &Stage, old_image: &DiskImage, reaso
     let fourth = stage.add(Kind::Storage, 0);
     stage.wait(60 * SECOND).await;
     let (layout, disk) = (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
-    let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
+    let is_seated = layout.groups.iter().flatten().any(|member| member.voter.node == disk);
     assert!(!is_seated, "the volume goes on without acknowledged commits");
     assert_eq!(stage.blockage().unwrap().reason, reason);
 }
@@ -712,7 +713,7 @@ fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
         let (claimant, reports) = (&databases[0], Arc::new(AtomicUsize::new(0)));
         let counted = reports.clone();
         stage.steer(move |sent| match sent.answer() {
-            Some(Answer::Report(_)) => {
+            Some(ReplyBody::Report(_)) => {
                 counted.fetch_add(1, Relaxed);
                 Fate::Delay(SECOND / 5)
             }
@@ -724,7 +725,7 @@ fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
         stage.wait(SECOND).await;
         stage.restart(&databases[1..]);
         let vouch = async {
-            let reason = || Some(stage.holder()?.status()?.fleet?.blockage?.reason);
+            let reason = || Some(stage.leader()?.status()?.fleet?.blockage?.reason);
             stage.until("its successor asks", || reason() == Some(Reason::StoreRestarted)).await;
             for node in stage.nodes(STAYED) {
                 admin::vouch(&*stage.bystander, node.name()).await.unwrap();
@@ -1037,7 +1038,7 @@ fn a_deposed_writer_leaves_its_successors_confirmation_alone() {
             stage.referee().stopped_clocks.insert(deposed.id());
             stage.add(Kind::Storage, 0);
             stage.until("it is paused", || deposed.is_paused()).await;
-            let is_succeeded = || stage.recorded().unwrap().holder.name != deposed.name();
+            let is_succeeded = || stage.recorded().unwrap().leader.name != deposed.name();
             stage.until("it has a successor", is_succeeded).await;
             stage.add(Kind::Storage, 1);
             stage.wait(10 * SECOND).await;
@@ -1307,7 +1308,7 @@ fn the_first_writer_of_an_epoch_that_was_used_twice_steps_down_and_upsets_nobody
         stage.sim.net().cut(stale.id(), meta.id());
         stage.set_partition(&[stage.storage_in(1), vec![stale.clone()]].concat(), false);
         stage.wait(10 * SECOND).await;
-        let boots = registration(stage, &sound).await.boot - boot;
+        let boots = registration(stage, &sound).await.boot.0 - boot.0;
 
         stage.sim.net().mend(stale.id(), meta.id());
         stage.until("it stops", || stale.halted().is_some()).await;
@@ -1414,7 +1415,8 @@ fn a_node_that_registers_again_keeps_an_accepted_tear() {
         // So that only the node writes its entry.
         stage.stop_steering();
         stage.power_off(&stage.of_kind(Kind::Database));
-        let forget = |entry: Option<_>| Some(Registration { boot: boot - 1, ..entry? });
+        let forget =
+            |entry: Option<_>| Some(Registration { boot: BootNumber(boot.0 - 1), ..entry? });
         meta::update(store, &format!("{STORAGE_PREFIX}a1"), forget).await.unwrap();
         stage.wait(60 * SECOND).await;
         let entry = registration(stage, &node).await;
@@ -1604,7 +1606,7 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
     }
 }
 
-/// The copy names the newcomers. They are seated, and take a commit that no old voter among those
+/// The copy names the learners. They are seated, and take a commit that no old voter among those
 /// that later answer has. But they hear neither of their seats, nor that the commit is durable.
 #[test]
 fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_show() {
@@ -1620,11 +1622,11 @@ fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_
         // Without a third witness none is seated, so all three become ready and are seated together.
         stage.lose(move |sent| {
             unreached.contains(&sent.to)
-                || sent.to == behind && matches!(sent.ask(), Some(Ask::Assign(_)))
+                || sent.to == behind && matches!(sent.ask(), Some(RequestBody::Assign(_)))
         });
-        let seats = || stage.recorded().unwrap().layout.groups.concat();
-        let newcomers = || seats().iter().filter(|seat| seat.newcomer.is_some()).count();
-        stage.until("half of the seats have newcomers", || 2 * newcomers() == seats().len()).await;
+        let members = || stage.recorded().unwrap().layout.groups.concat();
+        let learners = || members().iter().filter(|member| member.learner.is_some()).count();
+        stage.until("half of the seats have newcomers", || 2 * learners() == members().len()).await;
         stage.wait(3 * SECOND).await;
         let (old_image, copied) = (meta.drive().image(), stage.recorded().unwrap().layout.version);
 
@@ -1632,16 +1634,16 @@ fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_
         let unaware = Vec::from_iter(added.iter().map(|node| node.id()).chain([behind]));
         stage.lose(move |sent| {
             let is_news = match sent.ask() {
-                Some(Ask::Assign(assign)) => assign.id.layout_version > copied,
-                Some(Ask::Append(append)) => {
+                Some(RequestBody::Assign(assign)) => assign.id.layout_version > copied,
+                Some(RequestBody::Append(append)) => {
                     append.durable > earlier || sent.to == behind && !append.batches.is_empty()
                 }
-                Some(Ask::CatchUp(_) | Ask::Deliver { .. }) => true,
+                Some(RequestBody::CatchUp(_) | RequestBody::Deliver { .. }) => true,
                 _ => false,
             };
             away.contains(&sent.to) || unaware.contains(&sent.to) && is_news
         });
-        stage.until("they are seated", || newcomers() == 0).await;
+        stage.until("they are seated", || learners() == 0).await;
         let acknowledged = stage.commit().await;
 
         let databases = stage.of_kind(Kind::Database);

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use ledgerline_engine::{Error, Isolation, Transaction, TreeId};
+use ledgerline_sim::archive::FAIR_WEATHER;
 use ledgerline_sim::cluster::Kind;
-use ledgerline_sim::plan::Plan;
-use ledgerline_simhost::Rng;
+use ledgerline_sim::plan::{ArchivePlan, Plan};
+use ledgerline_simhost::{BucketConditions, Rng};
 use ledgerline_storage::Limits;
 
 use crate::client::{engine, idle_engines};
@@ -427,5 +428,40 @@ fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() 
             insert(stage, filled.kept, row..row + 1, 8).await.unwrap();
             stage.wait(SECOND).await;
         }
+    });
+}
+
+/// Writes are refused before they would take the last spare byte, so no disk calls itself short.
+#[test]
+fn log_that_is_held_for_an_absent_archive_gives_way_once_writes_are_refused() {
+    let archived = |plan: &mut Plan| {
+        small_journals(plan);
+        // The limit is never reached. A plan that has one expects gaps.
+        plan.archive =
+            Some(ArchivePlan { little_held_bytes: Some(1 << 30), ..ArchivePlan::LASTING });
+    };
+    play_times(2, archived, async |stage| {
+        let tree = tree_on_small_disks(stage).await;
+        stage.site().bucket.set_conditions(BucketConditions { down: true, ..FAIR_WEATHER });
+        // Each round writes other values over almost the same rows.
+        let overwrite = async |round: u32| insert(stage, tree, round..round + 400, 1000).await;
+        let (mut round, mut refusals) = (0, 0);
+        while refusals < 4 {
+            match overwrite(round).await {
+                Ok(()) => (round, refusals) = (round + 1, 0),
+                Err(error) => {
+                    assert_eq!(error, Error::DiskFull);
+                    refusals += 1;
+                }
+            }
+            stage.wait(SECOND / 4).await;
+        }
+        stage.wait(90 * SECOND).await;
+        for round in round..2 * round {
+            assert_eq!(overwrite(round).await, Ok(()));
+            stage.wait(SECOND / 4).await;
+        }
+        stage.site().bucket.set_conditions(FAIR_WEATHER);
+        stage.demand_whole_archive().await;
     });
 }

@@ -3,7 +3,7 @@
 use std::panic::catch_unwind;
 use std::thread::Builder;
 
-use ledgerline_sim::plan::{EDITION, Plan};
+use ledgerline_sim::plan::{EDITION, FIRST_ARCHIVE_SEED, Plan};
 use ledgerline_sim::rebuilding::run_and_rebuild;
 use ledgerline_sim::{run_plan, run_seed};
 use parking_lot::Mutex;
@@ -40,6 +40,11 @@ fn every_seed_that_once_failed_passes() {
 #[test]
 fn the_first_two_hundred_seeds_pass() {
     run_side_by_side((0..200).map(Plan::draw));
+}
+
+#[test]
+fn the_first_forty_seeds_with_an_archive_pass() {
+    run_side_by_side((FIRST_ARCHIVE_SEED..FIRST_ARCHIVE_SEED + 40).map(Plan::draw));
 }
 
 /// `REBUILD_SEEDS` asks for more.

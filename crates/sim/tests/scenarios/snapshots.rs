@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ledgerline_engine::Isolation;
 use ledgerline_log::Lsn;
 use ledgerline_protocol::feed::FLOOR_LEASE;
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::message::RequestBody;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_sim::plan::Plan;
 use ledgerline_simhost::Fate;
@@ -37,7 +37,7 @@ async fn settled_floor(stage: &Stage) -> Lsn {
     let floor = Arc::new(AtomicU64::new(0));
     let seen = floor.clone();
     stage.steer(move |sent| {
-        if let Some(Ask::Append(append)) = sent.ask() {
+        if let Some(RequestBody::Append(append)) = sent.ask() {
             seen.fetch_max(append.floor.0, Relaxed);
         }
         Fate::Pass

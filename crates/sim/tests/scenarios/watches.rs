@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
-use ledgerline_protocol::message::Answer;
+use ledgerline_protocol::message::ReplyBody;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, CONFIRMED_LAYOUT_KEY, DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
@@ -45,8 +45,8 @@ fn old_metadata_is_refused_by_a_replica_that_has_watched_a_claimant_count_its_la
     play(six_nodes, async |stage| {
         let (meta, kept) = (stage.named("meta"), stage.commit().await);
         stage.wait(2 * SECOND).await;
-        let (old_image, newcomer) = (meta.drive().image(), stage.replicas().remove(0));
-        newcomer.power_off();
+        let (old_image, learner) = (meta.drive().image(), stage.replicas().remove(0));
+        learner.power_off();
         // A replica that had applied the commits would miss them.
         let replicas = Vec::from_iter(stage.replicas().iter().map(|node| node.id()));
         let no_log = stage.sim.net().tamper(stage.writer().unwrap().id(), move |it| {
@@ -63,13 +63,13 @@ fn old_metadata_is_refused_by_a_replica_that_has_watched_a_claimant_count_its_la
         meta.drive().restore(&old_image);
         stage.referee().lose_commits_after(kept);
         stage.stop_steering();
-        stage.restart(&[meta, newcomer.clone()]);
+        stage.restart(&[meta, learner.clone()]);
         // Each changes the layout, and none can be a fourth copy, as zone c has its two.
         while stored_volume(stage).await.layout.version <= witnessed {
             stage.add(Kind::Storage, 2);
             stage.wait(2 * SECOND).await;
         }
-        newcomer.power_off();
+        learner.power_off();
         stage.add(Kind::Storage, 0);
         let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without acknowledged commits");
@@ -173,7 +173,7 @@ async fn judge_the_store_just_before_it_goes_back(stage: &Stage, absent: Node, c
     stage.add(Kind::Storage, 0);
     stage.wait(60 * SECOND).await;
     let stored = stored_volume(stage).await;
-    let voters = |state: &VolumeState| state.layout.groups[0].map(|seat| seat.voter);
+    let voters = |state: &VolumeState| state.layout.groups[0].map(|member| member.voter);
     assert_eq!(voters(&stored), voters(&old), "the volume goes on without acknowledged commits");
     // If the chosen read gave it the true map, it does not even claim.
     assert!(
@@ -258,7 +258,7 @@ fn old_metadata_is_refused_by_the_node_that_made_the_volume_and_never_had_a_leas
         // It wakes to the reports of all six nodes.
         let (report, mut reported) = tokio::sync::mpsc::channel(1);
         stage.steer(move |sent| {
-            if !matches!(sent.answer(), Some(Answer::Report(_))) {
+            if !matches!(sent.answer(), Some(ReplyBody::Report(_))) {
                 return Fate::Pass;
             }
             _ = report.try_send(());
@@ -392,7 +392,7 @@ fn old_metadata_is_refused_by_an_awaited_writer_whose_last_look_waited_out_a_pau
     play(six_nodes, async |stage| pause_during_a_look(stage, stage.writer().unwrap(), true).await);
 }
 
-/// Whatever the holder was recording, nobody has learnt of more than the store has.
+/// Whatever the leader was recording, nobody has learnt of more than the store has.
 #[test]
 fn three_copies_suffice_for_a_watching_replica_whichever_write_a_holder_dies_in() {
     for (writes, is_recovering) in (1..=4).flat_map(|it| [(it, false), (it, true)]) {
@@ -402,12 +402,12 @@ fn three_copies_suffice_for_a_watching_replica_whichever_write_a_holder_dies_in(
                 stage.writer().unwrap().kill();
             }
             stage.add(Kind::Storage, 0);
-            let mut holder = pause_in_the_next_write(stage).await;
+            let mut leader = pause_in_the_next_write(stage).await;
             for _ in 1..writes {
-                holder.resume();
-                holder = pause_in_the_next_write(stage).await;
+                leader.resume();
+                leader = pause_in_the_next_write(stage).await;
             }
-            holder.power_off();
+            leader.power_off();
             let meta = stage.named("meta");
             stage.power_off(&[&stage.nodes(REPLACED)[..], std::slice::from_ref(&meta)].concat());
             stage.boot(&meta);
@@ -629,7 +629,7 @@ fn a_volume_is_made_on_a_slow_store() {
     }
 }
 
-/// The holder's other calls came between its looks, and its watch lapsed (W577).
+/// The leader's other calls came between its looks, and its watch lapsed (W577).
 #[test]
 fn three_copies_suffice_on_a_slow_store() {
     play(six_nodes, async |stage| {
@@ -774,7 +774,7 @@ async fn cut_a_replica_off_just_before_the_seating(stage: &Stage, fails_over: bo
     };
     part(&replaced);
     stage.append(0..3);
-    while stage.newcomers().is_empty() {
+    while stage.learners().is_empty() {
         stage.wait(MILLISECOND).await;
     }
     let old_image = meta.drive().image();

@@ -23,12 +23,23 @@ pub struct Decoder {
     /// The last row's fields, unescaped, end to end.
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
+    /// The last row had nothing to unescape, so `fields` are places in `input` and not in `bytes`.
+    is_in_place: bool,
+    /// Says of each byte whether it ends a field or may need unescaping.
+    is_special: Box<[bool; 256]>,
 }
 
 impl Decoder {
     pub fn new(options: Options) -> Decoder {
+        let mut is_special = Box::new([false; 256]);
+        for byte in [options.delimiter, b'\\', b'\r', b'\n'] {
+            is_special[usize::from(byte)] = true;
+        }
+        is_special[usize::from(options.quote)] |= options.format == Format::Csv;
         Decoder {
             options,
+            is_in_place: false,
+            is_special,
             input: Vec::new(),
             start: 0,
             scanned: 0,
@@ -41,8 +52,18 @@ impl Decoder {
         }
     }
 
+    /// Returns a decoder for the first rows that this one has yet to read.
+    pub fn ahead(&self) -> Decoder {
+        const MOST_BYTES: usize = 32 << 10;
+        let input = &self.input[self.start..];
+        let input = input[..input.len().min(MOST_BYTES)].to_vec();
+        let Decoder { past_signature, ended, is_crlf, .. } = *self;
+        Decoder { input, past_signature, ended, is_crlf, ..Decoder::new(self.options.clone()) }
+    }
+
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
-        self.fields.iter().map(|field| field.clone().map(|range| &self.bytes[range]))
+        let bytes = if self.is_in_place { &self.input } else { &self.bytes };
+        self.fields.iter().map(|field| field.clone().map(|range| &bytes[range]))
     }
 
     /// Reads a row into [`Decoder::fields`]; false if that takes more input. `last` if none will come.
@@ -62,7 +83,8 @@ impl Decoder {
             }
             let used = if self.ended { self.input.len() } else { self.start };
             self.input.drain(..used);
-            (self.start, self.scanned) = (0, self.scanned.saturating_sub(used));
+            self.start = 0;
+            self.scanned = self.scanned.saturating_sub(used);
             if self.input.len() > MAX_VALUE_BYTES {
                 bail!(
                     PROGRAM_LIMIT_EXCEEDED,
@@ -79,6 +101,14 @@ impl Decoder {
     }
 
     fn text_row(&mut self, last: bool) -> Result<bool> {
+        // A line that has been searched before is not searched from its start again. One that ends
+        // in a bare newline is an error once the first has ended otherwise.
+        let may_be_plain = self.scanned == self.start && self.is_crlf != Some(true);
+        self.is_in_place = may_be_plain && self.split_plain_line();
+        if self.is_in_place {
+            return Ok(true);
+        }
+        self.fields.clear();
         let end = match self.find_line_end() {
             Some(end) => end,
             None if last && self.in_quotes && self.scanned >= self.input.len() => {
@@ -114,6 +144,37 @@ impl Decoder {
         split.map(|()| !self.ended)
     }
 
+    /// Finds the fields of the next line in one pass, if all of it has come and it has no special
+    /// byte but delimiters. Most lines are like that.
+    fn split_plain_line(&mut self) -> bool {
+        let Options { delimiter, quote, .. } = self.options;
+        let mut start = self.start;
+        loop {
+            let rest = &self.input[start..];
+            let Some(length) = rest.iter().position(|&byte| self.is_special[usize::from(byte)])
+            else {
+                return false;
+            };
+            let is_last = match rest[length] {
+                // CSV allows a backslash as its delimiter, and a newline as its quote.
+                byte if byte == b'\\' || byte == quote => return false,
+                b'\n' => true,
+                byte if byte == delimiter => false,
+                _ => return false,
+            };
+            let is_null = rest[..length] == *self.options.null.as_bytes()
+                && self.options.force_not_null.get(self.fields.len()) != Some(&true);
+            self.keep_field((!is_null).then_some(start..start + length));
+            start += length + 1;
+            if is_last {
+                self.start = start;
+                self.scanned = start;
+                self.is_crlf = Some(false);
+                return true;
+            }
+        }
+    }
+
     fn find_line_end(&mut self) -> Option<usize> {
         let Options { format, quote, escape, .. } = self.options;
         while let Some(&byte) = self.input.get(self.scanned) {
@@ -144,7 +205,8 @@ impl Decoder {
 
     fn split_text(&mut self, mut rest: &[u8]) -> Result<()> {
         loop {
-            let (raw, start) = (rest, self.bytes.len());
+            let raw = rest;
+            let start = self.bytes.len();
             while let Some((&byte, after)) =
                 rest.split_first().filter(|(byte, _)| **byte != self.options.delimiter)
             {
@@ -165,7 +227,9 @@ impl Decoder {
     fn split_csv(&mut self, mut rest: &[u8]) -> Result<()> {
         let Options { delimiter, quote, escape, .. } = self.options;
         loop {
-            let (start, mut in_quotes, mut was_quoted) = (self.bytes.len(), false, false);
+            let start = self.bytes.len();
+            let mut in_quotes = false;
+            let mut was_quoted = false;
             while let Some((&byte, after)) =
                 rest.split_first().filter(|(byte, _)| in_quotes || **byte != delimiter)
             {
@@ -214,10 +278,12 @@ impl Decoder {
             } else if rest.split_off(..extension as usize).is_none() {
                 return Ok(false);
             }
-            (self.past_signature, self.start) = (true, self.input.len() - rest.len());
+            self.past_signature = true;
+            self.start = self.input.len() - rest.len();
         }
         let Some(&[high, low]) = rest.split_off(..2) else { return Ok(false) };
-        let (count, row) = (i16::from_be_bytes([high, low]), rest);
+        let count = i16::from_be_bytes([high, low]);
+        let row = rest;
         self.ended = count == -1;
         for _ in 0..count {
             let field = match take_i32(&mut rest) {
@@ -243,8 +309,8 @@ fn take_i32(rest: &mut &[u8]) -> Option<i32> {
 
 /// Reads what follows a backslash.
 fn unescape(rest: &mut &[u8]) -> Result<Option<u8>> {
-    let (first, hex_follows) =
-        (rest.first().copied(), rest.get(1).is_some_and(u8::is_ascii_hexdigit));
+    let first = rest.first().copied();
+    let hex_follows = rest.get(1).is_some_and(u8::is_ascii_hexdigit);
     let mut number = |skip: usize, radix: u32, most: usize| {
         let digits =
             rest[skip..].iter().take(most).map_while(|&byte| char::from(byte).to_digit(radix));
@@ -277,12 +343,13 @@ mod tests {
 
     use super::super::encode::Encoder;
     use super::*;
-    use crate::ResultColumn;
+    use ledgerline_planner::ResultColumn;
 
     type Row = Vec<Option<Vec<u8>>>;
 
     fn decode(format: Format, data: &[u8], piece: usize) -> Result<Vec<Row>> {
-        let (mut decoder, mut rows) = (Decoder::new(Options::new(format, 2)), Vec::new());
+        let mut decoder = Decoder::new(Options::new(format, 2));
+        let mut rows = Vec::new();
         for piece in data.chunks(piece).chain([&[][..]]) {
             decoder.input.extend(piece);
             while decoder.next_row(piece.is_empty())? {
@@ -296,6 +363,8 @@ mod tests {
     fn the_fields_past_the_last_column_are_not_kept() {
         for (format, delimiter) in [(Format::Text, b'\t'), (Format::Csv, b',')] {
             assert_eq!(decode(format, &[delimiter; 1000], 100).unwrap()[0].len(), 3);
+            let whole_line = [&[delimiter; 1000][..], b"\n"].concat();
+            assert_eq!(decode(format, &whole_line, 2000).unwrap()[0].len(), 3);
         }
     }
 
@@ -348,7 +417,8 @@ mod tests {
             piece in 1..9usize,
         ) {
             let column = ResultColumn { name: String::new(), ty: Type::Text, typmod: -1, origin: (0, 0) };
-            let (mut encoder, mut data) = (Encoder::new(Options::new(format, 2)), Vec::new());
+            let mut encoder = Encoder::new(Options::new(format, 2));
+            let mut data = Vec::new();
             if format == Format::Binary {
                 data = [BINARY_SIGNATURE, &[0; 8]].concat();
             }

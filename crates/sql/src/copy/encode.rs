@@ -1,13 +1,14 @@
 //! Rows into the three formats of `COPY`.
 
 use ledgerline_memory::meter::Filling;
+use ledgerline_planner::ResultColumn;
 use ledgerline_value::{self as value, Result, Value, bail, wire};
 
 use super::options::{Format, Options};
-use crate::ResultColumn;
 
 pub const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
-/// As in PostgreSQL. Columns may share one large value, so a row can be far larger written out.
+/// The longest line that is written, as in PostgreSQL. Columns may share one large value, so a row
+/// can be far larger written out than it is in memory.
 const MAX_LINE_BYTES: usize = 1 << 30;
 
 pub struct Encoder {

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{
+    AMEND, Claim, ColumnId, EngineResult, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid,
+    PG_CATALOG, PUBLIC, Position, Privileges, REFER, RESHAPE, Relation, Schema, Secured,
+    TEMPORARY_PREFIX, Table,
+};
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, bail, error, state};
 use pg_query::protobuf::{RoleSpec, RoleSpecType};
 
 use super::syntax::{Name, refuse, required};
-use crate::catalog::{
-    AMEND, Claim, ColumnId, FIRST_USER_OID, INFORMATION_SCHEMA, Object, Oid, PG_CATALOG, PUBLIC,
-    Privileges, REFER, RESHAPE, Relation, Schema, Secured, TEMPORARY_PREFIX, Table,
-};
+use crate::Context;
 use crate::session::Severity;
-use crate::{Context, EngineResult};
 
 /// PostgreSQL's limit on a name, in bytes.
 pub(super) const MAX_NAME_BYTES: usize = 63;
@@ -20,6 +21,18 @@ pub(super) const MAX_NAME_BYTES: usize = 63;
 const NOT_A_RELATION: &str = "making this object temporary";
 
 impl Context {
+    /// Returns the first of `count` consecutive oids. A rollback does not give them back.
+    pub(super) fn new_oids(&mut self, count: u32) -> Result<Oid> {
+        self.draw_oids(count).map(Position::oid)
+    }
+
+    /// Like [`Context::new_oids`], for an object that must know its lap.
+    pub(super) fn draw_oids(&mut self, count: u32) -> Result<Position> {
+        let first = self.catalogs.take_oids(count)?;
+        self.session.first_draw.get_or_insert(first);
+        Ok(first)
+    }
+
     pub(super) async fn save(&mut self, object: impl Into<Object>) -> Result<()> {
         self.save_object(object.into(), self.catalog.is_superuser(self.path.role)).await
     }
@@ -69,7 +82,8 @@ impl Context {
             LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
             _ => AMEND,
         };
-        let (claim, rows) = (Claim::on(oid, claim), LockName::Object(oid.into()));
+        let claim = Claim::on(oid, claim);
+        let rows = LockName::Object(oid.into());
         let mut must_wait = !self.try_lock(claim.name, claim.mode).await?;
         self.take_claim(claim).await?;
         must_wait |= !self.try_lock(rows, mode).await?;
@@ -80,7 +94,7 @@ impl Context {
         Ok(())
     }
 
-    /// False if the lock is not free.
+    /// Takes a lock without waiting, and returns false if it is not free.
     pub(super) async fn try_lock(&mut self, name: LockName, mode: LockMode) -> Result<bool> {
         match self.txn.lock(name, mode, Wait::No).await {
             Err(Error::LockNotAvailable) => Ok(false),
@@ -92,7 +106,7 @@ impl Context {
         self.txn.lock(LockName::Object(oid.into()), mode, Wait::Block).await.sql()
     }
 
-    /// A copy to change, and then to [`Context::save`].
+    /// Returns a copy of the relation, to change and then to [`Context::save`].
     pub(super) fn draft(&self, oid: Oid) -> Result<Relation> {
         let relation = self.catalog.relation(oid).map(|relation| Relation::clone(relation));
         relation.ok_or_else(|| error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist"))
@@ -106,8 +120,8 @@ impl Context {
         self.session.notice(Severity::Warning, SqlError::new(state::WARNING, message));
     }
 
-    /// `IF EXISTS` and `IF NOT EXISTS`: if `lenient`, an error that says that the object is missing,
-    /// or is there already, becomes a notice.
+    /// Implements `IF EXISTS` and `IF NOT EXISTS`: if `lenient`, an error that says that the object
+    /// is missing, or is there already, becomes a notice.
     pub(super) fn or_skip<T>(&mut self, lenient: bool, result: Result<T>) -> Result<Option<T>> {
         match result {
             Ok(found) => Ok(Some(found)),
@@ -128,7 +142,7 @@ impl Context {
         schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
     }
 
-    /// The schema for a new object, in which the current role may create it.
+    /// Returns the schema for a new object, in which the current role may create it.
     pub(super) fn creation_schema(&self, qualifier: &str) -> Result<Oid> {
         refuse(qualifier == "pg_temp", NOT_A_RELATION)?;
         let schema = match (qualifier, self.path.schemas.first()) {
@@ -173,7 +187,7 @@ impl Context {
         role.ok_or_else(|| error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"))
     }
 
-    /// May be [`PUBLIC`].
+    /// Returns the role that a grant names, which may be [`PUBLIC`].
     pub(super) fn grantee(&self, spec: &RoleSpec) -> Result<Oid> {
         match spec.roletype() {
             RoleSpecType::RolespecPublic => Ok(PUBLIC),
@@ -205,7 +219,7 @@ impl Context {
         Ok(())
     }
 
-    /// The name that PostgreSQL would make up, such as `payments_rider_fkey`.
+    /// Returns the name that PostgreSQL would make up, such as `payments_rider_fkey`.
     pub(super) fn choose_name(&self, table: &Relation, columns: &[&str], label: &str) -> String {
         let in_schema = |other: &&Arc<Relation>| other.schema == table.schema;
         let taken = |name: &str| {
@@ -267,7 +281,7 @@ pub(super) fn table_of(relation: &Relation) -> Result<&Table> {
     relation.table().ok_or_else(|| not_a_table(&relation.name))
 }
 
-/// The same, but not for a materialized view.
+/// Returns the relation's table, like `table_of`, but fails for a materialized view too.
 pub(super) fn plain_table_of(relation: &Relation) -> Result<&Table> {
     let table = relation.table().filter(|table| table.materialized.is_none());
     table.ok_or_else(|| not_a_table(&relation.name))

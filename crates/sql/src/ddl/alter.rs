@@ -1,5 +1,6 @@
 //! `ALTER TABLE`.
 
+use ledgerline_catalog::{Oid, Relation, RelationKind};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
@@ -9,13 +10,12 @@ use pg_query::protobuf::{
 
 use super::access::{plain_table_of, table_mut, table_of};
 use super::column::NewColumns;
-use super::constraint::{self, Contents};
+use super::constraint::Contents;
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
-use super::{column, drop, owner, retype, stored, target, view};
+use super::{column, constraint, drop, owner, retype, stored_sql, target, view};
 use crate::Context;
-use crate::catalog::{Oid, Relation, RelationKind};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
     let name = Name::of(required(&statement.relation)?)?;
@@ -53,7 +53,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     for command in late {
         Box::pin(apply(cx, oid, &[command], &mut NewColumns::default())).await?;
     }
-    stored::follow_changes(cx, &before).await
+    stored_sql::follow_changes(cx, &before).await
 }
 
 fn constraint_of(command: &AlterTableCmd) -> Option<&Constraint> {
@@ -215,7 +215,7 @@ async fn apply(
     cx.save(table).await
 }
 
-/// `ALTER CONSTRAINT … DEFERRABLE`.
+/// Runs `ALTER CONSTRAINT … DEFERRABLE`.
 fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let Some(NodeEnum::AtalterConstraint(change)) = &required(&command.def)?.node else {
         return Err(error!(INTERNAL_ERROR, "ALTER CONSTRAINT without a constraint"));
@@ -226,6 +226,7 @@ fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let Some(key) = table_mut(table)?.foreign_keys.iter_mut().find(|key| key.name == *name) else {
         bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint");
     };
-    (key.deferrable, key.initially_deferred) = (change.deferrable, change.initdeferred);
+    key.deferrable = change.deferrable;
+    key.initially_deferred = change.initdeferred;
     Ok(())
 }

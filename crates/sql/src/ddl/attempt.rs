@@ -9,13 +9,13 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use ledgerline_catalog::{AMEND, Catalog, Claim, EngineResult, Oid, altered_concurrently};
 use ledgerline_engine::{Isolation, LockMode, LockName, Wait};
 use ledgerline_value::{Result, SqlError, state};
 use rustc_hash::FxHashMap;
 
 use super::temporary;
-use crate::catalog::{AMEND, Catalog, Claim, Oid, altered_concurrently};
-use crate::{Context, EngineResult};
+use crate::Context;
 
 /// One run of the innermost DDL statement.
 pub(crate) struct Attempt {

@@ -5,19 +5,20 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_value::{NO_TYPMOD, Result, SqlError};
+use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::{BoundBody, Catalog, ColumnId, Function, Namer, Oid, mentions};
+use ledgerline_planner::bind::Binder;
+use ledgerline_planner::{Variable, Variables};
+use ledgerline_value::{NO_TYPMOD, Result, SqlError, bail};
 use pg_query::protobuf::ScanToken;
 use pg_query::{Node, NodeEnum};
 
 use super::deparse::{deparse, deparse_expression};
 use super::pin::{confirm_same, pin};
-use super::stored::{all_uses, freeze};
+use super::stored_sql::{all_uses, freeze};
 use super::syntax::{refuse, required};
-use crate::bind::Binder;
-use crate::catalog::{BoundBody, Catalog, Function, Namer, Oid, mentions};
-use crate::parse::{Mode, parse};
-use crate::statement::{compile_bound, compile_stored};
-use crate::{Context, Plan, Variable, Variables};
+use crate::Context;
+use crate::statement::{Plan, compile_bound, compile_stored};
 
 pub(super) struct Parameters<'a>(pub &'a Function);
 
@@ -52,7 +53,8 @@ fn statements(body: &Node, texts: &mut Vec<String>) -> Result<()> {
 }
 
 pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result<()> {
-    let (mut texts, mut uses) = (Vec::new(), BTreeSet::new());
+    let mut texts = Vec::new();
+    let mut uses = BTreeSet::new();
     statements(body, &mut texts)?;
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     for text in &mut texts {
@@ -63,7 +65,7 @@ pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result
         let pinned = deparse(&pin(cx, &node, choices)?)?;
         let stored =
             freeze(cx, &pinned, Mode::Statements, &all_uses(&plan.uses, choices), usize::MAX)?;
-        let binder = Binder::new(cx, &types, Some(&parameters)).describing();
+        let binder = Binder::new(cx.plan_env(), &types, Some(&parameters)).describing();
         let node = required(&parse(&stored.sql)?.pop())?.node.clone();
         let again = compile_bound(cx, binder.for_stored_sql(&stored.uses), &node);
         confirm_same(choices, again.map(|again| again.choices))?;
@@ -74,6 +76,30 @@ pub(super) fn bind(cx: &Context, function: &mut Function, body: &Node) -> Result
     function.body = texts.join(";\n ");
     function.bound = Some(BoundBody { is_expression, uses: uses.into_iter().collect() });
     Ok(())
+}
+
+/// Lists the columns that a body names. The catalog does not keep them, so it is bound again.
+pub(crate) fn columns_read(cx: &Context, function: &Function) -> Result<BTreeSet<(Oid, ColumnId)>> {
+    let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
+    let mut read = BTreeSet::new();
+    for statement in parse(&function.body)? {
+        // The binder notes no columns that are written, and the current role may lack its author's rights.
+        let plan = compile_stored(cx, &statement.node, &types, &Parameters(function)).ok();
+        let Some(references) = plan.filter(|it| it.modifies.is_none()).and_then(|it| it.references)
+        else {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "listing the columns that {} uses is not supported",
+                function.name
+            );
+        };
+        let uses = function.bound.iter().flat_map(|body| &body.uses);
+        for table in uses.filter_map(|oid| cx.catalog.relation(*oid)) {
+            let columns = table.live_columns().map(|(id, _)| (table.oid, id));
+            read.extend(columns.filter(|&(table, id)| references.contains(table, id)));
+        }
+    }
+    Ok(read)
 }
 
 /// Fails if the step from one catalog to the other may have changed what a body means.
@@ -93,7 +119,8 @@ pub(super) fn confirm_unaffected(function: &Function, from: &Namer, to: &Namer) 
             || mentions::tokens_of(&function.body)?.iter().map(word).any(is_it))
     };
     for &oid in function.bound.iter().flat_map(|bound| &bound.uses) {
-        let (old, new) = (columns(&from.catalog, oid), columns(&to.catalog, oid));
+        let old = columns(&from.catalog, oid);
+        let new = columns(&to.catalog, oid);
         let by_position = body.contains("insert ") && !old.is_subset(&new);
         let mut is_affected = by_position || from.object(oid) != to.object(oid);
         for (column, _) in old.symmetric_difference(&new) {

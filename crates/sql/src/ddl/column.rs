@@ -1,5 +1,8 @@
 //! The forms of `ALTER TABLE` that add or change one column.
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{Column, ColumnId, Identity, Oid, Relation, RelationKind, View};
+use ledgerline_planner::bind::bind_default;
 use ledgerline_value::{Result, SqlError, Type, Value, Volatility, bail, error, row};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterTableCmd, AlterTableType, ColumnDef, ConstrType, Constraint, Node};
@@ -10,10 +13,10 @@ use super::dependency::Item;
 use super::rewrite::{self, Rule};
 use super::syntax::{integer_option, options, refuse, required, text_option};
 use super::table::{complete_column, declare_column, identity_kind};
-use super::{drop, index, sequence, stored};
-use crate::bind::bind_default;
-use crate::catalog::{Column, ColumnId, Identity, Oid, Relation, RelationKind, View};
-use crate::{Context, Rows, Scalar, TableReader};
+use super::{drop, index, sequence, stored_sql};
+use crate::Context;
+use crate::exec::modify::TableReader;
+use crate::scalar::Scalar;
 
 pub(super) fn definition_of(command: &AlterTableCmd) -> Result<&ColumnDef> {
     match &required(&command.def)?.node {
@@ -80,7 +83,7 @@ async fn fill_new_column(
     if table.columns[id].generated {
         return rewrite::rewrite(cx, old, table, &[]).await;
     }
-    let default = Scalar::new(cx, &bind_default(cx, table, id)?, Vec::new());
+    let default = Scalar::new(cx, &bind_default(cx.plan_env(), table, id)?, Vec::new());
     if default.volatility == Volatility::Volatile {
         return rewrite::rewrite(cx, old, table, &[(id, default)]).await;
     }
@@ -124,7 +127,7 @@ pub(super) fn set_default(
         let kind = if column.generated { "a generated" } else { "an identity" };
         bail!(SYNTAX_ERROR, "{} is {kind} column", described(table, name));
     }
-    let default = default.map(|node| stored::default(cx, node, column)).transpose()?;
+    let default = default.map(|node| stored_sql::default(cx, node, column)).transpose()?;
     table.columns[id].default = default.flatten();
     Ok(())
 }
@@ -138,7 +141,8 @@ pub(super) async fn set_not_null(cx: &mut Context, table: &mut Relation, name: &
     Ok(())
 }
 
-/// The planner keeps no statistics, so the target is only kept for dumps.
+/// Sets a column's statistics target. The planner keeps no statistics, so the target is only kept
+/// for dumps.
 pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     /// PostgreSQL's limit.
     const MAX_TARGET: i32 = 10_000;
@@ -153,7 +157,7 @@ pub(super) fn set_statistics(table: &mut Relation, command: &AlterTableCmd) -> R
     Ok(())
 }
 
-/// `SET (commutative = …)` and `RESET (commutative)`.
+/// Runs `SET (commutative = …)` and `RESET (commutative)`.
 pub(super) fn set_options(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let id = column_of(table, &command.name)?;
     for option in options(super::alter::list_of(command))? {

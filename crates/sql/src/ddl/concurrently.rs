@@ -10,6 +10,7 @@
 
 use std::time::Duration;
 
+use ledgerline_catalog::{EngineResult, Index, Oid, Relation};
 use ledgerline_engine::{Isolation, LockMode, LockName, TreeId};
 use ledgerline_value::{Result, bail, state};
 
@@ -18,16 +19,16 @@ use super::constraint::Contents;
 use super::dependency::Item;
 use super::syntax::required;
 use super::{attempt, index};
-use crate::catalog::{Index, Oid, Relation};
-use crate::table::backfill_index;
-use crate::{Context, EngineResult};
+use crate::Context;
+use crate::exec::modify::backfill_index;
 
 /// New writers queue behind a request for the table, so it is given up and made again, each time for
 /// twice as long, between these bounds.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// The current transaction has added the index. The one left open has made it valid.
+/// Fills an index while writes go on. The current transaction must have added the index, and the
+/// one that is left open has made it valid.
 pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
     outwait_writers(cx, table).await?;
     let tree = admit_entries(cx, table, oid).await?;
@@ -43,7 +44,8 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         else {
             break;
         };
-        let (start, before) = (cx.savepoint(), after.clone());
+        let start = cx.savepoint();
+        let before = after.clone();
         let batch = async |cx: &mut Context| backfill_index(cx, table, index, &mut after).await;
         match cx.as_owner(table.owner, batch).await {
             Ok(true) => {}
@@ -62,7 +64,9 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         bail!(UNDEFINED_OBJECT, "the index was dropped while it was being built");
     };
     let mut table = Relation::clone(table);
-    table_mut(&mut table)?.indexes.iter_mut().for_each(|index| index.valid |= index.oid == oid);
+    for index in table_mut(&mut table)?.indexes.iter_mut() {
+        index.valid |= index.oid == oid;
+    }
     cx.save(table).await
 }
 

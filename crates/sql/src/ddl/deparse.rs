@@ -3,6 +3,8 @@
 //! The text is stored, and a dump gives it to the superuser to run. So the parser's library, which
 //! writes it, is not trusted: what it wrote is parsed again, and refused unless the trees agree.
 
+use ledgerline_catalog::mentions::{tokens_of, with_walk_stack};
+use ledgerline_catalog::parse::{parse, visit_nodes};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, SqlError};
 use pg_query::NodeEnum;
@@ -12,8 +14,6 @@ use pg_query::protobuf::{
 use serde_json::Value as Json;
 
 use super::syntax::strings;
-use crate::catalog::mentions::{tokens_of, with_walk_stack};
-use crate::parse::{parse, visit_nodes};
 
 pub(super) fn deparse(statement: &NodeEnum) -> Result<String> {
     let refusal = |why: String| SqlError::unsupported("storing this SQL").with_detail(why);

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_catalog::{Column, ColumnId, EngineResult, Oid, Privileges, Relation};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::Command;
 use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -10,10 +12,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, index, rewrite, sequence, stored, target, view_rows};
-use crate::catalog::{Column, ColumnId, Oid, Privileges, Relation};
+use super::{extension, index, rewrite, sequence, stored_sql, target, view_rows};
 use crate::session::Severity;
-use crate::{Command, Context, EngineResult, routine};
+use crate::{Context, routine};
 
 pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
     let kind = statement.remove_type();
@@ -30,7 +31,8 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
             && error.state == state::UNDEFINED_TABLE
             && kind != ObjectType::ObjectTrigger
         {
-            let (noun, name) = (target::keywords(kind).to_lowercase(), parts(object).pop());
+            let noun = target::keywords(kind).to_lowercase();
+            let name = parts(object).pop();
             error.message = format!("{noun} \"{}\" does not exist", name.unwrap_or_default());
             if kind == ObjectType::ObjectIndex {
                 error.state = state::UNDEFINED_OBJECT;
@@ -87,7 +89,8 @@ fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
     Ok(())
 }
 
-/// A schema's owner may drop what others have put there.
+/// Returns whether the current role owns the item's schema. A schema's owner may drop what others
+/// have put there.
 fn owns_schema_of(cx: &Context, item: Item) -> bool {
     let catalog = &cx.catalog;
     let schema = match item {
@@ -100,7 +103,7 @@ fn owns_schema_of(cx: &Context, item: Item) -> bool {
     schema.is_some_and(|schema| catalog.acts_as(cx.path.role, schema.owner))
 }
 
-/// The item, and then whatever it is a part of. It goes if any of them does.
+/// Lists the item, and then whatever it is a part of. It goes if any of them does.
 fn wholes_of(item: Item) -> impl Iterator<Item = Item> {
     let table = item.relation().map(Item::Relation).filter(|table| *table != item);
     let column = match item {
@@ -120,7 +123,9 @@ fn goes(doomed: &FxHashSet<Item>, item: Item) -> bool {
 fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
     let mut broken_by: FxHashMap<Item, Vec<usize>> = FxHashMap::default();
     for (index, edge) in edges.iter().enumerate() {
-        wholes_of(edge.on).for_each(|whole| broken_by.entry(whole).or_default().push(index));
+        for whole in wholes_of(edge.on) {
+            broken_by.entry(whole).or_default().push(index);
+        }
     }
     // The links whose object goes, in the order in which they are followed.
     let mut broken = BTreeSet::new();
@@ -129,7 +134,9 @@ fn add_dependents(edges: &[Edge], doomed: &mut Vec<Item>) -> Vec<Edge> {
         links.map(|index| (edges[index].link == Link::Normal, index))
     };
     let mut gone: FxHashSet<Item> = doomed.iter().copied().collect();
-    doomed.iter().for_each(|item| broken.extend(links_on(*item)));
+    for item in doomed.iter() {
+        broken.extend(links_on(*item));
+    }
 
     let mut cascaded = Vec::new();
     while let Some((needs_cascade, index)) = broken.pop_first() {
@@ -178,12 +185,13 @@ async fn remove_and_follow(cx: &mut Context, doomed: Vec<Item>) -> Result<()> {
     }
     remove_all(cx, doomed).await?;
     match before {
-        Some(before) => stored::follow_changes(cx, &before).await,
+        Some(before) => stored_sql::follow_changes(cx, &before).await,
         None => Ok(()),
     }
 }
 
-/// The same with `CASCADE`, for what no client asked to drop.
+/// Drops items with all that depends on them, and sends no notice. It is for what no client asked
+/// to drop.
 pub(super) async fn quietly(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     if doomed.is_empty() {
         return Ok(());
@@ -221,7 +229,7 @@ pub(super) fn rewrites_a_table(cx: &Context, targets: &[Item]) -> bool {
 async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     let gone: FxHashSet<Item> = doomed.iter().copied().collect();
     for item in &doomed {
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
         let Some(relation) = item.relation().and_then(|oid| cx.catalog.relation(oid)).cloned()
         else {
             continue;
@@ -252,7 +260,7 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
     for item in &doomed {
         let whole = item.relation().map(Item::Relation);
         if whole.is_none_or(|whole| whole == *item || !gone.contains(&whole)) {
-            cx.breathe().await?;
+            cx.maybe_yield().await?;
             remove(cx, *item).await?;
         }
     }
@@ -415,7 +423,8 @@ fn add_child(
     child: &Relation,
     how: DropBehavior,
 ) -> Result<()> {
-    let (parent, child) = (&parent.name, &child.name);
+    let parent = &parent.name;
+    let child = &child.name;
     if how == DropBehavior::DropCascade {
         cx.tell(format!("truncate cascades to table \"{child}\""));
         return Ok(());

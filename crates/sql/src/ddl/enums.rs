@@ -1,5 +1,6 @@
 //! `CREATE TYPE … AS ENUM`, and adding and renaming labels.
 
+use ledgerline_catalog::{EnumLabel, EnumType, Oid, Relation};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail, error};
 use pg_query::protobuf::{AlterEnumStmt, CreateEnumStmt, ObjectType, Token};
@@ -9,7 +10,6 @@ use super::dependency::{Item, dependents};
 use super::syntax::{Name, refuse, required, strings};
 use super::target;
 use crate::Context;
-use crate::catalog::{EnumLabel, EnumType, Oid, Relation};
 
 pub(super) fn check_new_name(cx: &Context, schema: Oid, name: &str) -> Result<()> {
     if cx.require_free(schema, name).is_err() {
@@ -70,8 +70,8 @@ fn insert(cx: &mut Context, ty: &mut EnumType, at: usize, label: &str) -> Result
     Ok(())
 }
 
-/// A rank that sorts after `below` and before `above`. Ranks are read as fractions in base 256, so a
-/// digit is added whenever the neighbours leave no room in the digits so far.
+/// Returns a rank that sorts after `below` and before `above`. Ranks are read as fractions in base
+/// 256, so a digit is added whenever the neighbours leave no room in the digits so far.
 fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
     let mut rank = Vec::new();
     loop {

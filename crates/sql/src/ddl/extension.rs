@@ -1,6 +1,8 @@
 //! The extensions that most schemas begin with. Each is a script of functions, and exists for as
 //! long as they do.
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{Catalog, Oid, PG_CATALOG, Privileges};
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::protobuf::CreateExtensionStmt;
 use pg_query::{Node, NodeEnum};
@@ -9,8 +11,6 @@ use super::dependency::Item;
 use super::function;
 use super::syntax::{options, refuse, text_option};
 use crate::Context;
-use crate::catalog::{Catalog, Oid, PG_CATALOG, Privileges};
-use crate::parse::parse;
 
 pub(crate) struct Extension {
     pub name: &'static str,
@@ -43,7 +43,8 @@ pub(crate) const AVAILABLE: [Extension; 3] = [
 ];
 
 impl Extension {
-    /// Its oid, which is that of its first function, and its schema.
+    /// Returns the extension's oid and schema, if it is installed. The oid is that of its first
+    /// function.
     pub fn installed(&self, catalog: &Catalog) -> Option<(Oid, Oid)> {
         /// Below those of users' objects, which tells `pg_dump` to leave it out.
         const PLPGSQL: Oid = 13564;
@@ -96,7 +97,7 @@ fn find(cx: &Context, name: &str) -> Result<&'static Extension> {
     }
 }
 
-/// What `DROP EXTENSION` drops.
+/// Returns what `DROP EXTENSION` drops.
 pub(super) fn members(cx: &Context, name: &str) -> Result<Vec<Item>> {
     refuse(find(cx, name)?.script.is_empty(), "dropping PL/pgSQL")?;
     let functions = cx.catalog.functions().filter(|it| it.extension.as_deref() == Some(name));

@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{
+    Advice, Column, Function, Language, ObjectClass, Parallel, Parameter, ParameterMode,
+};
 use ledgerline_value::{Category, Result, SqlError, Type, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
@@ -13,11 +16,8 @@ use super::syntax::{
     Name, apply_setting, argument, each, flag_option, options, refuse, required, strings,
     text_option,
 };
-use super::{bound_body, stored, target};
+use super::{bound_body, stored_sql, target};
 use crate::Context;
-use crate::catalog::{
-    Advice, Column, Function, Language, ObjectClass, Parallel, Parameter, ParameterMode,
-};
 
 /// PostgreSQL's limit.
 const MAX_PARAMETERS: usize = 100;
@@ -35,7 +35,7 @@ pub(super) async fn create(
     let parameters = each!(statement.parameters, FunctionParameter).map(|given| {
         let parameter = parameter(cx, given)?;
         default_bytes += parameter.default.as_ref().map_or(0, |default| default.sql.len());
-        crate::catalog::check_object_bytes(default_bytes).map(|()| parameter)
+        ledgerline_catalog::check_object_bytes(default_bytes).map(|()| parameter)
     });
     let mut function = Function {
         oid: 0,
@@ -92,7 +92,7 @@ pub(super) async fn create(
     crate::routine::validate(cx, &function)
 }
 
-/// The function in the catalog that has the same schema, name and input types.
+/// Returns the function in the catalog that has the same schema, name and input types.
 pub(super) fn namesake(cx: &Context, function: &Function) -> Option<Arc<Function>> {
     let mut overloads = cx.catalog.functions_in(function.schema, &function.name);
     overloads.find(|other| other.input_types() == function.input_types()).cloned()
@@ -143,8 +143,8 @@ fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
     }
     let as_column = Column::new(&given.name, ty.clone(), -1);
     let default = |node: &Node| -> Result<_> {
-        let null = || crate::catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
-        Ok(stored::default(cx, node, &as_column)?.unwrap_or_else(null))
+        let null = || ledgerline_catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
+        Ok(stored_sql::default(cx, node, &as_column)?.unwrap_or_else(null))
     };
     let default = given.defexpr.as_deref().map(default).transpose()?;
     Ok(Parameter { name: given.name.clone(), ty, mode, default })
@@ -178,7 +178,8 @@ fn is_variadic(statement: &CreateFunctionStmt, function: &Function) -> Result<bo
     let Some(at) = modes.position(|mode| mode == FunctionParameterMode::FuncParamVariadic) else {
         return Ok(false);
     };
-    let (parameter, later) = (&function.parameters[at], &function.parameters[at + 1..]);
+    let parameter = &function.parameters[at];
+    let later = &function.parameters[at + 1..];
     refuse(function.is_procedure, "VARIADIC in a procedure")?;
     refuse(parameter.default.is_some(), "a default for a VARIADIC parameter")?;
     if !matches!(parameter.ty, Type::Array(_)) {

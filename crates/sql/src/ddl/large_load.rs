@@ -7,14 +7,14 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Claim, EngineResult, Oid, RESHAPE, Relation};
 use ledgerline_engine::{Isolation, LockMode, LockName};
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_value::Result;
 
 use super::access::table_of;
 use super::{attempt, rewrite};
-use crate::catalog::{Claim, Oid, RESHAPE, Relation};
-use crate::{Context, EngineResult};
+use crate::Context;
 
 /// A load moves once it has buffered this fraction of the node's memory for clients, so that several
 /// can run at once...

@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use ledgerline_catalog::parse::{parse, parse_expression};
+use ledgerline_catalog::{Catalog, Function, Namer, Object, Oid, StoredSql};
+use ledgerline_planner::Variables;
+use ledgerline_planner::bind::{Binder, Read};
 use ledgerline_value::{Result, SqlError, state};
 
 use super::bound_body::Parameters;
 use super::dependency::Item;
 use super::syntax::required;
 use super::trigger::Versions;
-use crate::bind::{Binder, Read};
-use crate::catalog::{Catalog, Function, Namer, Object, Oid, StoredSql};
-use crate::parse::{parse, parse_expression};
+use crate::Context;
+use crate::scalar::Scalar;
 use crate::session::is_refusal;
 use crate::statement::compile_bound;
-use crate::{Context, Scalar, Variables};
 
 /// What a step from one catalog to another did that stored SQL could notice.
 #[derive(Default)]
@@ -121,7 +123,7 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let versions =
         table.filter(|_| matches!(item, Item::Trigger(..))).map(|it| Versions(it.row_type()));
     let variables = versions.as_ref().map(|it| it as &dyn Variables);
-    let binder = Binder::new(cx, &[], variables).describing().calling_anything();
+    let binder = Binder::new(cx.plan_env(), &[], variables).describing().calling_anything();
     let binder = binder.for_stored_sql(&stored.uses);
     if let Item::Relation(_) = item {
         let plan = compile_bound(cx, binder, &required(&parse(&stored.sql)?.pop())?.node)?;
@@ -139,7 +141,7 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
 
 /// What a view's query reads by name or by a star.
 pub(super) fn query_reads(cx: &Context, query: &StoredSql) -> Result<Vec<Read>> {
-    let binder = Binder::new(cx, &[], None).describing().calling_anything();
+    let binder = Binder::new(cx.plan_env(), &[], None).describing().calling_anything();
     let node = required(&parse(&query.sql)?.pop())?.node.clone();
     let plan = compile_bound(cx, binder.for_stored_sql(&query.uses), &node)?;
     Ok(required(&plan.choices)?.traced_reads())
@@ -159,7 +161,8 @@ fn body_sense(cx: &Context, oid: Oid) -> Result<BodySense> {
     let types: Vec<_> = function.input_types().into_iter().map(Some).collect();
     let mut sense = BodySense::default();
     for statement in parse(&function.body)? {
-        let binder = Binder::new(cx, &types, Some(&parameters)).describing().calling_anything();
+        let binder =
+            Binder::new(cx.plan_env(), &types, Some(&parameters)).describing().calling_anything();
         let plan = compile_bound(cx, binder.for_stored_sql(uses), &statement.node)?;
         let choices = required(&plan.choices)?;
         sense.reads.extend(choices.traced_reads());
@@ -192,7 +195,7 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
             if !is_on_changed && !changes.touch(&new.sql, &new.uses) {
                 continue;
             }
-            cx.breathe().await?;
+            cx.maybe_yield().await?;
             // Only `SET DEFAULT` and a column's new type change an expression's text otherwise.
             let is_redefined = !changes.renames && !is_query && old.sql != new.sql;
             let was = cx.with_catalog(before.clone(), |cx| sense(cx, item, old));
@@ -203,7 +206,7 @@ pub(super) async fn confirm_kept(cx: &mut Context, before: &Arc<Catalog>) -> Res
             && before.function(oid).is_some_and(|old| old.body == *body)
             && (changes.objects.contains(&oid) || changes.touch(body, &bound.uses))
         {
-            cx.breathe().await?;
+            cx.maybe_yield().await?;
             let was = cx.with_catalog(before.clone(), |cx| body_sense(cx, oid));
             compare(before, Item::Function(oid), was, false, || body_sense(cx, oid))?;
         }

@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Catalog, Oid, Relation};
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::ObjectType;
 
 use super::syntax::refuse;
 use crate::Context;
-use crate::catalog::{Catalog, Oid, Relation};
 
 /// The outermost running DDL statement whose functions must leave existing objects alone.
 #[derive(Clone)]

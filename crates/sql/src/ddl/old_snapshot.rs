@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Object, Relation, altered_concurrently};
 use ledgerline_value::Result;
 
 use super::syntax::Name;
 use crate::Context;
-use crate::catalog::{Object, Relation, altered_concurrently};
 
 impl Context {
     /// Runs `find`, which decides what a statement acts on. Fails with 40001 if it would give

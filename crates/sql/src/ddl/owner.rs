@@ -1,5 +1,7 @@
 //! `ALTER … OWNER TO`, `REASSIGN OWNED` and `DROP OWNED`.
 
+use ledgerline_catalog::predefined::is_predefined;
+use ledgerline_catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::{AlterOwnerStmt, DropBehavior, DropOwnedStmt, Node, ReassignOwnedStmt};
@@ -8,8 +10,6 @@ use super::dependency::Item;
 use super::syntax::{each, refuse, required};
 use super::{drop, grant, target};
 use crate::Context;
-use crate::catalog::predefined::is_predefined;
-use crate::catalog::{Acl, BOOTSTRAP_SUPERUSER, Catalog, Grant, Object, Oid, Privileges};
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
     let item =
@@ -40,7 +40,8 @@ pub(super) async fn change(cx: &mut Context, item: Item, role: Oid) -> Result<()
     set_owner(cx, object, role).await
 }
 
-/// Without this check, a gift could put an object in a schema where its new owner may have none.
+/// Requires that the new owner may create objects in the object's schema, unless a superuser acts.
+/// Otherwise a change of owner could give a role an object in a schema where it may have none.
 fn require_right_to_hold(cx: &Context, object: &Object, new_owner: Oid) -> Result<()> {
     match object.schema().and_then(|schema| cx.catalog.schema(schema)) {
         Some(schema) if !cx.catalog.is_superuser(cx.path.role) => {
@@ -67,7 +68,7 @@ fn require_right_to_create(cx: &Context, item: Item) -> Result<()> {
 
 pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
     let oid = match item {
-        Item::Database => crate::catalog::DATABASE,
+        Item::Database => ledgerline_catalog::DATABASE,
         Item::Schema(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Relation(oid) => oid,
         _ => bail!(WRONG_OBJECT_TYPE, "an index has no owner or privileges of its own"),
     };
@@ -92,7 +93,7 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
     cx.save(object).await
 }
 
-/// The new owner takes the old one's place in the access list too.
+/// Makes `role` the owner. The new owner takes the old one's place in the access list too.
 pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     if let Some(grants) = acl {
         for Grant { grantee, privileges } in std::mem::take(grants) {
@@ -103,7 +104,7 @@ pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     *owner = role;
 }
 
-/// The listed roles, which the current role must be able to act as.
+/// Returns the listed roles, which the current role must be able to act as.
 fn controlled_roles(cx: &Context, list: &[Node]) -> Result<Vec<Oid>> {
     let role = |spec| match cx.specified_role(spec)? {
         role if !cx.catalog.acts_as(cx.path.role, role) => {

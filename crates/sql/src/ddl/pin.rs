@@ -2,6 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_catalog::Namer;
+use ledgerline_catalog::mentions::with_walk_stack;
+use ledgerline_catalog::parse::{parse_expression, visit_nodes};
+use ledgerline_planner::bind::{Choices, Location, RoutineCall};
 use ledgerline_value::{NO_TYPMOD, Result, SqlError, Type};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{self, Alias, FuncCall, Node, TypeCast, a_const};
@@ -9,10 +13,6 @@ use pg_query::protobuf::{self, Alias, FuncCall, Node, TypeCast, a_const};
 use super::deparse::deparse;
 use super::syntax::{refuse, required};
 use crate::Context;
-use crate::bind::{Choices, Location, RoutineCall};
-use crate::catalog::Namer;
-use crate::catalog::mentions::with_walk_stack;
-use crate::parse::{parse_expression, visit_nodes};
 
 /// Gives each user's function its schema, and its arguments their casts, so that no other function can
 /// take the call. Spells out the literals that depend on the time zone, the clock or the search path.

@@ -1,7 +1,12 @@
 //! `ALTER COLUMN … TYPE`. All of a statement's columns change at once, so that no check or key is
 //! tested when only some have.
 
+use ledgerline_catalog::parse::{Mode, parse_expression};
+use ledgerline_catalog::{
+    Check, Collation, Column, ColumnId, ForeignKey, KeySource, Relation, StoredSql,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::deparse_stored;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
 use pg_query::protobuf::{AlterTableCmd, AlterTableType};
@@ -11,13 +16,10 @@ use super::column::{confirm_may_commute, definition_of};
 use super::dependency::{Item, dependents};
 use super::syntax::{refuse, required};
 use super::table::{collation_of, column_type};
-use super::{constraint, index, rewrite, sequence, stored};
-use crate::bind::spell_stored;
-use crate::catalog::{
-    Check, Collation, Column, ColumnId, ForeignKey, KeySource, Relation, StoredSql,
-};
-use crate::parse::{Mode, parse_expression};
-use crate::{Context, Scalar, validate_foreign_key};
+use super::{constraint, index, rewrite, sequence, stored_sql};
+use crate::Context;
+use crate::exec::modify::validate_foreign_key;
+use crate::scalar::Scalar;
 
 /// In PostgreSQL each `USING` of a statement sees the row as it was. Here columns are dropped first.
 pub(super) fn confirm_independent(
@@ -47,7 +49,7 @@ pub(super) async fn set_types(
     // A function that takes the whole row takes the table's type, which changes only once that is saved.
     let mut on_whole_row = Vec::new();
     for check in &table_of(table)?.checks {
-        if stored::takes_whole_row(cx, table, &check.expression)? {
+        if stored_sql::takes_whole_row(cx, table, &check.expression)? {
             on_whole_row.push(check.oid);
         }
     }
@@ -169,10 +171,10 @@ fn pin_meanings(cx: &Context, table: &mut Relation, id: ColumnId, ty: &Type) -> 
         (from, to) => from == to,
     };
     for expression in table.expressions_mut().into_iter().filter(|it| it.columns.contains(&id)) {
-        match spell_stored(cx, &old, expression) {
+        match deparse_stored(cx.plan_env(), &old, expression) {
             Some(sql) => {
                 let StoredSql { sql, uses, .. } =
-                    stored::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
+                    stored_sql::freeze(cx, &sql, Mode::Expression, &expression.uses, 1)?;
                 (expression.sql, expression.uses) = (sql, uses);
             }
             None if is_alike => {}
@@ -204,10 +206,10 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
     for expression in table.expressions_mut() {
         let calls_a_routine = expression.uses.iter().any(|oid| cx.catalog.function(*oid).is_some());
         if calls_a_routine && is_affected(expression) {
-            *expression = stored::choose_again(cx, expression, &retyped)?;
+            *expression = stored_sql::choose_again(cx, expression, &retyped)?;
         }
     }
-    let rebind = |stored: &StoredSql| stored::rebind(cx, stored, (Some(&retyped), None));
+    let rebind = |stored: &StoredSql| stored_sql::rebind(cx, stored, (Some(&retyped), None));
     for Column { name, ty, default, identity, .. } in changed.iter().map(|id| &retyped.columns[*id])
     {
         if let Some(default) = default.as_ref().filter(|_| identity.is_none())
@@ -222,7 +224,7 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
     let table = table_mut(table)?;
     let predicates = table.all_indexes().filter_map(|index| index.predicate.as_ref());
     for condition in table.checks.iter().map(|check| &check.expression).chain(predicates) {
-        stored::boolean(cx, rebind(condition)?, "CHECK")?;
+        stored_sql::boolean(cx, rebind(condition)?, "CHECK")?;
     }
     for index in table.all_indexes_mut() {
         if let Some(predicate) = index.predicate.as_ref().filter(|it| is_affected(it)) {

@@ -1,13 +1,16 @@
 //! Passes over all of a table's rows: to check them, or to copy them into new trees.
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{ColumnId, EngineResult, Index, Oid, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError, state};
 
 use super::access::{table_mut, table_of};
-use super::stored;
-use crate::catalog::{ColumnId, Index, Oid, Relation};
+use super::stored_sql;
+use crate::Context;
 use crate::exec::BATCH_ROWS;
-use crate::{Context, EngineResult, Rows, Scalar, TableReader, TableWriter};
+use crate::exec::modify::{TableReader, TableWriter};
+use crate::scalar::Scalar;
 
 /// What every row must satisfy.
 pub(super) enum Rule<'a> {
@@ -35,7 +38,7 @@ pub(super) async fn verify(
                 return Err(violation.with_table(cx.catalog.schema_name(table.schema), &table.name));
             }
         }
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
     }
     Ok(())
 }
@@ -49,7 +52,9 @@ pub(super) fn trees(table: &Relation) -> Vec<TreeId> {
 pub(super) async fn renew_trees(cx: &mut Context, relation: &mut Relation) -> Result<()> {
     let table = table_mut(relation)?;
     table.tree = cx.txn.create_tree().await.sql()?;
-    table.primary_key.iter_mut().for_each(|key| key.tree = table.tree);
+    if let Some(key) = &mut table.primary_key {
+        key.tree = table.tree;
+    }
     for index in &mut table.indexes {
         index.tree = cx.txn.create_tree().await.sql()?;
     }
@@ -111,7 +116,9 @@ async fn copy_rows(
     for tree in trees(new) {
         cx.txn.note_copy(source, tree);
     }
-    new.columns.iter_mut().for_each(|column| column.missing = None);
+    for column in &mut new.columns {
+        column.missing = None;
+    }
     let mut checked = new.clone();
     // The rows have passed the old checks, and one that reads the clock might not pass them again.
     // So only new checks are tested, and those that read a computed column.
@@ -119,7 +126,7 @@ async fn copy_rows(
     for check in table_of(new)?.checks.iter().filter(|check| check.validated) {
         if !table_of(old)?.checks.contains(check)
             || computed.iter().any(|(id, _)| check.expression.columns.contains(id))
-            || !computed.is_empty() && stored::takes_whole_row(cx, new, &check.expression)?
+            || !computed.is_empty() && stored_sql::takes_whole_row(cx, new, &check.expression)?
         {
             tested.push(check.clone());
         }
@@ -150,7 +157,7 @@ async fn copy_rows(
                 insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
             }
         }
-        cx.breathe().await?;
+        cx.maybe_yield().await?;
     }
     insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
     writer.finish(cx).await?;
@@ -166,7 +173,7 @@ async fn insert_as_owner(
 ) -> Result<()> {
     cx.as_owner(owner, async |cx| {
         for row in 0..rows.len() {
-            writer.insert(cx, rows.row(row)).await?;
+            writer.insert(cx, rows.row_mut(row)).await?;
         }
         rows.clear();
         Ok(())

@@ -1,11 +1,11 @@
 //! `CREATE SCHEMA`.
 
+use ledgerline_catalog::{Privileges, Schema};
 use ledgerline_value::{Result, bail};
 use pg_query::protobuf::CreateSchemaStmt;
 
 use super::syntax::refuse;
 use crate::Context;
-use crate::catalog::{Privileges, Schema};
 
 pub(super) fn check_new_name(cx: &Context, name: &str) -> Result<()> {
     if name.starts_with("pg_") {

@@ -1,5 +1,9 @@
 //! `CREATE SEQUENCE` and `ALTER SEQUENCE`, and the sequences behind serial and identity columns.
 
+use ledgerline_catalog::{
+    Column, ColumnId, EngineResult, Identity, Namer, Oid, Relation, RelationKind, Sequence,
+    StoredSql, altered_concurrently,
+};
 use ledgerline_engine::LockMode;
 use ledgerline_value::builtin::quote_literal;
 use ledgerline_value::{Result, SqlError, Type, bail};
@@ -11,12 +15,8 @@ use super::syntax::{
     Name, argument, flag_option, integer_option, options, parts, refuse, required,
 };
 use super::table::new_relation;
-use crate::catalog::sequence::position;
-use crate::catalog::{
-    Column, ColumnId, Identity, Namer, Oid, Relation, RelationKind, Sequence, StoredSql,
-    altered_concurrently,
-};
-use crate::{Context, EngineResult};
+use crate::Context;
+use crate::sequence::position;
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Result<()> {
     let target = required(&statement.sequence)?;
@@ -226,7 +226,7 @@ pub(super) async fn attach(
     bind(cx, table, column, identity, name, sequence).await
 }
 
-/// The same, with the options of the sequence of the column `model`.
+/// Gives `column` a sequence of its own, with the options of the sequence of the column `model`.
 pub(super) async fn attach_like(
     cx: &mut Context,
     table: &mut Relation,

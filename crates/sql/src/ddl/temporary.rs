@@ -6,17 +6,20 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::{
+    BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
+};
 use ledgerline_log::Epoch;
 use ledgerline_value::{Result, bail};
 use rustc_hash::FxHashSet;
 
 use super::dependency::Item;
-use super::{attempt, drop, meaning, rewrite, syntax::refuse};
-use crate::catalog::{
-    BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
-};
-use crate::session::{Interrupt, Node, Session};
-use crate::{Context, Rows, TableReader};
+use super::syntax::refuse;
+use super::{attempt, drop, meaning, rewrite};
+use crate::Context;
+use crate::exec::modify::TableReader;
+use crate::session::{Interrupt, Session, SharedState};
 
 pub struct Temporaries {
     schema: String,
@@ -50,8 +53,7 @@ impl Context {
     }
 
     pub(crate) fn refuse_foreign_temporary(&self, schema: Oid) -> Result<()> {
-        let is_foreign = self.catalog.is_temporary(schema) && self.path.temporary != Some(schema);
-        refuse(is_foreign, "access to the temporary tables of other sessions")
+        self.plan_env().refuse_foreign_temporary(schema)
     }
 
     /// The schema for a new relation or function, which is made if it is the session's first temporary one.
@@ -95,7 +97,7 @@ pub(super) fn tidy_after_failover(cx: &Context) {
     }
 }
 
-pub(crate) fn tidy_soon(node: &Arc<Node>) {
+pub(crate) fn tidy_soon(node: &Arc<SharedState>) {
     let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
     let mut tidying = node.tidying.lock();
     tidying.is_wanted = true;
@@ -104,7 +106,7 @@ pub(crate) fn tidy_soon(node: &Arc<Node>) {
     }
 }
 
-async fn keep_tidying(node: Arc<Node>) {
+async fn keep_tidying(node: Arc<SharedState>) {
     let has_work = || {
         let mut tidying = node.tidying.lock();
         tidying.is_running = std::mem::take(&mut tidying.is_wanted);

@@ -1,6 +1,12 @@
 //! `CREATE VIEW`, and keeping a view's meaning fixed while the tables under it change.
 
+use ledgerline_catalog::mentions::{self, Kind, Mention};
+use ledgerline_catalog::parse::{Mode, parse};
+use ledgerline_catalog::{
+    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
+};
 use ledgerline_engine::LockMode;
+use ledgerline_planner::bind::{Binder, References};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
@@ -8,17 +14,10 @@ use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
 use super::deparse::deparse;
 use super::pin::{alias_namesakes, confirm_same, pin};
-use super::stored;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
 use super::table::{columns_of_query, new_relation};
-use super::{view_groups, view_rows};
+use super::{stored_sql, view_groups, view_rows};
 use crate::Context;
-use crate::bind::{Binder, References};
-use crate::catalog::mentions::{self, Kind, Mention};
-use crate::catalog::{
-    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
-};
-use crate::parse::{Mode, parse};
 use crate::statement::{compile_bound, compile_view};
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
@@ -43,11 +42,12 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     }
 }
 
-/// `WITH (…)`, or `ALTER VIEW … SET (…)`.
+/// Applies the options of `WITH (…)`, or `ALTER VIEW … SET (…)`.
 pub(super) fn set_options(view: &mut View, list: &[Node]) -> Result<()> {
     reset_options(view, list);
     for option in options(list)? {
-        let (name, value) = (&option.defname, text_option(option).unwrap_or("true".into()));
+        let name = &option.defname;
+        let value = text_option(option).unwrap_or("true".into());
         refuse(name == "check_option", "WITH CHECK OPTION")?;
         let is_known = [View::SECURITY_BARRIER, View::SECURITY_INVOKER].contains(&name.as_str());
         if !is_known || !option.defnamespace.is_empty() {
@@ -98,10 +98,10 @@ pub(super) fn define(
     }
     let mut pinned = pin(cx, query, choices)?;
     alias_namesakes(&mut pinned, choices)?;
-    let uses = stored::all_uses(&plan.uses, choices);
-    let mut query = stored::freeze(cx, &deparse(&pinned)?, Mode::Statements, &uses, 2)?;
+    let uses = stored_sql::all_uses(&plan.uses, choices);
+    let mut query = stored_sql::freeze(cx, &deparse(&pinned)?, Mode::Statements, &uses, 2)?;
     let node = required(&parse(&query.sql)?.pop())?.node.clone();
-    let binder = Binder::new(cx, &[], None).describing().for_stored_sql(&query.uses);
+    let binder = Binder::new(cx.plan_env(), &[], None).describing().for_stored_sql(&query.uses);
     confirm_same(choices, compile_bound(cx, binder, &node).map(|again| again.choices))?;
     if !aliases.is_empty() {
         query.sql = with_names(&node, &columns)?;
@@ -136,7 +136,8 @@ async fn replace(
         bail!(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
     }
     for (old, new) in old.columns.iter().zip(&mut columns) {
-        let (name, ty) = (&old.name, old.ty.with_typmod(old.typmod));
+        let name = &old.name;
+        let ty = old.ty.with_typmod(old.typmod);
         if old.name != new.name {
             let new = &new.name;
             bail!(
@@ -157,7 +158,7 @@ async fn replace(
     refuse(reads_view(&cx.catalog, &new, oid), "a view that refers to itself")?;
     let before = cx.catalog.clone();
     cx.save(new).await?;
-    stored::follow_changes(cx, &before).await
+    stored_sql::follow_changes(cx, &before).await
 }
 
 fn reads_view(catalog: &Catalog, relation: &Relation, view: Oid) -> bool {
@@ -177,7 +178,8 @@ fn reads_view(catalog: &Catalog, relation: &Relation, view: Oid) -> bool {
     false
 }
 
-/// The query's text, changed so that its outputs have the columns' names. A dump needs that.
+/// Returns the query's text, changed so that its outputs have the columns' names. A dump needs
+/// that.
 fn with_names(query: &NodeEnum, columns: &[Column]) -> Result<String> {
     let mut renamed = query.clone();
     if let NodeEnum::SelectStmt(select) = &mut renamed
@@ -211,7 +213,7 @@ pub(super) fn rename_outputs(relation: &mut Relation) -> Result<()> {
     Ok(())
 }
 
-/// What each relation that a qualified query names looks like now.
+/// Returns what each relation that a qualified query names looks like now.
 fn sources(catalog: &Catalog, sql: &str, references: &References) -> Result<Vec<ViewSource>> {
     let mentions = mentions::find(sql, Mode::Statements)?;
     let mut sources: Vec<ViewSource> = Vec::new();

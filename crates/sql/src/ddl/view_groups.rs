@@ -6,6 +6,10 @@
 
 use std::collections::BTreeSet;
 
+use ledgerline_catalog::mentions::{Kind, Mention, with_walk_stack};
+use ledgerline_catalog::parse::{parse, visit_nodes};
+use ledgerline_catalog::{Catalog, Relation, View, ViewSource};
+use ledgerline_planner::bind::Choices;
 use ledgerline_value::Result;
 use pg_query::NodeEnum;
 use pg_query::protobuf::{ColumnRef, Node, ResTarget, SelectStmt};
@@ -14,10 +18,6 @@ use super::deparse::deparse;
 use super::pin::{expand_stars, name};
 use super::syntax::required;
 use super::view::may_reach;
-use crate::bind::Choices;
-use crate::catalog::mentions::{Kind, Mention, with_walk_stack};
-use crate::catalog::{Catalog, Relation, View, ViewSource};
-use crate::parse::{parse, visit_nodes};
 
 /// The query with the names of columns in place of its stars. `None` if it has none to write out.
 pub(super) fn without_stars(query: &NodeEnum, choices: &Choices) -> Option<NodeEnum> {

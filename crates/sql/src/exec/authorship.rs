@@ -7,7 +7,9 @@
 
 use std::ops::Range;
 
+use ledgerline_catalog::EngineResult;
 use ledgerline_engine::TreeId;
+use ledgerline_value::Result;
 use smallvec::SmallVec;
 
 use super::Run;
@@ -37,11 +39,12 @@ impl Run<'_> {
 
     /// Who was the first to write the key after the statement's snapshot, in this transaction.
     #[inline]
-    pub fn first_author(&self, tree: TreeId, key: &[u8]) -> Option<Author> {
-        let stamp = self.cx.txn.first_write_since(self.snapshot(), tree, key)?;
+    pub fn first_author(&self, tree: TreeId, key: &[u8]) -> Result<Option<Author>> {
+        let first = self.cx.txn.first_write_since(self.snapshot(), tree, key).sql()?;
+        let Some(stamp) = first else { return Ok(None) };
         let OwnStamps(ranges) = &self.state.own_stamps;
         let range = ranges.get(ranges.partition_point(|range| range.end <= stamp));
         let is_own = range.is_some_and(|range| range.contains(&stamp));
-        Some(if is_own { Author::Statement } else { Author::Nested })
+        Ok(Some(if is_own { Author::Statement } else { Author::Nested }))
     }
 }

@@ -5,15 +5,17 @@
 //! `FOR KEY SHARE` keeps the snapshot's version unless the row has had a key update: a write under the
 //! one lock that conflicts with it, which a change of a unique value takes, and so does `FOR UPDATE`.
 
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::{Error, Followed, Isolation, RowLock, Wait};
+use ledgerline_planner::expr::identical;
+use ledgerline_planner::logical::WhenBusy;
+use ledgerline_planner::plan::{PlanNode, Recheck, RowLocks};
 use ledgerline_value::{Result, Value, bail};
 
 use super::{Operator, Run, Source};
-use crate::expr::identical;
-use crate::logical::WhenBusy;
-use crate::plan::{Node, Recheck, RowLocks};
-use crate::{EngineResult, Rows};
 
+/// Locks the table rows from which one row of a query was made.
 pub struct Locker<'p> {
     pub targets: &'p [RowLocks],
     pub recheck: &'p [Recheck],
@@ -27,14 +29,17 @@ pub(super) struct Locking<'p> {
 }
 
 impl<'p> Locking<'p> {
-    pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: &'p [Recheck]) -> Self {
-        let (input, locker) = (Source::open(input), Locker { targets, recheck });
+    pub fn new(input: &'p PlanNode, targets: &'p [RowLocks], recheck: &'p [Recheck]) -> Self {
+        let input = Source::open(input);
+        let locker = Locker { targets, recheck };
         Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
 }
 
 impl Locker<'_> {
-    /// False if the row is to be left out. `key` and `newest` are buffers.
+    /// Locks each of `row`'s table rows, and brings its columns up to their newest versions.
+    /// Returns false if the row must be left out: it has been deleted, `SKIP LOCKED` skips it, or
+    /// it no longer passes the query's conditions. `key` and `newest` are only buffers.
     pub async fn lock(
         &self,
         run: &mut Run<'_>,
@@ -188,7 +193,7 @@ impl Operator for Locking<'_> {
                     out.move_row(at, kept);
                     kept += 1;
                 }
-                run.cx.breathe().await?;
+                run.cx.maybe_yield().await?;
             }
             out.truncate(kept);
         }

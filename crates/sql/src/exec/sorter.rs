@@ -9,24 +9,26 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use ledgerline_host::write_temporary;
+use ledgerline_planner::plan::SlotOrder;
+use ledgerline_value::panics::spawn_pure;
 use ledgerline_value::{Result, SqlError, Value, key};
 use tokio::task::JoinHandle;
 
-use super::disk_reserve::write_temporary;
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
-use crate::panics::spawn_pure;
-use crate::plan::SlotOrder;
 use crate::session::Backend;
 
 /// Sorting more records than this takes too long to do between two yields.
 const INLINE_RECORDS: usize = 4096;
 /// However short memory is, a run has this much: each one costs a block of memory in the merge.
 const LEAST_RUN_BYTES: usize = 4 * BLOCK_BYTES;
+/// How many of a key's bytes fit in its [`tag`].
 const PREFIX_BYTES: usize = 12;
 
-/// A key's first bytes above a number that breaks ties, so that most comparisons are of integers.
+/// Packs a key's first 12 bytes and a 32-bit number into one integer, so that most comparisons need
+/// not read the keys. The number finds the record, and breaks ties in order of arrival.
 #[inline]
 fn tag(key: &[u8], number: usize) -> u128 {
     let mut bytes = [0; 16];
@@ -40,11 +42,13 @@ fn number(tag: u128) -> usize {
     tag as u32 as usize
 }
 
+/// The records of one run, while they are in memory.
 #[derive(Default)]
 pub struct Buffer {
     bytes: Vec<u8>,
-    /// Numbered by each record's offset.
+    /// One [`tag`] for each record, whose number is the record's offset in `bytes`.
     tags: Vec<u128>,
+    /// Whether some key is longer than a tag's prefix, so that equal prefixes need a second sort.
     has_long_keys: bool,
 }
 
@@ -91,16 +95,21 @@ impl Buffer {
 pub struct Sorter {
     buffer: Buffer,
     budget: Budget,
+    /// Whether the buffer must be written out as a run by the next [`Sorter::make_room`].
     full: bool,
     key: Vec<u8>,
     payload: Vec<u8>,
-    /// How many of the first records are wanted, if few are; and a key that none of those reaches.
+    /// How many of the first records will be read, if that is few enough to discard the others
+    /// early.
     bound: Option<usize>,
+    /// The key of the last record that was kept within `bound`. No later row with this key or a
+    /// higher one can be among the first.
     cutoff: Option<Vec<u8>>,
     file: Option<Arc<File>>,
+    /// Where each sorted run is in `file`. The last may still be being written.
     runs: Vec<Range<u64>>,
     writing: Option<JoinHandle<io::Result<Buffer>>>,
-    /// So that a cancel need not wait for the thread that sorts.
+    /// Lets a cancel end the wait for another thread's sort, which then runs on by itself.
     backend: Arc<Backend>,
 }
 
@@ -121,7 +130,7 @@ impl Sorter {
         }
     }
 
-    /// Only the first `count` records will be read.
+    /// Tells the sorter that only the first `count` records will be read, as under a `LIMIT`.
     pub fn keep_only(&mut self, count: u64) {
         self.bound =
             usize::try_from(count).ok().filter(|count| (1..INLINE_RECORDS).contains(count));
@@ -153,7 +162,8 @@ impl Sorter {
         self.count(key.len() + payload.len());
     }
 
-    /// Each byte counts twice, for the buffer that is being written meanwhile.
+    /// Charges for a record. Each byte counts twice, because a second buffer may be being written
+    /// while this one fills.
     #[inline]
     fn count(&mut self, bytes: usize) {
         self.full = !self.budget.admit(2 * (bytes + size_of::<u128>()))
@@ -172,7 +182,7 @@ impl Sorter {
             Some(Buffer::record(&all.bytes, all.tags[bound - 1]).key(&all.bytes).to_vec());
     }
 
-    /// Call after each push.
+    /// Starts writing the buffer out as a run, if it is full. Call it after each push.
     #[inline]
     pub async fn make_room(&mut self) -> Result<()> {
         if self.full { self.write_run().await } else { Ok(()) }
@@ -257,7 +267,8 @@ impl Sorted {
 
 struct Merge {
     runs: Vec<RecordReader>,
-    /// A binary heap of each unfinished run's current key, numbered by run.
+    /// A min-heap with the [`tag`] of each unfinished run's current key, whose number is the run's
+    /// index.
     heap: Vec<u128>,
     /// Whether the top of the heap has been given out.
     started: bool,
@@ -326,14 +337,14 @@ mod tests {
     use ledgerline_value::state;
 
     use super::*;
-    use crate::session::{Interrupt, Node, Session};
+    use crate::session::{Interrupt, Session, SharedState};
 
     #[test]
     fn a_cancel_does_not_wait_for_the_thread_that_sorts() {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.max_blocking_threads(1).enable_all().build().unwrap();
         let _inside = runtime.enter();
-        let node = Node::new(MemoryVolume::new().writer(), 1);
+        let node = SharedState::new(MemoryVolume::new().writer(), 1);
         // No sort can start while the only thread for it waits here.
         let (_hold, held) = std::sync::mpsc::channel::<()>();
         tokio::task::spawn_blocking(move || held.recv());

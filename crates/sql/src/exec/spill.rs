@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use ledgerline_catalog::row_format::Rows;
 use ledgerline_value::{MAX_VALUE_BYTES, Result, SqlError, Value, bail, row, state};
-
-use crate::Rows;
 
 /// Large enough for sequential speed, and small enough that a transfer through the kernel's cache
 /// holds up no other task for long.
@@ -97,7 +96,8 @@ impl Record {
                 short => Some(usize::from(short)),
             }
         };
-        let (key, payload) = (length()?, length()?);
+        let key = length()?;
+        let payload = length()?;
         Some(Record { key: at, payload: at + key, end: at + key + payload })
     }
 
@@ -125,7 +125,7 @@ impl RecordReader {
         RecordReader { file, unread: part, block: Vec::new(), current: Record::default() }
     }
 
-    /// False at the end.
+    /// Moves to the next record. Returns false at the end.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
         loop {

@@ -3,6 +3,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use ledgerline_catalog::Catalog;
+use ledgerline_planner::ResultColumn;
+use ledgerline_planner::expr::set_json_path;
 use ledgerline_value::{
     Array, Cast, Coercion, Field, NO_TYPMOD, Record, Result, SqlError, Type, Value, apply_typmod,
     bail, wire,
@@ -14,11 +17,10 @@ use super::interpreter::Frame;
 use super::program::{Target, is_row};
 use super::row_types::{self, conform, fields_of, same_fields, shape_of};
 use super::trigger_rows::{type_tag, without_column_ids};
-use crate::catalog::Catalog;
-use crate::expr::set_json_path;
-use crate::{Context, ResultColumn};
+use crate::Context;
 
-/// An assignment cast if there is one, and otherwise by way of text.
+/// Converts a value as PL/pgSQL does: by an assignment cast if there is one, and otherwise by way
+/// of text.
 #[inline]
 pub fn convert(cx: &Context, value: Value, from: &Type, to: &Type) -> Result<Value> {
     if value.is_null() || from == to && shape_of(to).is_none() {
@@ -56,7 +58,8 @@ pub fn is_same_row_type(a: &Type, b: &Type) -> bool {
     shape_of(b).is_some() && a.oid() == b.oid()
 }
 
-/// Converts by position. Surplus values are dropped and missing ones are null.
+/// Converts a row's values to `fields`, by position. Surplus values are dropped, and missing ones
+/// are null.
 pub fn reshape<'a>(
     cx: &Context,
     mut values: impl Iterator<Item = (Value, &'a Type)>,
@@ -120,10 +123,10 @@ impl Target {
                 wire::parse_literal(&cx.env, to, typmod, text)
             }
             (Value::Text(_), Type::Unknown, Some(site))
-                if crate::bind::involves_time(to) && shape_of(to).is_none() =>
+                if ledgerline_planner::bind::involves_time(to) && shape_of(to).is_none() =>
             {
                 match Cast::find(from, to, Coercion::Assignment) {
-                    Some(cast) => cx.assigned_literal(site, &cast, &value),
+                    Some(cast) => cx.plan_env().assigned_literal(site, &cast, &value),
                     None => convert(cx, value, from, to),
                 }
             }
@@ -201,6 +204,7 @@ impl<'a> Frame<'a> {
         Some((tag, variable.type_given(value, from, &self.values[slot], &self.values[tag])))
     }
 
+    /// Assigns to a record's field, an array's element or a path in a `jsonb` value.
     fn assign_part(
         &mut self,
         cx: &Context,
@@ -215,8 +219,9 @@ impl<'a> Frame<'a> {
             true => Cow::Owned(Type::Record),
             false => self.type_of(cx, target.slot),
         };
-        let (mut place, mut ty, mut typmod) =
-            (&mut self.values[target.slot], &*whole, variable.typmod);
+        let mut place = &mut self.values[target.slot];
+        let mut ty = &*whole;
+        let mut typmod = variable.typmod;
         if let Some(name) = &target.field {
             if let (Value::Null, Type::Composite(shape)) = (&*place, ty) {
                 *place = Value::record(shape.fields.clone(), vec![Value::Null; shape.fields.len()]);
@@ -233,7 +238,9 @@ impl<'a> Frame<'a> {
                 bail!(UNDEFINED_COLUMN, "record \"{}\" has no field \"{name}\"", variable.name);
             };
             row_types::confirm_field(&cx.catalog, ty, &fields[at])?;
-            (place, ty, typmod) = (&mut values[at], &fields[at].ty, fields[at].typmod);
+            place = &mut values[at];
+            ty = &fields[at].ty;
+            typmod = fields[at].typmod;
         }
         if subscripts.is_empty() {
             *place = apply_typmod(target.convert(cx, value, from, ty, typmod)?, ty, typmod, false)?;

@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use ledgerline_catalog::parse::parse;
+use ledgerline_catalog::{Function, Language, Oid, ParameterMode, Relation};
 use ledgerline_memory::meter::Footprint;
+use ledgerline_value::panics::metered;
 use ledgerline_value::{Result, SqlError, Type, Value, Volatility, bail, state};
 use pg_query::NodeEnum;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::fragment::{Conflict, Fragment, Namespace, Slot, Variable};
-use super::habits::Habits;
 use super::plpgsql::{self, Returning};
 use super::program::{Op, Program, Query, Step};
+use super::step_history::StepHistory;
 use crate::Context;
-use crate::catalog::{Function, Language, Oid, ParameterMode, Relation};
-use crate::panics::metered;
-use crate::parse::parse;
 use crate::session::Scope;
 
 /// For each thread. A cache that reaches either starts again.
@@ -28,7 +28,8 @@ const MAX_CACHED_BYTES: usize = 32 << 20;
 /// of a routine stay charged to the sessions that compiled them.
 const FREE_BYTES_PER_ROUTINE: usize = 512 << 10;
 
-/// In the order in which [`super::fire_trigger`] gives them, after `new` and `old`.
+/// A trigger function's variables between `old` and `tg_argv`, in the order in which
+/// [`super::fire_trigger`] passes them.
 const TRIGGER_VARIABLES: [(&str, Type); 9] = [
     ("tg_name", Type::Name),
     ("tg_when", Type::Text),
@@ -45,17 +46,17 @@ pub struct Routine {
     pub program: Program,
     pub language: Language,
     pub is_procedure: bool,
-    /// As an error's context names it.
+    /// The routine's name, in the words that an error's context uses for it.
     pub title: String,
     pub inputs: Vec<Slot>,
     pub outputs: Vec<Slot>,
-    /// Of the result, or of one item of a set.
+    /// The type of the result or, for a set, of one item.
     pub result: Type,
     /// Of `tg_level`, in a trigger's function.
     pub trigger_level: Option<Slot>,
     /// Whether control may reach the end without `RETURN`.
     pub may_fall_off: bool,
-    pub habits: Habits,
+    pub history: StepHistory,
     /// Where its variables' types are as they were declared. `None` if it was compiled from an
     /// outdated definition.
     pub scope: Option<Scope>,
@@ -97,6 +98,8 @@ impl CacheShare {
 }
 
 impl Routine {
+    /// Gives the function from this thread's cache, and compiles it if it is not there. `table` is
+    /// the trigger's, for a trigger function.
     pub fn cached(
         cx: &Context,
         function: &Function,
@@ -129,9 +132,13 @@ impl Routine {
         Ok(routine)
     }
 
+    /// Compiles a function's body. For a trigger function, `row` is the type of `new` and `old`.
     pub fn compile(cx: &Context, function: &Function, row: Option<Type>) -> Result<Routine> {
         let is_sql = function.language == Language::Sql;
-        let (mut namespace, mut inputs, mut outputs) = (Namespace::default(), vec![], vec![]);
+        let mut namespace = Namespace::default();
+        // Declare the parameters, each under its own name and as `$n`.
+        let mut inputs = vec![];
+        let mut outputs = vec![];
         for parameter in &function.parameters {
             let is_input = matches!(parameter.mode, ParameterMode::In | ParameterMode::InOut);
             if parameter.ty.is_polymorphic() {
@@ -148,6 +155,7 @@ impl Routine {
         namespace.parameters = namespace.variables.len();
         namespace.is_immutable = function.volatility == Volatility::Immutable;
 
+        // Work out what it returns. A trigger function returns a row, and has variables of its own.
         let mut result = function.result_type();
         if function.is_procedure {
             result = super::procedure::output_type(function);
@@ -200,12 +208,13 @@ impl Routine {
             result,
             trigger_level,
             may_fall_off: returning != Returning::Value,
-            habits: Habits::default(),
+            history: StepHistory::default(),
             scope: Some(cx.scope()),
         })
     }
 
-    /// Checks the names and types in a SQL function. Privileges are its callers' business.
+    /// Checks the names and types in a SQL function's statements. A missing privilege is no error
+    /// here, since it is the caller who will need it.
     pub fn bind_statements(&self, cx: &Context) -> Result<()> {
         let Program { namespace, steps, .. } = &self.program;
         let mut frame = vec![Value::Null; namespace.variables.len()];
@@ -216,7 +225,7 @@ impl Routine {
             | Op::Run { query: Query::Static(fragment), .. } = &step.op
                 && let Err(error) = fragment.variant(cx, namespace, &mut frame)
                 && error.state != state::INSUFFICIENT_PRIVILEGE
-                && !crate::bind::lacks_arbiter(&error)
+                && !ledgerline_planner::bind::lacks_arbiter(&error)
             {
                 return Err(in_body(error, self.title.clone()));
             }
@@ -224,7 +233,7 @@ impl Routine {
         Ok(())
     }
 
-    /// The body of a `DO`.
+    /// Compiles the body of a `DO`.
     pub fn inline(cx: &Context, body: &str) -> Result<Routine> {
         let title = "PL/pgSQL function inline_code_block".to_owned();
         let mut namespace = Namespace::default();
@@ -243,13 +252,14 @@ impl Routine {
             result: Type::Void,
             trigger_level: None,
             may_fall_off: true,
-            habits: Habits::default(),
+            history: StepHistory::default(),
             scope: Some(cx.scope()),
         })
     }
 }
 
-/// A position in a body would point at the wrong place in the client's statement.
+/// Adds `frame` to the context of an error from inside a routine. Its position is dropped, because
+/// that would point at the wrong place in the client's statement.
 pub fn in_body(mut error: SqlError, frame: String) -> SqlError {
     error.position = None;
     error.with_context(frame)

@@ -4,6 +4,12 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use ledgerline_catalog::parse::{Mode, parse_with};
+use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_planner::Variables;
+use ledgerline_planner::bind::Binder;
+use ledgerline_planner::moment::{Moment, Site};
+use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Field, NO_TYPMOD, Result, Type, Value, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt};
@@ -13,14 +19,10 @@ use super::compiled::CacheShare;
 use super::program::{Iteration, is_row};
 use super::row_types::{conform, fields_of, other_version, same_fields, shape_of};
 use super::trigger_rows::tagged_type;
-use crate::bind::Binder;
-use crate::catalog::{Catalog, Oid};
-use crate::moment::{Moment, Site};
-use crate::panics::Mutex;
-use crate::parse::{Mode, parse_with};
+use crate::Context;
+use crate::scalar::Scalar;
 use crate::session::Scope;
-use crate::statement::compile_bound;
-use crate::{Context, Plan, Scalar, Variables, compile};
+use crate::statement::{Plan, compile, compile_bound};
 
 /// Bounds the compilations kept for a fragment whose records keep changing shape.
 const MAX_VARIANTS: usize = 8;
@@ -51,7 +53,7 @@ pub struct CursorVariable {
     pub is_bound: bool,
 }
 
-/// Who wins when a name is both a variable and a column.
+/// What a name means when it is both a variable and a column, as `#variable_conflict` sets it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Conflict {
     #[default]
@@ -62,12 +64,13 @@ pub enum Conflict {
 /// Every variable of a routine, and the names under which each place in it sees them.
 #[derive(Default)]
 pub struct Namespace {
-    /// What an unquoted body named when it was created. Other bodies look names up as they run.
+    /// The objects that an unquoted SQL body named when it was created. It is `None` for other
+    /// bodies, which look their names up as they run.
     pub bound_uses: Option<Vec<Oid>>,
     pub is_immutable: bool,
     pub variables: Vec<Variable>,
     pub cursors: Vec<CursorVariable>,
-    /// How many of them can be written as `$n`.
+    /// How many of the first variables are parameters, which can be written as `$n`.
     pub parameters: usize,
     /// A tree of scopes: each name points to the one that was innermost before it.
     names: Vec<Name>,
@@ -91,6 +94,7 @@ struct Name {
     outer: Option<usize>,
 }
 
+/// One expression or statement in a routine's body, with what it has been compiled to.
 pub struct Fragment {
     pub node: Box<NodeEnum>,
     /// Whether only its value matters, so that it may be evaluated without a plan.
@@ -99,9 +103,12 @@ pub struct Fragment {
     site: Option<Site>,
     /// Nearly always the only one, and read without a lock. It never has a moment.
     first: OnceLock<Box<Variant>>,
+    /// Later compilations, newest first, for calls that `first` does not fit.
     others: Mutex<Vec<Arc<Variant>>>,
 }
 
+/// One compilation of a fragment. It can be used while the session has its scope and the `record`
+/// variables that it reads keep their shapes.
 pub struct Variant {
     scope: Scope,
     shapes: Shapes,
@@ -269,6 +276,8 @@ impl Fragment {
         lone_expression(&self.node).is_some()
     }
 
+    /// Gives a compilation that fits the session and the variables in `frame`, and makes one if
+    /// there is none.
     #[inline]
     pub fn variant(
         &self,
@@ -282,7 +291,8 @@ impl Fragment {
         }
     }
 
-    /// Its usual form, if that has been compiled and fits.
+    /// Gives the first compilation if there is one and it fits. Unlike [`Fragment::variant`], this
+    /// never compiles.
     #[inline]
     pub fn compiled(&self, cx: &Context, frame: &[Value]) -> Option<&Form> {
         self.first.get().filter(|first| first.fits(cx, frame)).map(|first| &first.form)
@@ -295,7 +305,7 @@ impl Fragment {
         frame: &mut [Value],
     ) -> Result<VariantRef<'_>> {
         let moments = &cx.session.moments;
-        let earlier = moments.first(cx, self.site);
+        let earlier = moments.first(cx.plan_env(), self.site);
         let fits = |variant: &&Arc<Variant>| {
             variant.fits(cx, frame)
                 && variant.moment.as_ref().is_none_or(|moment| match &earlier {
@@ -309,7 +319,9 @@ impl Fragment {
         }
         let view = self.view(cx, names, frame);
         let form = match self.site {
-            Some(_) => cx.fixing_literals(earlier, Form::uses, || self.compile(cx, &view)),
+            Some(_) => {
+                cx.plan_env().fixing_literals(earlier, Form::uses, || self.compile(cx, &view))
+            }
             None => self.compile(cx, &view).map(|form| (form, None)),
         };
         let (shapes, outdated) = (view.shapes.into_inner(), view.outdated.into_inner());
@@ -354,8 +366,8 @@ impl Fragment {
     fn compile(&self, cx: &Context, view: &View) -> Result<Form> {
         let params = view.parameter_types();
         let binder = || match &view.names.bound_uses {
-            Some(uses) => Binder::new(cx, &params, Some(view)).for_stored_sql(uses),
-            None => Binder::new(cx, &params, Some(view)),
+            Some(uses) => Binder::new(cx.plan_env(), &params, Some(view)).for_stored_sql(uses),
+            None => Binder::new(cx.plan_env(), &params, Some(view)),
         };
         if self.is_expression
             && let Some(node) = lone_expression(&self.node)
@@ -486,7 +498,7 @@ impl View<'_> {
         ty
     }
 
-    fn read(&self, slot: Slot) -> crate::Variable {
+    fn read(&self, slot: Slot) -> ledgerline_planner::Variable {
         let mut ty = self.type_of(slot);
         self.note_row(slot, &ty);
         if ty == Type::Record {
@@ -495,7 +507,7 @@ impl View<'_> {
             }
             self.shapes.lock().records.push((slot, ty.clone()));
         }
-        crate::Variable { slot, ty, typmod: self.names.variables[slot].typmod }
+        ledgerline_planner::Variable { slot, ty, typmod: self.names.variables[slot].typmod }
     }
 
     fn note_row(&self, slot: Slot, ty: &Type) {
@@ -507,12 +519,12 @@ impl View<'_> {
 }
 
 impl Variables for View<'_> {
-    fn find(&self, label: Option<&str>, name: &str) -> Option<crate::Variable> {
+    fn find(&self, label: Option<&str>, name: &str) -> Option<ledgerline_planner::Variable> {
         let slot = self.names.look_up(self.visible, label, name)?;
         Some(self.read(slot))
     }
 
-    fn find_row(&self, name: &str) -> Option<crate::Variable> {
+    fn find_row(&self, name: &str) -> Option<ledgerline_planner::Variable> {
         Some(self.read(self.names.look_up_row(self.visible, name)?))
     }
 

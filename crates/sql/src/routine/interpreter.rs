@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Catalog, Language, altered_concurrently};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
+use ledgerline_planner::bind::MIXED_NULL_IF;
 use ledgerline_value::{
     CompositeType, Field, Record, Result, SqlError, Type, Value, bail, datetime, state,
 };
@@ -11,18 +13,17 @@ use ledgerline_value::{
 use super::assign::{convert, is_same_row_type};
 use super::compiled::{Routine, in_body};
 use super::fragment::{Form, Fragment, Slot, VariantRef};
-use super::habits::Steps;
 use super::iterations::{Callers, Iterating};
 use super::program::{Handler, Iteration, Op, StepIndex};
 use super::row_types::conform;
 use super::sets::ReturnedSet;
+use super::step_history::Steps;
 use super::trigger_rows::fits_unchanged;
 use crate::Context;
-use crate::bind::MIXED_NULL_IF;
-use crate::catalog::{Catalog, Language, altered_concurrently};
 use crate::session::{Savepoint, Stream};
 
-/// What a call needs on the heap. The session keeps the last call's for the next.
+/// The heap buffers that a call needs. The session keeps those of the last call, so that the next
+/// need not allocate.
 #[derive(Default)]
 pub struct Buffers {
     values: Vec<Value>,
@@ -36,22 +37,28 @@ impl Buffers {
     }
 }
 
+/// The state of one call of a routine.
 pub struct Frame<'a> {
     pub routine: &'a Routine,
+    /// The variables, by slot.
     pub values: Vec<Value>,
-    /// For the statement that is running.
+    /// The result of the SQL statement that is running.
     pub stream: Stream,
     /// The catalog that it was planned in, unless the variables' types are there as declared.
     pub planned_in: Option<Arc<Catalog>>,
+    /// One place for each of the program's loops and cursors, which is filled while that is open.
     pub iterations: Vec<Option<Iterating>>,
     /// How many loops and cursors the call has started.
     pub started: u64,
     /// The cursors that it has opened at any time, which therefore have names.
     pub named: Vec<Iteration>,
+    /// The open blocks that have an `EXCEPTION` section, innermost last.
     protected: Vec<Protected<'a>>,
     /// The errors whose handlers are running, innermost last.
     pub handling: Vec<(SqlError, Charge)>,
+    /// What `GET DIAGNOSTICS` gives as `ROW_COUNT`.
     pub row_count: u64,
+    /// Where a set-returning function puts its rows.
     pub set: Option<&'a mut ReturnedSet>,
     pub set_bytes: usize,
     /// `None` unless its callers let it commit.
@@ -63,11 +70,13 @@ pub struct Frame<'a> {
 /// An open block that has an `EXCEPTION` section.
 struct Protected<'a> {
     savepoint: Savepoint,
-    /// From [`Context::cursor_mark`].
+    /// The [`Context::cursor_mark`] at the block's start. An error closes the cursors left open
+    /// since.
     cursors: u64,
     handlers: &'a [Handler],
     state: Slot,
     message: Slot,
+    /// How many handlers were running at the block's start.
     handling: usize,
     /// Loops and cursors with this number or a higher one were started inside it.
     started: u64,
@@ -119,6 +128,7 @@ impl<'a> Frame<'a> {
         Buffers { values: self.values, stream: self.stream }
     }
 
+    /// Runs the routine's steps until one returns, or fails with an error that no handler catches.
     pub async fn run(&mut self, cx: &mut Context) -> Result<Value> {
         if self.set.as_ref().is_some_and(|set| set.is_paused()) {
             let returned = Box::pin(self.return_one(cx)).await;
@@ -126,21 +136,25 @@ impl<'a> Frame<'a> {
                 .map(|()| Value::Null)
                 .map_err(|e| in_body(e, self.routine.title.clone()));
         }
-        let (routine, mut at, mut ran) = (self.routine, 0, Steps::default());
-        routine.habits.announce(cx, &routine.program, &self.values);
+        let routine = self.routine;
+        let mut at = 0;
+        let mut ran = Steps::default();
+        routine.history.announce(cx, &routine.program, &self.values);
         loop {
             ran.add(at);
             let step = &routine.program.steps[at];
             at = match self.step(cx, &step.op).await {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
-                Ok(Flow::Jump(to)) => match cx.breathe().await {
+                // A jump backwards is a loop, which must let other sessions run and notice a
+                // cancel.
+                Ok(Flow::Jump(to)) => match cx.maybe_yield().await {
                     Ok(()) => to,
                     Err(error) => self.catch(cx, error)?,
                 },
                 Ok(Flow::Return(value)) => {
                     self.leave_blocks(cx);
-                    routine.habits.note(ran);
+                    routine.history.note(ran);
                     if !self.iterations.is_empty() {
                         self.hand_over_cursors(cx)?;
                     }
@@ -158,7 +172,8 @@ impl<'a> Frame<'a> {
         }
     }
 
-    /// The steps of a short transaction. The rest are boxed, to keep every call's future small.
+    /// Runs one step. Only those that a short transaction uses are handled here. The rest are in
+    /// [`Frame::rarer_step`], which is boxed to keep every call's future small.
     async fn step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
         match op {
             Op::Assign(target, None) => self.assign(cx, target, Value::Null, &Type::Unknown)?,
@@ -208,7 +223,8 @@ impl<'a> Frame<'a> {
             }
             Op::Return(None) | Op::End => return self.outputs(cx).map(Flow::Return),
             Op::EnterProtected { handlers, state, message } => {
-                let (savepoint, handling) = (cx.savepoint(), self.handling.len());
+                let savepoint = cx.savepoint();
+                let handling = self.handling.len();
                 self.protected.push(Protected {
                     savepoint,
                     cursors: cx.cursor_mark(),
@@ -312,8 +328,9 @@ impl<'a> Frame<'a> {
         Ok((value?, scalar.ty.clone()))
     }
 
-    /// A fragment that did not compile may name what another session has made since the routine's
-    /// last statement. If only the transaction's snapshot is too old for that, a retry will do.
+    /// Retries a fragment that failed to compile with `error`, since it may name something that
+    /// another session has created since the routine's last statement. If it would compile but for
+    /// the transaction's old snapshot, the error is one that tells the client to retry.
     pub async fn compile_again<'f>(
         &mut self,
         cx: &mut Context,
@@ -352,7 +369,7 @@ impl<'a> Frame<'a> {
         convert(cx, value, &from, ty)
     }
 
-    /// Converts what `RETURN` was given.
+    /// Converts the value that `RETURN` was given to the routine's result type.
     pub fn result(&self, cx: &Context, value: Value, from: &Type) -> Result<Value> {
         // Unlike an assignment, this converts no field, so as not to round one that is out of place.
         let fits = |record: &Record, shape: &CompositeType| {
@@ -408,13 +425,15 @@ impl<'a> Frame<'a> {
         })
     }
 
-    /// Finds the handler for an error, and undoes the work of its block.
+    /// Finds the innermost handler for an error, undoes the work of its block, and gives the
+    /// handler's first step. Gives the error back if nothing handles it.
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
         // The handler's result would be another key than an earlier build put in an index.
         if cx.exec.in_immutable && error.message.starts_with(MIXED_NULL_IF) {
             self.protected.clear();
         }
+        // As in PostgreSQL, `WHEN OTHERS` catches neither a cancel nor a failed assertion.
         let by_others =
             error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
         let matches = |handler: &&Handler| {
@@ -478,6 +497,6 @@ impl<'a> Frame<'a> {
         cx.confirm_nothing_lost()?;
         cx.env.transaction_time = datetime::now();
         // The snapshot is left to the first query, which may come after a `LOCK`.
-        cx.glance_at_catalog().await
+        cx.peek_at_catalog().await
     }
 }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::Catalog;
 use ledgerline_value::{Array, Result, SqlError, Type, Value, bail, error};
 
 use super::interpreter::Frame;
 use super::program::{Iteration, Query, Source, Target};
 use super::queries::Dynamic;
-use crate::catalog::Catalog;
+use crate::Context;
 use crate::session::Stream;
-use crate::{Context, Plan};
+use crate::statement::Plan;
 
 /// The loops and cursors of the routines that wait for a `CALL` which may commit, outermost first.
 /// They are lent to it, since only a commit may read them ahead or close them.

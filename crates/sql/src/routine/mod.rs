@@ -5,7 +5,6 @@ pub(crate) mod built_in;
 mod compiled;
 mod extra_checks;
 mod fragment;
-mod habits;
 mod interpreter;
 mod iterations;
 mod plpgsql;
@@ -15,6 +14,7 @@ mod queries;
 mod raise;
 mod row_types;
 mod sets;
+mod step_history;
 mod trigger_rows;
 
 use std::future::poll_fn;
@@ -22,25 +22,30 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use ledgerline_catalog::built_in_oids::SUPPRESS_REDUNDANT_UPDATES;
+use ledgerline_catalog::{Function, Language, Relation, Trigger};
 use ledgerline_engine::Snapshot;
-use ledgerline_value::{Array, Dimension, Result, SqlError, Type, Value, Volatility, bail, error};
+use ledgerline_planner::Command;
+use ledgerline_value::{
+    Array, Dimension, Result, SqlError, Type, Value, Volatility, bail, error, stack,
+};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
 
 use self::compiled::Routine;
-pub(crate) use self::interpreter::Buffers;
 use self::interpreter::Frame;
+use crate::Context;
+use crate::session::settings::ExtraCheck;
+
+pub(crate) use self::interpreter::Buffers;
 pub(crate) use self::iterations::Callers;
 pub(crate) use self::procedure::ProcedureCall;
 pub use self::sets::{PausedQueries, ReturnedSet};
-use crate::catalog::{Function, Language, Relation, Trigger};
-use crate::session::settings::ExtraCheck;
-use crate::{Command, Context, stack};
-
 /// About what PostgreSQL's default stack allows.
 const MAX_CALL_DEPTH: usize = 1000;
 
-/// `args` has every input, and is left with nulls.
+/// Calls a function that returns one value. `args` must have a value for every input, defaults
+/// included. They are moved out, which leaves nulls.
 pub fn call<'a>(
     cx: &'a mut Context,
     function: &'a Function,
@@ -49,7 +54,8 @@ pub fn call<'a>(
     invoke(cx, Invocation { function, args, table: None, set: None, callers: None })
 }
 
-/// Appends to `out`. If that is paused, this goes on with the earlier call, and needs no `args`.
+/// Calls a set-returning function, and appends its rows to `out`. If `out` holds a paused call,
+/// this resumes that instead, and needs no `args`.
 pub fn call_set<'a>(
     cx: &'a mut Context,
     function: &'a Function,
@@ -71,7 +77,7 @@ pub async fn fire_trigger(
     new: Option<&[Value]>,
     snapshot: Option<&Snapshot>,
 ) -> Result<Option<Vec<Value>>> {
-    if trigger.function == built_in::SUPPRESS_REDUNDANT_UPDATES {
+    if trigger.function == SUPPRESS_REDUNDANT_UPDATES {
         return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
     }
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
@@ -90,6 +96,8 @@ pub async fn fire_trigger(
     let count = trigger.arguments.len() as i32;
     let arguments = trigger.arguments.iter().map(Value::text).collect();
     let arguments = Array::shaped(vec![Dimension { lower: 0, length: count }], arguments)?;
+    // A trigger function's variables are passed as its arguments: `NEW`, `OLD`, and then the `TG_`
+    // ones.
     let args = &mut [
         // Generated columns are computed after the last BEFORE trigger. Until then an inserted row
         // has null there, or what an earlier trigger assigned, which PostgreSQL shows.
@@ -122,7 +130,7 @@ pub async fn fire_trigger(
     Ok(Some(row))
 }
 
-/// `DO`.
+/// Compiles and runs the body of a `DO` statement.
 pub(crate) fn run_inline<'a>(
     cx: &'a mut Context,
     statement: &'a DoStmt,
@@ -172,13 +180,15 @@ pub fn validate(cx: &mut Context, function: &Function) -> Result<()> {
 struct Invocation<'a> {
     function: &'a Function,
     args: &'a mut [Value],
-    /// Of the trigger that makes the call.
+    /// The table whose trigger makes the call, if one does.
     table: Option<&'a Relation>,
     set: Option<&'a mut ReturnedSet>,
     /// `None` if it must not commit.
     callers: Option<&'a mut Callers>,
 }
 
+/// Runs a function under its own `SECURITY DEFINER` role and `SET` clauses, and puts the caller's
+/// back afterwards, whether or not it succeeded.
 fn invoke<'a>(cx: &'a mut Context, invocation: Invocation<'a>) -> BoxFuture<'a, Result<Value>> {
     Box::pin(async move {
         let Invocation { function, args, table, set, callers } = invocation;
@@ -230,7 +240,7 @@ async fn run(
     callers: Option<&mut Callers>,
 ) -> Result<Value> {
     if cx.session.call_depth >= MAX_CALL_DEPTH || stack::is_exhausted() {
-        return Err(crate::parse::too_deep());
+        return Err(ledgerline_catalog::parse::too_deep());
     }
     cx.session.call_depth += 1;
     let buffers = cx.session.spare_buffers.take().unwrap_or_default();

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Function, ParameterMode, Privileges};
 use ledgerline_memory::meter::Footprint;
+use ledgerline_planner::Variables;
+use ledgerline_planner::bind::Binder;
+use ledgerline_value::panics::metered;
 use ledgerline_value::{
     Coercion, Field, Result, Signature, SqlError, Type, Value, bail, resolve_function,
 };
@@ -10,13 +14,12 @@ use pg_query::NodeEnum;
 use pg_query::protobuf::{CallStmt, Node};
 
 use super::{Callers, Invocation, invoke};
-use crate::bind::Binder;
-use crate::catalog::{Function, ParameterMode, Privileges};
-use crate::{Context, Scalar, Variables};
+use crate::Context;
+use crate::scalar::Scalar;
 
 pub struct ProcedureCall {
     pub procedure: Arc<Function>,
-    /// One for each input.
+    /// The expression for each input parameter, already cast to its type.
     arguments: Vec<Scalar>,
     /// For each output, the position of its argument in the call.
     pub output_positions: Vec<Option<usize>>,
@@ -25,7 +28,8 @@ pub struct ProcedureCall {
     pub(crate) footprint: Footprint,
 }
 
-/// A record of the procedure's outputs, even if it has just one; `void` if it has none.
+/// A procedure's result type: a record of its outputs, even if it has just one, or `void` if it has
+/// none.
 pub fn output_type(procedure: &Function) -> Type {
     let fields = procedure.outputs().zip(1..).map(|(output, number)| {
         let name =
@@ -44,7 +48,11 @@ impl ProcedureCall {
         params: &[Option<Type>],
         variables: Option<&dyn Variables>,
     ) -> Result<ProcedureCall> {
-        ProcedureCall::compile_with(cx, statement, &mut Binder::new(cx, params, variables))
+        ProcedureCall::compile_with(
+            cx,
+            statement,
+            &mut Binder::new(cx.plan_env(), params, variables),
+        )
     }
 
     pub(crate) fn compile_with(
@@ -52,8 +60,7 @@ impl ProcedureCall {
         statement: &CallStmt,
         binder: &mut Binder<'_>,
     ) -> Result<ProcedureCall> {
-        let (call, footprint) =
-            crate::panics::metered(|| ProcedureCall::bind(cx, statement, binder))?;
+        let (call, footprint) = metered(|| ProcedureCall::bind(cx, statement, binder))?;
         Ok(ProcedureCall { footprint, ..call })
     }
 
@@ -70,7 +77,9 @@ impl ProcedureCall {
         let (procedure, order) =
             choose(cx, &call.funcname, &given, &types).map_err(|error| error.at(call.location))?;
 
-        let (mut arguments, mut output_positions) = (Vec::new(), Vec::new());
+        // Put the arguments in the order of the parameters, with defaults for those left out.
+        let mut arguments = Vec::new();
+        let mut output_positions = Vec::new();
         for (index, parameter) in procedure.parameters.iter().enumerate() {
             let position = order.iter().position(|&chosen| chosen == index);
             let is_input = parameter.mode != ParameterMode::Out;
@@ -86,13 +95,8 @@ impl ProcedureCall {
             arguments.extend(is_input.then(|| Scalar::new(cx, &cast, Vec::new())));
         }
         let param_types = binder.found.params.clone();
-        Ok(ProcedureCall {
-            procedure,
-            arguments,
-            output_positions,
-            param_types,
-            footprint: Footprint::default(),
-        })
+        let footprint = Footprint::default();
+        Ok(ProcedureCall { procedure, arguments, output_positions, param_types, footprint })
     }
 
     pub fn output_type(&self) -> Type {
@@ -107,7 +111,8 @@ impl ProcedureCall {
         callers: Option<&mut Callers>,
     ) -> Result<Vec<Value>> {
         let mut args = Scalar::eval_all(cx, &self.arguments, params).await?;
-        let (function, args) = (&*self.procedure, &mut args[..]);
+        let function = &*self.procedure;
+        let args = &mut args[..];
         let result =
             invoke(cx, Invocation { function, args, table: None, set: None, callers }).await?;
         Ok(match result {
@@ -126,7 +131,8 @@ fn split_name(argument: &Node) -> (Option<&str>, &Node) {
     }
 }
 
-/// The procedure, and the parameter that each argument is for.
+/// Chooses among the procedures of this name, and checks that the role may execute it. Gives it
+/// with the index of the parameter that each argument is for.
 fn choose(
     cx: &Context,
     name: &[Node],
@@ -134,7 +140,8 @@ fn choose(
     types: &[Type],
 ) -> Result<(Arc<Function>, Vec<usize>)> {
     let mut parts = name.iter().rev().filter_map(crate::session::node_text);
-    let (name, schema) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
+    let name = parts.next().unwrap_or_default();
+    let schema = parts.next().unwrap_or_default();
     let mut candidates = Vec::new();
     for function in cx.catalog.find_callees(&cx.path, &schema, &name)? {
         if let Some(order) = match_arguments(function, given) {
@@ -157,6 +164,8 @@ fn choose(
     Ok(((*function).clone(), order.clone()))
 }
 
+/// Gives the index of the parameter that each argument is for, by name or by position. `None` if
+/// the arguments do not fit this function.
 fn match_arguments(function: &Function, given: &[(Option<&str>, &Node)]) -> Option<Vec<usize>> {
     let mut order = Vec::new();
     for (position, (name, _)) in given.iter().enumerate() {

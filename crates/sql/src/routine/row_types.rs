@@ -11,9 +11,8 @@
 
 use std::sync::Arc;
 
+use ledgerline_catalog::{Catalog, FIRST_USER_OID, Function, Object, altered_concurrently};
 use ledgerline_value::{CompositeType, Field, Result, SqlError, Type, Value, apply_typmod};
-
-use crate::catalog::{Catalog, FIRST_USER_OID, Function, Object, altered_concurrently};
 
 /// The row type, if this is a user's one or an array of it.
 pub fn shape_of(ty: &Type) -> Option<&CompositeType> {

@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use ledgerline_catalog::{EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail};
 use ring::hmac;
 
 use super::settings::table::REPORTED;
-use super::{Block, Node, Session, Severity, State};
-use crate::catalog::{Privileges, ScramVerifier};
-use crate::{Context, EngineResult};
+use super::{Block, Session, Severity, SharedState, State};
+use crate::Context;
 
 #[derive(Default)]
 pub(super) struct Reported {
@@ -21,7 +21,7 @@ pub(super) struct Reported {
 
 impl Session {
     /// It can do nothing, and takes no connection slot, until [`Session::log_in`].
-    pub fn new(node: &Arc<Node>, address: Option<SocketAddr>) -> Session {
+    pub fn new(node: &Arc<SharedState>, address: Option<SocketAddr>) -> Session {
         let backend = node.new_backend(address);
         let txn = backend.client.begin(Isolation::ReadCommitted);
         Session {
@@ -70,7 +70,8 @@ impl Session {
         if self.verifier(user).await? != proven {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         }
-        let (catalog, cx) = (self.cx.catalog.clone(), &mut self.cx);
+        let catalog = self.cx.catalog.clone();
+        let cx = &mut self.cx;
         let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
             bail!(
                 INVALID_AUTHORIZATION_SPECIFICATION,

@@ -6,7 +6,7 @@
 
 use ledgerline_value::{Result, SqlError, bail, state};
 
-use super::statement::Kind;
+use super::plan_cache::statement::Kind;
 use super::{Block, Session, Statement, verbs};
 
 /// A client's message that says what is to be run.

@@ -3,17 +3,18 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 
+use ledgerline_catalog::Oid;
 use ledgerline_engine::Ticket;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
 use rustc_hash::FxHashMap;
 
+use super::notify::{Listener, Pending};
 use super::portal::Portals;
 use super::requests::Prepared;
 use super::settings::{Modes, Settings};
-use super::{Backend, Clearance, Node, Notice, Severity};
+use super::{Backend, Clearance, Notice, Severity, SharedState};
 use crate::Context;
-use crate::catalog::Oid;
 use crate::routine::Buffers;
 
 /// Bounds the notices that one statement can pile up before the client is sent any.
@@ -23,12 +24,12 @@ const MAX_NOTICE_BYTES: usize = 16 << 20;
 static HASH_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 pub struct State {
-    pub node: Arc<Node>,
+    pub node: Arc<SharedState>,
     pub backend: Arc<Backend>,
     pub settings: Settings,
-    /// Of the current transaction.
+    /// The current transaction's modes, such as its isolation level and whether it is read-only.
     pub modes: Modes,
-    /// The role that gave its password.
+    /// The role that the client logged in as.
     pub login_role: Oid,
     /// The lap of each role that it has acted as. It may return to any of them without looking it up.
     pub(super) roles_taken: FxHashMap<Oid, u32>,
@@ -37,12 +38,12 @@ pub struct State {
     pub(super) definer: Option<Oid>,
     /// Set inside [`Context::as_owner`], however many functions deep.
     pub(super) restricted: bool,
-    /// Between `BEGIN` and its end, or in a query string of several statements.
+    /// True between `BEGIN` and its end, and in a query string of several statements.
     pub in_block: bool,
     pub(super) notices: Vec<Notice>,
     pub(super) notice_bytes: usize,
     pub(super) notice_memory: Charge,
-    /// For the objects that the transaction has added to the catalog.
+    /// The memory charged for what the transaction has added to the catalog.
     pub(crate) catalog_memory: Charge,
     pub(super) in_transaction: bool,
     /// Whether the transaction has taken a snapshot, after which its isolation is fixed.
@@ -51,7 +52,7 @@ pub struct State {
     pub(crate) has_savepoint: bool,
     /// Whether the unnamed statement was parsed in this transaction.
     pub(super) has_fresh_unnamed: bool,
-    /// What ended transactions have left for the next reply to wait on.
+    /// What the next replies must wait for on behalf of transactions that have ended.
     pub(crate) owed: Clearance,
     /// For the last commit whose reply the connection has taken, and may not have looked at yet.
     pub(super) handed_over: Ticket,
@@ -61,19 +62,25 @@ pub struct State {
     pub(super) had_side_effects: bool,
     /// Whether `ON CONFLICT` has skipped a row in the client's present statement.
     pub(super) has_skipped_row: bool,
+    /// The version of `settings` that [`Context::apply_settings`] last put into effect.
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
     pub(super) prepared: FxHashMap<String, Prepared>,
     pub(super) portals: Portals,
-    pub(crate) moments: crate::moment::Moments,
+    pub(crate) moments: ledgerline_planner::moment::Moments,
+    /// What the transaction has asked of `LISTEN`, `UNLISTEN` and `NOTIFY`.
+    pub(super) pending_notify: Option<Box<Pending>>,
+    pub(super) listener: Option<Box<Listener>>,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
+    /// How many calls of routines are in progress. It is 0 in a client's own statement.
     pub(crate) call_depth: usize,
     pub(crate) outer_ddl: Option<crate::ddl::nested::OuterDdl>,
     /// Where the counter stood when the current transaction first drew an oid.
-    pub(crate) first_draw: Option<crate::catalog::Position>,
+    pub(crate) first_draw: Option<ledgerline_catalog::Position>,
     pub(crate) ddl_attempt: Option<crate::ddl::Attempt>,
+    /// The buffers of the last routine that returned, for the next call to reuse.
     pub(crate) spare_buffers: Option<Buffers>,
 }
 
@@ -120,7 +127,7 @@ impl Context {
 }
 
 impl State {
-    pub(super) fn new(node: Arc<Node>, backend: Arc<Backend>) -> State {
+    pub(super) fn new(node: Arc<SharedState>, backend: Arc<Backend>) -> State {
         let settings = Settings::new(backend.client.account().charge());
         State {
             notice_memory: backend.client.account().charge(),
@@ -150,6 +157,8 @@ impl State {
             naming: 0,
             prepared: FxHashMap::default(),
             portals: Portals::default(),
+            pending_notify: None,
+            listener: None,
             temporaries: None,
             call_depth: 0,
             outer_ddl: None,
@@ -159,17 +168,23 @@ impl State {
         }
     }
 
-    /// Forgets all but what outlives a transaction, which must have ended. It names what is kept, so
-    /// that whatever a call sets and puts back, such as another role's rights, cannot be missed.
+    /// Resets the state after a panic, once the transaction has ended. It lists what is kept rather
+    /// than what is reset, so that nothing which an interrupted call had set, such as another
+    /// role's rights, can survive by oversight.
     pub(super) fn keep_lasting(&mut self) {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
-        (self.settings, self.login_role) = (old.settings, old.login_role);
+        self.settings = old.settings;
         self.roles_taken = old.roles_taken;
-        (self.notices, self.notice_bytes) = (old.notices, old.notice_bytes);
+        self.notices = old.notices;
+        self.notice_bytes = old.notice_bytes;
         self.notice_memory = old.notice_memory;
-        (self.prepared, self.portals) = (old.prepared, old.portals);
-        (self.owed, self.temporaries) = (old.owed, old.temporaries);
-        (self.handed_over, self.earlier_replies) = (old.handed_over, old.earlier_replies);
+        self.prepared = old.prepared;
+        self.portals = old.portals;
+        self.listener = old.listener;
+        self.owed = old.owed;
+        self.temporaries = old.temporaries;
+        self.handed_over = old.handed_over;
+        self.earlier_replies = old.earlier_replies;
     }
 
     /// `current_user`.

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crate::layer::{BadBlock, Cursor, Layer, PageInput, ReadFrom};
+use crate::layer::{ALL_PAGES, BadBlock, Cursor, Layer, PageInput, ReadFrom};
 use crate::store::Store;
 
 const RECORD_RETRY: Duration = Duration::from_secs(1);
@@ -69,7 +69,7 @@ async fn examine(store: &Store, layer: &Layer) -> Result<(), BadBlock> {
         layer.check_bytes(stripe.offset(), &data).await?;
     }
     let (step_bytes, mut input) = (store.limits.step_bytes, PageInput::default());
-    let mut cursor = Cursor::open(layer, store.background_access(), step_bytes).await?;
+    let mut cursor = Cursor::open(layer, store.background_access(), step_bytes, ALL_PAGES).await?;
     while let Some(page) = cursor.page() {
         input.clear();
         cursor.take(page, &mut input, step_bytes).await?;

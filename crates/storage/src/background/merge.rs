@@ -18,12 +18,12 @@ use ledgerline_protocol::SegmentId;
 use parking_lot::Mutex;
 
 use super::finish_file;
-use super::fold::Folder;
+use super::fold::PageFolder;
 use super::plan::{Merge, Planner};
 use super::repack::{Worth, repack_one};
 use crate::Limits;
 use crate::claims::Claim;
-use crate::layer::{BadBlock, Cursor, Draft, Output, PageInput};
+use crate::layer::{ALL_PAGES, BadBlock, Cursor, Draft, Output, PageInput};
 use crate::queue::Queue;
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
@@ -33,8 +33,8 @@ use crate::store::{Store, WRITE_RETRY};
 struct Class {
     /// The most input that it takes, in multiples of [`Limits::merge_bytes`].
     most: u64,
-    /// It may write this many bytes for each that is journaled. That is more than merges of its
-    /// size need; a segment that needs more falls behind, and is then hurried.
+    /// A merge of this class may write this many bytes for each that is journaled. That is more
+    /// than merges of its size need; a segment that needs more falls behind, and is then hurried.
     bytes_per_record_byte: u64,
 }
 
@@ -64,26 +64,29 @@ impl Class {
 }
 
 /// A task that makes one long merge at a time.
-struct Lane {
+struct MergeWorker {
     class: Class,
     merges: Queue<Merge>,
     /// The segment that is being merged, and where the inputs end. The planner sets this, and the
-    /// lane clears it.
+    /// worker clears it.
     claim: Mutex<Option<(SegmentId, Lsn)>>,
 }
 
-impl Lane {
+impl MergeWorker {
     fn spawn(store: &Arc<Store>, class: Class) -> Arc<Self> {
-        let lane = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
-        store.spawn("long-merger", Priority::Background, lane.clone().run(store.clone()));
-        lane
+        let worker = Arc::new(Self { class, merges: Queue::default(), claim: Mutex::new(None) });
+        store.spawn("long-merger", Priority::Background, worker.clone().run(store.clone()));
+        worker
     }
 
     async fn run(self: Arc<Self>, store: Arc<Store>) {
         while let Some(merge) = self.merges.pop().await {
-            if let Err(error) = fill_file(&store, vec![merge], self.class).await {
-                pause_after(&store, &error).await;
+            store.metrics.long_merges_running.inc();
+            match fill_file(&store, vec![merge], self.class).await {
+                Ok(made) => _ = store.metrics.long_merges.inc_by(made),
+                Err(error) => pause_after(&store, &error).await,
             }
+            store.metrics.long_merges_running.dec();
             *self.claim.lock() = None;
             store.stacks_changed.notify_one();
         }
@@ -91,7 +94,7 @@ impl Lane {
 }
 
 pub async fn run(store: Arc<Store>) {
-    let lanes = LONGER.map(|class| Lane::spawn(&store, class));
+    let workers = LONGER.map(|class| MergeWorker::spawn(&store, class));
     let mut installed_ids = segment_ids(&store);
     let (mut journaled, mut journaled_at) = (0, store.host.now());
     while !store.is_stopped() {
@@ -105,7 +108,7 @@ pub async fn run(store: Arc<Store>) {
         let removed = !installed_ids.is_subset(&ids);
         let outcome = match removed {
             true => store.install(Vec::new(), None).await.map(|()| true),
-            false => merge_some(&store, &lanes, is_quiet).await,
+            false => merge_some(&store, &workers, is_quiet).await,
         };
         match outcome {
             Ok(busy) => {
@@ -122,8 +125,8 @@ pub async fn run(store: Arc<Store>) {
             }
         }
     }
-    for lane in lanes {
-        lane.merges.close();
+    for worker in workers {
+        worker.merges.close();
     }
 }
 
@@ -141,20 +144,27 @@ fn segment_ids(store: &Store) -> BTreeSet<SegmentId> {
 }
 
 /// Gives work to idle lanes, and fills one file with short merges. False if there were none.
-async fn merge_some(store: &Store, lanes: &[Arc<Lane>], is_quiet: bool) -> io::Result<bool> {
+async fn merge_some(
+    store: &Store,
+    workers: &[Arc<MergeWorker>],
+    is_quiet: bool,
+) -> io::Result<bool> {
     let limits = &store.limits;
     // First, since it may be what lets a merge fit.
     let (metrics, spare_bytes) = (&store.metrics, store.spare_bytes());
     let dead_bytes = metrics.layer_file_bytes.get() - metrics.live_bytes.get();
     if spare_bytes / DEAD_SHARE_OF_SPARE <= dead_bytes.max(0) as u64
-        && repack_one(store, worth_repacking(store, lanes)).await?
+        && repack_one(store, worth_repacking(store, workers)).await?
     {
         return Ok(true);
     }
-    // Read before the stacks, so that a lane which is idle here has its output in those.
-    let claims: Vec<_> = lanes.iter().map(|lane| *lane.claim.lock()).collect();
-    let mut idle: Vec<_> =
-        lanes.iter().zip(&claims).filter_map(|(lane, it)| it.is_none().then_some(lane)).collect();
+    // Read before the stacks, so that a worker which is idle here has its output in those.
+    let claims: Vec<_> = workers.iter().map(|worker| *worker.claim.lock()).collect();
+    let mut idle: Vec<_> = workers
+        .iter()
+        .zip(&claims)
+        .filter_map(|(worker, it)| it.is_none().then_some(worker))
+        .collect();
     let mut stacks: Vec<_> = store.segments().values().map(|it| (it.clone(), it.stack())).collect();
     // The deepest first, except that a merge which never fits must not keep out those that would.
     let refusals = stacks.iter().filter_map(|(segment, _)| *segment.merge_refused.lock());
@@ -174,7 +184,7 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>], is_quiet: bool) -> io::R
     for (segment, stack) in stacks {
         let claimed = claims.iter().flatten().filter(|(id, _)| *id == segment.id);
         let claimed_upto = claimed.map(|&(_, upto)| upto).max().unwrap_or_default();
-        let most_bytes = idle.last().map_or(SHORT, |lane| lane.class).most_bytes(limits);
+        let most_bytes = idle.last().map_or(SHORT, |worker| worker.class).most_bytes(limits);
         let plan = |most| planner.plan(segment.clone(), stack.clone(), claimed_upto, most);
         let Some(merge) = plan(most_bytes).and_then(|merge| match is_affordable(store, &merge) {
             true => Some(merge),
@@ -185,22 +195,23 @@ async fn merge_some(store: &Store, lanes: &[Arc<Lane>], is_quiet: bool) -> io::R
         let fits = |class: Class| merge.input_bytes() <= class.most_bytes(limits);
         if fits(SHORT) {
             short.push(merge);
-        } else if let Some(at) = idle.iter().position(|lane| fits(lane.class)) {
-            let lane = idle.remove(at);
-            *lane.claim.lock() = Some((merge.segment.id, merge.stack.upto()));
-            lane.merges.push(merge);
+        } else if let Some(at) = idle.iter().position(|worker| fits(worker.class)) {
+            let worker = idle.remove(at);
+            *worker.claim.lock() = Some((merge.segment.id, merge.stack.upto()));
+            worker.merges.push(merge);
         }
     }
     if short.is_empty() {
         return Ok(false);
     }
-    fill_file(store, short, SHORT).await.map(|()| true)
+    store.metrics.short_merges.inc_by(fill_file(store, short, SHORT).await?);
+    Ok(true)
 }
 
 /// A long merge keeps the files of its inputs open, so rewriting those meanwhile would only take room.
-fn worth_repacking(store: &Store, lanes: &[Arc<Lane>]) -> Worth {
+fn worth_repacking(store: &Store, workers: &[Arc<MergeWorker>]) -> Worth {
     let is_pressed = store.usable_bytes() < store.identity.journal_bytes / PRESSED_SHARE;
-    let are_idle = lanes.iter().all(|lane| lane.claim.lock().is_none());
+    let are_idle = workers.iter().all(|worker| worker.claim.lock().is_none());
     if is_pressed && are_idle { Worth::AnyDead } else { Worth::MuchDead }
 }
 
@@ -213,10 +224,10 @@ fn is_affordable(store: &Store, merge: &Merge) -> bool {
     merge.gives_room || merge.lingering_bytes() <= affordable_bytes(store)
 }
 
-/// Makes the first of `merges`, and more of them until the file is worth its fsyncs.
-async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<()> {
+/// Makes the first of `merges`, and more of them until the file is worth its fsyncs. Says how many.
+async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<u64> {
     let mut merges = merges.into_iter();
-    let Some(first) = merges.next() else { return Ok(()) };
+    let Some(first) = merges.next() else { return Ok(0) };
     let (claim, most_bytes) = wait_for_room(store, &first).await?;
     let (metrics, deepest) = (&store.metrics, first.segment.clone());
     // One merge may last for many flushes.
@@ -224,12 +235,16 @@ async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Resul
     let earned = || {
         metrics.record_bytes.get() * class.bytes_per_record_byte + store.read_credit.load(Relaxed)
     };
-    let mut output =
-        Output::new(store, &metrics.merge_written, behind).metered(earned).replacing(most_bytes);
+    let output = store.new_output(&metrics.merge_written, behind).metered(earned);
+    let mut output = output.replacing(store.merge_output.open(), most_bytes);
     let drafts = write_layers(store, &mut output, (first, claim), merges).await;
     let note_refusal = |_: &io::Error| *deepest.merge_refused.lock() = Some(store.host.now());
     let additions = finish_file(output, drafts).await.inspect_err(note_refusal)?;
-    if additions.is_empty() { Ok(()) } else { store.install(additions, None).await }
+    let made = additions.len() as u64;
+    if made > 0 {
+        store.install(additions, None).await?;
+    }
+    Ok(made)
 }
 
 /// What a merge may take of the free room. Inputs that share their files stay on the disk until the
@@ -282,7 +297,10 @@ async fn write_layers(
     let shared_bytes =
         store.limits.merge_bytes.min(store.identity.journal_bytes / SHARED_FILE_SHARE);
     while let Some((merge, claim)) = next.take().filter(|_| !store.is_stopped()) {
+        let start = output.position();
         let draft = write_layer(store, output, &merge).await?;
+        let merged = &store.metrics.merged_bytes[merge.reason as usize];
+        merged[usize::from(merge.from == 0)].inc_by(output.position() - start);
         store.check_for_damage(&merge.segment);
         drafts.extend(draft.map(|draft| (merge.segment, draft)));
         // What it wrote is no longer free, and so needs no claim.
@@ -297,7 +315,8 @@ async fn write_layers(
     Ok(drafts)
 }
 
-/// `None` if an input has a bad block, or the layer is no longer wanted.
+/// Writes the merge's new layer. Gives `None` if an input has a bad block, or the layer is no
+/// longer wanted.
 async fn write_layer(
     store: &Store,
     output: &mut Output<'_>,
@@ -307,16 +326,19 @@ async fn write_layer(
     const PAGES_PER_LOOK: u64 = 4096;
     let mut cursors = Vec::new();
     for layer in merge.inputs() {
-        let opened = Cursor::open(layer, store.background_access(), store.limits.step_bytes).await;
+        let access = store.background_access();
+        let step_bytes = store.limits.step_bytes;
+        let opened = Cursor::open(layer, access, step_bytes, ALL_PAGES).await;
         let Ok(cursor) = opened else { return Ok(None) };
         cursors.push(cursor);
     }
     let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
     let is_needless = || store.is_stopped() || !is_held();
-    let mut folder = Folder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
+    let mut folder = PageFolder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
     if store.spare_bytes() < merge.input_bytes() {
         folder.forbid_growth();
     }
+    folder.count_new_pages().await;
     let (mut input, most_bytes) = (PageInput::default(), store.limits.step_bytes);
     for count in 1.. {
         let Some(page) = cursors.iter().filter_map(Cursor::page).min() else { break };

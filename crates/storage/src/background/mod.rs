@@ -2,11 +2,13 @@
 //! checking them.
 
 pub mod damage;
+pub mod filters;
 pub mod flush;
 mod fold;
 pub mod merge;
-mod plan;
+pub mod plan;
 pub mod predecessors;
+pub mod preload;
 pub mod registration;
 mod repack;
 mod rescue;

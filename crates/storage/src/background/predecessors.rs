@@ -16,9 +16,9 @@ use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 
-use crate::files::{self, Identity};
+use crate::condemn_guard;
+use crate::format::files::{self, Identity};
 use crate::holdings::{Holdings, Prefix};
-use crate::second_opinion;
 use crate::store::Store;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -129,7 +129,7 @@ impl Predecessor<'_> {
     /// Waits until the other copies have `log`, or the volume has gone on without it.
     async fn is_elsewhere(&self, log: &Prefix) -> bool {
         let (host, reason) = (&self.store.host, "it was condemned before");
-        second_opinion::wait(host, self.meta, self.identity.id, log, reason).await.is_ok()
+        condemn_guard::wait(host, self.meta, self.identity.id, log, reason).await.is_ok()
     }
 
     async fn volume(&self) -> Option<VolumeState> {

@@ -1,6 +1,6 @@
 //! Noticing that the metadata store has forgotten this boot, as when an old copy of it is put back.
 //!
-//! The holder may then call for the node's former disk or address, and `vouch` names the wrong boot.
+//! The leader may then call for the node's former disk or address, and `vouch` names the wrong boot.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +10,7 @@ use ledgerline_host::jitter;
 use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 
-use crate::node::Event;
-use crate::store::Store;
+use crate::store::{Event, Store};
 
 /// A thousand nodes then make some fifty reads a second.
 const LOOK_EVERY: Duration = Duration::from_secs(20);

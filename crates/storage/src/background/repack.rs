@@ -40,7 +40,8 @@ pub async fn rewrite(
     tenants: Tenants,
     may_install: impl Future<Output = bool>,
 ) -> io::Result<bool> {
-    let mut output = Output::new(store, &store.metrics.merge_written, || true).replacing(u64::MAX);
+    let output = store.new_output(&store.metrics.merge_written, || true);
+    let mut output = output.replacing(store.merge_output.open(), u64::MAX);
     match write(store, &mut output, &tenants).await {
         Ok(Some(additions)) if may_install.await => {
             store.install(additions, None).await.map(|()| true)

@@ -9,9 +9,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use super::repack;
-use crate::files::{IDENTITY, replace_small};
-use crate::node::Event;
-use crate::store::Store;
+use crate::format::files::{IDENTITY, replace_small};
+use crate::store::{Event, Store};
 
 pub async fn check_names(store: &Store) {
     // In this order, a file that the node itself makes or removes meanwhile is not taken for one.
@@ -26,7 +25,7 @@ pub async fn check_names(store: &Store) {
         replace_small(host, &**disk, IDENTITY, identity).await.ok();
     }
     for turn in 0..2 {
-        if must_rescue(store, &names, &identity.orders_file(turn)).await {
+        if must_rescue(store, &names, &identity.hard_state_file(turn)).await {
             store.events.offer(Event::OrdersRemoved(turn), 1, store.limits.queue_bytes).ok();
         }
     }

@@ -84,6 +84,7 @@ pub async fn run(store: Arc<Store>) {
             }
             was_short = is_short;
         }
+        store.measure_memory();
         // The largest segment grows with each flush, and a load may make many of those in this time.
         store.host.timeout(CHECK_EVERY, store.files_changed.notified()).await;
     }

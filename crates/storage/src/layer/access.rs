@@ -13,7 +13,7 @@ use super::{BadBlock, Cache, Key, Layer};
 /// Bounds what a peer's description of a layer can make us allocate.
 const MAX_DIRECTORY_BYTES: u32 = 16 << 20;
 
-/// What reading a layer needs of its node.
+/// Holds what reading a layer needs of its node.
 #[derive(Clone, Copy)]
 pub struct Access<'a> {
     pub cache: &'a Cache,
@@ -34,16 +34,7 @@ impl Layer {
         out.clear();
         let directory = self.directory(access).await?;
         let Some(place) = directory.find(wanted.page) else { return Ok(()) };
-        let key = (self.id(), place.extent.offset);
-        let index = match access.cache.index.get(key) {
-            Some(index) => index,
-            None => {
-                let read = Box::pin(self.read_index_page(access, directory, place));
-                let index = Arc::new(read.await?);
-                access.cache.index.insert(key, index.clone(), index.memory_bytes());
-                index
-            }
-        };
+        let index = self.index_page(access, directory, place).await?;
         for run in index.runs_of(wanted.page) {
             if run.start > wanted.lsn {
                 out.push(run);
@@ -55,6 +46,22 @@ impl Layer {
             out.push(run);
         }
         Ok(())
+    }
+
+    /// Returns a page of the index, by way of the cache.
+    async fn index_page(
+        &self,
+        access: Access<'_>,
+        directory: &Directory,
+        place: &IndexPlace,
+    ) -> Result<Arc<IndexPage>, BadBlock> {
+        let key = (self.id(), place.extent.offset);
+        if let Some(index) = access.cache.index.get(key) {
+            return Ok(index);
+        }
+        let index = Arc::new(Box::pin(self.read_index_page(access, directory, place)).await?);
+        access.cache.index.insert(key, index.clone(), index.memory_bytes());
+        Ok(index)
     }
 
     /// Adds every page that the layer has, in order. It reads only the index.
@@ -71,23 +78,75 @@ impl Layer {
         Ok(())
     }
 
-    /// The run's whole block.
+    /// Page zero if the layer is empty.
+    pub async fn last_page(&self, access: Access<'_>) -> Result<PageId, BadBlock> {
+        let directory = self.directory(access).await?;
+        let Some(last_place) = directory.pages.last() else { return Ok(PageId(0)) };
+        let index = self.read_index_page(access, directory, last_place).await?;
+        index.runs().last().map(|run| run.page).ok_or_else(|| self.bad(()))
+    }
+
+    /// Returns the run's whole block.
     pub async fn read_run(&self, access: Access<'_>, run: Run) -> Result<Vec<u8>, BadBlock> {
         self.read_block(access, self.directory(access).await?, run.block).await
     }
 
-    /// The records of the run's block, if they are in memory.
+    /// Returns the records of the run's block, if they are in memory.
     pub fn cached_records(&self, access: Access<'_>, run: Run) -> Option<Arc<[u8]>> {
         access.cache.records.get((self.id(), run.block.offset))
     }
 
     /// Reads the records of the run's block, and leaves them in the cache.
     pub async fn read_records(&self, access: Access<'_>, run: Run) -> Result<Arc<[u8]>, BadBlock> {
-        let block = self.read_run(access, run).await?;
-        let opened = block::parts(&block).and_then(|parts| block::open_section(parts.records));
+        self.keep_records(access, run.block, &self.read_run(access, run).await?)
+    }
+
+    /// Puts in the cache the records of every block that [`Self::read_records`] could be asked for. It reads
+    /// about `step_bytes` at a time, and passes over blocks that it cannot read.
+    pub async fn preload_records(
+        &self,
+        access: Access<'_>,
+        step_bytes: usize,
+    ) -> Result<(), BadBlock> {
+        let directory = self.directory(access).await?;
+        let mut blocks = Vec::new();
+        for place in &directory.pages {
+            let index = self.index_page(access, directory, place).await?;
+            blocks.extend(index.runs().filter(|run| !run.has_base).map(|run| run.block));
+            blocks.dedup();
+        }
+        let step_of = |block: &Extent| block.offset / step_bytes as u64;
+        for blocks in blocks.chunk_by(|one, next| step_of(one) == step_of(next)) {
+            let offset = blocks[0].offset;
+            let length = blocks[blocks.len() - 1].end().saturating_sub(offset) as u32;
+            let step = self.read_unchecked(access, Extent { offset, length }).await;
+            let step = step.unwrap_or_default();
+            for &block in blocks {
+                let start = block.offset.wrapping_sub(offset) as usize;
+                let stored = step.get(start..).and_then(|it| it.get(..block.length as usize));
+                if let Some(stored) = stored.filter(|it| directory.salt.is_sound(block.offset, it))
+                {
+                    self.keep_records(access, block, stored)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_records(
+        &self,
+        access: Access<'_>,
+        place: Extent,
+        block: &[u8],
+    ) -> Result<Arc<[u8]>, BadBlock> {
+        let opened = block::parts(block).and_then(|parts| block::open_section(parts.records));
         let records = Arc::<[u8]>::from(opened.map_err(|error| self.bad(error))?);
-        access.cache.records.insert((self.id(), run.block.offset), records.clone(), records.len());
+        access.cache.records.insert((self.id(), place.offset), records.clone(), records.len());
         Ok(records)
+    }
+
+    pub fn has_directory(&self) -> bool {
+        self.directory.get().is_some()
     }
 
     /// Read when it is first needed, so that a node starts without reading any layer.
@@ -169,7 +228,8 @@ impl Layer {
     ) -> io::Result<Vec<u8>> {
         access.disk_reads.inc();
         access.disk_bytes.inc_by(extent.length.into());
-        let (offset, length) = (self.offset + extent.offset, extent.length as usize);
+        let offset = self.offset + extent.offset;
+        let length = extent.length as usize;
         if let Some(reader) = self.file.random_reader(access.kernel_cache) {
             return reader.read(offset, length).await;
         }

@@ -10,7 +10,7 @@ use ledgerline_log::{Lsn, PageId, varint};
 use super::block::{Compressor, ItemWriter, Salt};
 use super::index::{Directory, IndexWriter, Run};
 use super::{Key, Layer, LayerFile, LayerInfo, Output, SealedImage};
-use crate::changes::Version;
+use crate::layer::changes::Version;
 
 /// A page's run is cut at this many blocks' worth. That is more than an image and the records that
 /// it takes to fold it, so only pages that a snapshot keeps from being folded have several runs.
@@ -18,7 +18,7 @@ const BLOCKS_PER_RUN: usize = 4;
 
 pub struct Builder<'o, 's> {
     output: &'o mut Output<'s>,
-    /// Of the layer in its file.
+    /// The offset at which the layer starts in its file.
     start: u64,
     salt: Salt,
     block_bytes: usize,
@@ -35,6 +35,14 @@ pub struct Builder<'o, 's> {
     last_run_start: usize,
 }
 
+/// What the caller has counted while it wrote a layer. [`LayerInfo`] has the meaning of each.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub folded: Lsn,
+    pub backlog: u64,
+    pub freed_pages: u64,
+}
+
 /// A layer in a file that is still being written.
 pub struct Draft {
     offset: u64,
@@ -43,6 +51,15 @@ pub struct Draft {
 }
 
 impl Draft {
+    /// Notes that the pages which no lower layer has begin at this offset of the layer.
+    pub fn with_new_pages_from(self, offset: u64) -> Self {
+        Self { info: LayerInfo { new_bytes: self.info.bytes - offset, ..self.info }, ..self }
+    }
+
+    pub fn flushed(self) -> Self {
+        Self { info: LayerInfo { is_flushed: true, ..self.info }, ..self }
+    }
+
     pub fn into_layer(self, file: Arc<LayerFile>) -> Arc<Layer> {
         let layer = Layer::open(file, self.offset, self.info);
         layer.directory.get_or_init(|| self.directory);
@@ -59,7 +76,9 @@ impl<'o, 's> Builder<'o, 's> {
             output,
             salt: Salt(salt),
             block_bytes,
-            index: IndexWriter::new(block_bytes),
+            // An index page ends a few bytes past this. Just over a block's size, it would take a
+            // quarter more of the allocator's memory than just under.
+            index: IndexWriter::new(block_bytes * 63 / 64),
             image_count: 0,
             image_compressor: Compressor::default(),
             record_compressor: Compressor::default(),
@@ -116,7 +135,7 @@ impl<'o, 's> Builder<'o, 's> {
     }
 
     fn close_block(&mut self) {
-        let offset = self.output.position() - self.start;
+        let offset = self.position();
         let block = self.salt.seal(offset, self.output.buffer(), |out| {
             varint::put_bytes(out, &self.images.bytes);
             self.record_compressor.put_section(&self.records.bytes, out);
@@ -128,22 +147,22 @@ impl<'o, 's> Builder<'o, 's> {
         self.records.clear();
     }
 
+    /// Returns the size of the blocks that have been closed.
+    pub fn position(&self) -> u64 {
+        self.output.position() - self.start
+    }
+
     /// Lets the file catch up.
     pub async fn spill(&mut self) -> io::Result<()> {
         self.output.spill().await
     }
 
-    pub fn finish(
-        mut self,
-        (after, upto): (Lsn, Lsn),
-        folded: Lsn,
-        backlog: u64,
-        freed_pages: u64,
-    ) -> Draft {
+    pub fn finish(mut self, (after, upto): (Lsn, Lsn), totals: Totals) -> Draft {
+        let Totals { folded, backlog, freed_pages } = totals;
         if !self.runs.is_empty() {
             self.close_block();
         }
-        let index_start = self.output.position() - self.start;
+        let index_start = self.position();
         let (directory, encoded) =
             self.index.finish((self.salt, self.image_count), index_start, self.output.buffer());
         self.output.buffer().extend_from_slice(&encoded);
@@ -156,6 +175,8 @@ impl<'o, 's> Builder<'o, 's> {
             index_checksum: crc32c::crc32c(&encoded),
             backlog,
             freed_pages,
+            is_flushed: false,
+            new_bytes: 0,
         };
         Draft { offset: self.start, info, directory }
     }

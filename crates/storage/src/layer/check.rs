@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use super::block::{self, Extent};
 use super::index::IndexPage;
-use super::{BadBlock, Layer, Unsound};
+use super::{ALL_PAGES, BadBlock, Layer, Unsound};
 
 /// Some bytes of a layer, and where in it they start.
 #[derive(Clone, Copy)]
@@ -58,7 +58,7 @@ impl Layer {
         };
         for place in directory.concerning(range.clone()).collect::<Vec<_>>() {
             let index = IndexPage::decode(place, block::body(&sealed(place.extent).await?));
-            for block in index.map_err(|error| self.bad(error))?.blocks() {
+            for block in index.map_err(|error| self.bad(error))?.blocks(&ALL_PAGES) {
                 if block.overlaps(&range) {
                     sealed(block).await?;
                 }

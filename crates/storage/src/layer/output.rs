@@ -5,19 +5,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_host::{Counter, File, Instant};
+use ledgerline_host::{Counter, Disk, File, Host, Instant};
 
 use super::LayerFile;
-use super::parity::{Encoder, Stripe};
 use super::write_behind::WriteBehind;
 use crate::Limits;
 use crate::claims::Claim;
-use crate::files::synced;
-use crate::store::Store;
+use crate::format::files::{Identity, synced};
+use crate::format::parity::{Encoder, Stripe};
+use crate::tasks::Tasks;
+use crate::throughput::Throughput;
 
 const STEPS_PER_SYNC: u64 = 4;
-/// Work that has fallen behind does not rest, and syncs less often. It has the disk start on each
-/// step at once, so a sync still has little to wait for.
+/// Work that has fallen behind does not rest, and syncs less often. The disk starts on each step at
+/// once, so a sync still has little to wait for.
 const STEPS_PER_HURRIED_SYNC: u64 = 256;
 /// After each sync the disk is left to the journal for as long as the sync took, up to this. So the
 /// busier the disk is, the less of it background work takes.
@@ -34,8 +35,20 @@ struct Allowance<'s> {
     since: Instant,
 }
 
+/// The disk that a layer file is written to, and the boot that writes it.
+#[derive(Clone, Copy)]
+pub struct Destination<'s> {
+    pub host: &'s Host,
+    pub disk: &'s dyn Disk,
+    pub identity: &'s Identity,
+    pub limits: &'s Limits,
+    pub tasks: &'s Tasks,
+    /// Is told how long each write and sync took.
+    pub layer_writes: &'s Throughput,
+}
+
 pub struct Output<'s> {
-    store: &'s Store,
+    to: Destination<'s>,
     written_metric: &'s Counter,
     hurried: Box<dyn Fn() -> bool + Send + Sync + 's>,
     allowance: Option<Allowance<'s>>,
@@ -65,13 +78,13 @@ struct Files {
 
 impl<'s> Output<'s> {
     pub fn new(
-        store: &'s Store,
+        to: Destination<'s>,
+        number: u64,
         written_metric: &'s Counter,
         hurried: impl Fn() -> bool + Send + Sync + 's,
     ) -> Self {
-        let number = store.new_file_number();
         Self {
-            store,
+            to,
             written_metric,
             hurried: Box::new(hurried),
             allowance: None,
@@ -81,7 +94,7 @@ impl<'s> Output<'s> {
             files: None,
             behind: None,
             resumable: false,
-            encoder: Encoder::new(store.identity.stripe, number, 0),
+            encoder: Encoder::new(to.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
             synced: 0,
@@ -91,29 +104,30 @@ impl<'s> Output<'s> {
 
     /// Unless hurried, writes no faster than `earned` rises, plus the least rate.
     pub fn metered(self, earned: impl Fn() -> u64 + Send + Sync + 's) -> Self {
-        let (earned_before, since) = (earned(), self.store.host.now());
+        let (earned_before, since) = (earned(), self.to.host.now());
         Self {
             allowance: Some(Allowance { earned: Box::new(earned), earned_before, since }),
             ..self
         }
     }
 
-    /// For a file that will replace others: what it takes meanwhile is not lost to the disk.
-    pub fn replacing(self, most_bytes: u64) -> Self {
-        Self { tally: Some(self.store.merge_output.open()), most_bytes, ..self }
+    /// For a file that will replace others: what it takes meanwhile is not lost to the disk, and
+    /// is added to `tally`.
+    pub fn replacing(self, tally: Claim, most_bytes: u64) -> Self {
+        Self { tally: Some(tally), most_bytes, ..self }
     }
 
     /// For a large copy: has another thread do the writing, and keeps what is synced in a state
     /// that [`Self::take_over`] will find after a loss of power.
     pub fn make_resumable(&mut self) {
         self.resumable = true;
-        self.behind = Some(WriteBehind::start(self.store));
+        self.behind = Some(WriteBehind::start(self.to.host, self.to.tasks));
     }
 
     fn is_ahead(&self) -> bool {
         self.allowance.as_ref().is_some_and(|Allowance { earned, earned_before, since }| {
-            let seconds = self.store.host.now().since(*since).as_secs_f64();
-            let least = seconds * self.store.limits.least_background_bytes_per_second as f64;
+            let seconds = self.to.host.now().since(*since).as_secs_f64();
+            let least = seconds * self.to.limits.least_background_bytes_per_second as f64;
             self.written > least as u64 + (earned() - earned_before)
         })
     }
@@ -125,7 +139,7 @@ impl<'s> Output<'s> {
     /// Goes on, in place of a new file, with one that an earlier boot was writing. That is kept as
     /// far as it has parity records, which shows that it was synced.
     pub async fn take_over(&mut self, number: u64) -> io::Result<()> {
-        let Store { disk, identity, .. } = self.store;
+        let Destination { disk, identity, .. } = self.to;
         let layers = disk.open(&identity.layer_file(number)).await?;
         let parity = disk.open(&identity.parity_file(number)).await?;
         let whole_stripes = layers.size().await? / identity.stripe.stripe_bytes();
@@ -153,7 +167,7 @@ impl<'s> Output<'s> {
         // The last stripe is written again, since its record is of more than it now holds.
         self.encoder.finish();
         self.sync(&files).await?;
-        let shape = self.store.identity.stripe;
+        let shape = self.to.identity.stripe;
         let last = Stripe::whole(shape, self.number, length / shape.stripe_bytes());
         let (file, mut kept) = (self.layer_file(files.clone()), Vec::new());
         let read = file.read_checked(last.offset()..length, &mut kept).await;
@@ -168,7 +182,7 @@ impl<'s> Output<'s> {
         self.files = Some(files.clone());
         // The records go first, so that none outlives the bytes that it vouches for.
         files.parity.truncate(next.record_offset()).await?;
-        synced(&self.store.host, files.parity.sync().await).await;
+        synced(self.to.host, files.parity.sync().await).await;
         files.layers.truncate(next.offset()).await?;
         (self.written, self.synced) = (next.offset(), next.offset());
         self.parity_written = next.record_offset();
@@ -178,7 +192,7 @@ impl<'s> Output<'s> {
     }
 
     pub fn limits(&self) -> &Limits {
-        &self.store.limits
+        self.to.limits
     }
 
     pub fn position(&self) -> u64 {
@@ -192,23 +206,24 @@ impl<'s> Output<'s> {
 
     /// Writes the buffer out if it holds a step's worth.
     pub async fn spill(&mut self) -> io::Result<()> {
-        let step = self.store.limits.step_bytes;
+        let step = self.to.limits.step_bytes;
         if self.buffer.len() < step {
             return Ok(());
         }
-        while self.is_ahead() && !(self.hurried)() && !self.store.is_stopped() {
-            self.store.host.sleep(ALLOWANCE_TICK).await;
+        while self.is_ahead() && !(self.hurried)() {
+            self.to.host.sleep(ALLOWANCE_TICK).await;
         }
         let start = self.written;
         // Whole steps only, so that no block of the disk is written twice.
         let files = self.write(self.buffer.len() / step * step).await?;
         let hurried = (self.hurried)();
-        if hurried && self.behind.is_none() {
+        // The journal's writes then queue behind one step at most, and not behind all of a sync's.
+        if self.behind.is_none() {
             files.layers.write_back(start..self.written);
         }
         let steps = if hurried { STEPS_PER_HURRIED_SYNC } else { STEPS_PER_SYNC };
         if self.written - self.synced >= steps * step as u64 {
-            let host = &self.store.host;
+            let host = self.to.host;
             let started = host.now();
             self.sync(&files).await?;
             if !hurried {
@@ -226,7 +241,7 @@ impl<'s> Output<'s> {
             Some(files) => files,
             None => self.create().await?,
         };
-        let started = self.store.host.now();
+        let started = self.to.host.now();
         if let Some(behind) = &self.behind {
             self.encoder.add(&self.buffer[..length]);
             let rest = self.buffer.split_off(length);
@@ -249,22 +264,22 @@ impl<'s> Output<'s> {
     /// Writes that another thread makes take no time here, so they say nothing of the disk.
     fn time_disk(&self, bytes: usize, started: Instant) {
         if self.behind.is_none() {
-            self.store.layer_writes.add(bytes as u64, self.store.host.now().since(started));
+            self.to.layer_writes.add(bytes as u64, self.to.host.now().since(started));
         }
     }
 
     async fn create(&mut self) -> io::Result<Files> {
-        let Store { disk, identity, .. } = self.store;
+        let Destination { disk, identity, .. } = self.to;
         let layers = disk.create(&identity.layer_file(self.number)).await?;
         match disk.create(&identity.parity_file(self.number)).await {
             Ok(parity) => {
                 if self.resumable {
-                    synced(&self.store.host, disk.sync_names().await).await;
+                    synced(self.to.host, disk.sync_names().await).await;
                 }
                 Ok(self.files.insert(Files { layers, parity }).clone())
             }
             Err(error) => {
-                self.store.remove_layer_file(self.number).await;
+                remove_layer_file(self.to.disk, self.to.identity, self.number).await;
                 Err(error)
             }
         }
@@ -272,11 +287,11 @@ impl<'s> Output<'s> {
 
     /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
-        let started = self.store.host.now();
+        let started = self.to.host.now();
         if let Some(behind) = &self.behind {
             behind.drain().await?;
         }
-        synced(&self.store.host, files.layers.sync().await).await;
+        synced(self.to.host, files.layers.sync().await).await;
         self.time_disk(0, started);
         self.synced = self.written;
         let records = self.encoder.take_records();
@@ -285,7 +300,7 @@ impl<'s> Output<'s> {
             let start = self.parity_written;
             self.parity_written += records.len() as u64;
             if self.resumable {
-                synced(&self.store.host, files.parity.sync().await).await;
+                synced(self.to.host, files.parity.sync().await).await;
             } else {
                 files.parity.write_back(start..self.parity_written);
             }
@@ -294,24 +309,30 @@ impl<'s> Output<'s> {
         Ok(())
     }
 
-    /// Makes the files' contents durable. [`Store::install`] does the same for their names.
+    /// Makes the files' contents durable. `Store::install` does the same for their names.
     pub async fn finish(&mut self) -> io::Result<Arc<LayerFile>> {
         let files = self.write(self.buffer.len()).await?;
         self.encoder.finish();
         self.sync(&files).await?;
-        synced(&self.store.host, files.parity.sync().await).await;
+        synced(self.to.host, files.parity.sync().await).await;
         Ok(self.layer_file(files))
     }
 
     fn layer_file(&self, files: Files) -> Arc<LayerFile> {
         let layers = (files.layers, self.written);
-        LayerFile::new(&self.store.identity, self.number, layers, Some(files.parity))
+        LayerFile::new(self.to.identity, self.number, layers, Some(files.parity))
     }
 
     /// Removes a file that will not be installed.
     pub async fn discard(self) {
         if self.files.is_some() {
-            self.store.remove_layer_file(self.number).await;
+            remove_layer_file(self.to.disk, self.to.identity, self.number).await;
         }
     }
+}
+
+/// Removes a layer file and its parity file. One that stays is removed at the next start.
+pub async fn remove_layer_file(disk: &dyn Disk, identity: &Identity, number: u64) {
+    disk.remove(&identity.layer_file(number)).await.ok();
+    disk.remove(&identity.parity_file(number)).await.ok();
 }

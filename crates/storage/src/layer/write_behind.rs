@@ -4,10 +4,10 @@
 use std::io;
 use std::sync::Arc;
 
-use ledgerline_host::{File, Priority};
+use ledgerline_host::{File, Host, Priority};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::store::Store;
+use crate::tasks::Tasks;
 
 /// Bounds the memory of writes that are waiting, each of which is a step or two.
 const MAX_WAITING_WRITES: usize = 8;
@@ -21,9 +21,9 @@ enum Job {
 }
 
 impl WriteBehind {
-    pub fn start(store: &Store) -> Self {
+    pub fn start(host: &Host, tasks: &Tasks) -> Self {
         let (jobs, waiting) = mpsc::channel(MAX_WAITING_WRITES);
-        store.spawn("copy-writer", Priority::Foreground, run(waiting));
+        tasks.spawn(host, ("copy-writer", Priority::Foreground), run(waiting));
         Self(jobs)
     }
 

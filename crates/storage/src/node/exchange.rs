@@ -4,51 +4,58 @@ use std::collections::BTreeMap;
 
 use ledgerline_host::Link;
 use ledgerline_log::{BatchHeader, GroupId, Lsn, varint};
-use ledgerline_protocol::message::{Answer, Ask, Reply};
+use ledgerline_protocol::message::{Reply, ReplyBody, RequestBody};
 use ledgerline_protocol::{NodeId, View, codec};
 
-use super::Node;
+use super::StorageNode;
 use super::holes::Yield;
 use super::intake::Taken;
 use crate::journal::Linked;
-use crate::peer::{self, CopyStep, Donation, Gift, PeerAnswer, PeerAsk, Pulled, donor};
+use crate::peer::{self, CopyStep, Donation, Gift, PeerReply, PeerRequest, Pulled, donor};
 use crate::store::Known;
 
 /// Bounds a reply to a pull, and so how long serving it or taking it keeps commits waiting.
 const STEPS_PER_PULL: usize = 4;
 
-impl Node {
+impl StorageNode {
     pub(super) fn handle_peer_ask(&mut self, link: Link, view: View, ask: &[u8]) {
         let store = &*self.store;
         if view.history_len < store.view().history_len {
-            return peer::answer(store, &link, &PeerAnswer::History(self.orders.history.clone()));
+            return peer::answer(
+                store,
+                &link,
+                &PeerReply::History(self.hard_state.history.clone()),
+            );
         }
         match codec::decode(ask) {
-            Ok(PeerAsk::Pull(groups)) => {
-                peer::answer(store, &link, &PeerAnswer::Pulled(self.give(&groups)));
+            Ok(PeerRequest::Pull(groups)) => {
+                peer::answer(store, &link, &PeerReply::Pulled(self.give(&groups)));
             }
-            Ok(PeerAsk::Copy { call, step }) => {
+            Ok(PeerRequest::Copy { call, step }) => {
                 if let CopyStep::Open { group, after, until, durable, digest, .. } = step {
                     self.raise_durable(durable, digest, Lsn::ZERO);
                     self.hasten_flush(group, after, until);
                 }
-                store.donations.offer(Donation { link, call, step }, 1, donor::MAX_WAITING).ok();
+                self.queues
+                    .donations
+                    .offer(Donation { link, call, step }, 1, donor::MAX_WAITING)
+                    .ok();
             }
-            Err(cause) => store.bad_frames.record::<PeerAsk>(&cause),
+            Err(cause) => store.bad_frames.record::<PeerRequest>(&cause),
         }
     }
 
-    /// A pull that the holder makes for a peer. That could not come for layers, so none are offered.
+    /// A pull that the leader makes for a peer. That could not come for layers, so none are offered.
     pub(super) fn handle_fetch(&self, link: &Link, asker: NodeId, groups: &[(GroupId, Lsn)]) {
         let mut pulled = self.give(groups);
         pulled.gifts.retain(|(_, gift)| matches!(gift, Gift::Slices { .. }));
-        let slices = codec::encode(&PeerAnswer::Pulled(pulled));
-        self.store.reply(link, Answer::Fetched { asker, slices });
+        let slices = codec::encode(&PeerReply::Pulled(pulled));
+        self.store.reply(link, ReplyBody::Fetched { asker, slices });
     }
 
-    /// The source had the holder's history, which is no longer than ours.
+    /// The source had the leader's history, which is no longer than ours.
     pub(super) fn handle_delivery(&mut self, source: NodeId, slices: &[u8]) {
-        if let Some(PeerAnswer::Pulled(pulled)) = self.store.bad_frames.check(codec::decode(slices))
+        if let Some(PeerReply::Pulled(pulled)) = self.store.bad_frames.check(codec::decode(slices))
         {
             self.take_pulled(source, pulled);
         }
@@ -90,28 +97,28 @@ impl Node {
 
     pub(super) async fn handle_peer_reply(&mut self, reply: Reply) {
         let answer = match reply.body {
-            Answer::Peer(bytes) => codec::decode(&bytes),
-            Answer::WrongNode { wanted } => return self.holes.suspect(wanted),
-            Answer::Behind => {
+            ReplyBody::Peer(bytes) => codec::decode(&bytes),
+            ReplyBody::WrongNode { wanted } => return self.holes.suspect(wanted),
+            ReplyBody::Behind => {
                 if let Some(peer) = self.holes.peer(reply.from) {
-                    peer.send(&self.store, Ask::Learn(self.orders.history.clone()));
+                    peer.send(&self.store, RequestBody::Learn(self.hard_state.history.clone()));
                 }
                 return;
             }
             _ => return,
         };
         match answer {
-            Err(cause) => self.store.bad_frames.record::<PeerAnswer>(&cause),
-            Ok(PeerAnswer::History(history)) => {
+            Err(cause) => self.store.bad_frames.record::<PeerReply>(&cause),
+            Ok(PeerReply::History(history)) => {
                 _ = self.learn(reply.view.epoch, None, Some(&history)).await
             }
             // We may hold slices that the peer knows to be annulled. Its next answer will say which.
             _ if reply.view.history_len > self.store.view().history_len => {}
-            Ok(PeerAnswer::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
-            Ok(offer @ PeerAnswer::Offer { call, durable, digest, .. }) => {
+            Ok(PeerReply::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
+            Ok(offer @ PeerReply::Offer { call, durable, digest, .. }) => {
                 // Before the layers come, since none may be above the node's durable point.
                 self.raise_durable(durable, digest, Lsn::ZERO);
-                self.store.calls.complete(reply.from, call, offer);
+                self.queues.calls.complete(reply.from, call, offer);
             }
             _ => {}
         }
@@ -153,7 +160,7 @@ impl Node {
             let header = headers.get(&lsn).copied();
             let usable = lsn > previous
                 && (lsn <= durable || header.is_some())
-                && !self.orders.history.is_annulled(lsn);
+                && !self.hard_state.history.is_annulled(lsn);
             let slice = Linked { lsn, previous, header, records };
             if !usable {
                 break;
@@ -167,7 +174,8 @@ impl Node {
                 break;
             }
             self.store.metrics.pulled.inc();
-            (previous, result) = (lsn, Yield::Slices);
+            previous = lsn;
+            result = Yield::Slices;
         }
         result
     }

@@ -4,32 +4,35 @@
 //! epochs, history, assignments and slices. So an acknowledgment or a report can never straddle a
 //! fence.
 
+mod dispatcher;
 mod exchange;
 mod holes;
 mod intake;
+mod queues;
 mod requests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use holes::Holes;
 use intake::Intake;
 use ledgerline_host::{Instant, Link};
-use ledgerline_log::{BatchHeader, GroupId, Lsn};
+use ledgerline_log::{BatchHeader, Lsn};
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::message::{Ack, Answer, Boot, Health, Reply, Report, Request};
+use ledgerline_protocol::message::{Ack, Boot, Health, ReplyBody, Report};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
-use ledgerline_protocol::{DurablePoint, NodeId};
+use ledgerline_protocol::{BootNumber, DurablePoint};
 
-use crate::door;
+use crate::format::hard_state::{HardState, HardStateFiles};
 use crate::journal::{Journal, NotSaved, Stamp};
 use crate::local_mark;
-use crate::orders::{Orders, OrdersFiles};
-use crate::peer::copy::CopyError;
-use crate::store::{Known, Store, WRITE_RETRY};
+use crate::store::{Event, Known, Store, WRITE_RETRY};
+
+pub use dispatcher::Dispatcher;
+pub use queues::Queues;
 
 /// A frame is saved once it holds this share of the journal, however much more has queued.
 const FRAMES_PER_JOURNAL: u64 = 32;
@@ -40,10 +43,10 @@ const RETIME_EVERY: Duration = Duration::from_millis(500);
 /// shows, after a restart, that a later cut lost the last commits (R13).
 const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
 
-/// Why a boot is over.
+/// Says why a boot is over.
 #[derive(Clone, Copy)]
 pub enum Ending {
-    /// The epoch's holder remembers more of the disk than it has (R9).
+    /// The epoch's leader remembers more of the disk than it has (R9).
     Condemned,
     /// By a message's history, the volume has gone on without some of the disk's durable log (R13).
     /// The next boot checks that against the metadata store.
@@ -54,34 +57,15 @@ pub enum Ending {
     FromSnapshot,
 }
 
-pub enum Event {
-    Request {
-        link: Link,
-        request: Request,
-        /// When it was read, if it brings the writer's slices.
-        slices_read: Option<Instant>,
-    },
-    /// From a peer.
-    Reply(Reply),
-    Copied {
-        group: GroupId,
-        source: NodeId,
-        outcome: Result<(), CopyError>,
-    },
-    Damaged(GroupId),
-    /// The folder lacks the file of orders of this turn.
-    OrdersRemoved(u64),
-    Unregistered,
-}
-
-pub struct Node {
-    store: Arc<Store>,
+pub struct StorageNode {
+    pub store: Arc<Store>,
+    pub queues: Queues,
     boot: Boot,
     local_mark: local_mark::Keeper,
     /// If the folder is a copy, the last boot before that was found (R9).
-    pub copied_after: Option<u64>,
-    orders: Orders,
-    orders_files: OrdersFiles,
+    pub copied_after: Option<BootNumber>,
+    hard_state: HardState,
+    hard_state_files: HardStateFiles,
     /// Until this boot has an assignment, its journal position does not move (R9).
     admitted: bool,
     ending: Option<Ending>,
@@ -90,7 +74,7 @@ pub struct Node {
     pub(crate) refuted: Option<Cut>,
     intake: Intake,
     holes: Holes,
-    holder: OwedToHolder,
+    leader: OwedToLeader,
     heard: Instant,
     /// A flush is asked for when the journal holds this much. It is drawn again for each flush, so
     /// that nodes which get the same load do not all flush together.
@@ -98,7 +82,8 @@ pub struct Node {
     flush_asked: bool,
     fsync: Duration,
     last_save: Instant,
-    /// When each message of slices was read that has been taken since the last try at saving.
+    /// These are the times at which the messages of slices were read, for those taken since the
+    /// last try at saving.
     arrivals: Vec<Instant>,
     /// The durable point in the last frame, or at boot.
     stamped_durable: DurablePoint,
@@ -106,7 +91,7 @@ pub struct Node {
 
 /// A new epoch starts afresh.
 #[derive(Default)]
-struct OwedToHolder {
+struct OwedToLeader {
     /// The one that its latest message came on.
     link: Option<Link>,
     round: u64,
@@ -120,29 +105,30 @@ struct OwedToHolder {
     distrusted: bool,
 }
 
-impl Node {
+impl StorageNode {
     pub fn new(
         store: Arc<Store>,
         local_mark: local_mark::Keeper,
-        orders: Orders,
-        orders_files: OrdersFiles,
+        hard_state: HardState,
+        hard_state_files: HardStateFiles,
         journal: Journal,
         headers: BTreeMap<Lsn, BatchHeader>,
     ) -> Self {
         let (boot, position) = (local_mark.boot(), store.ring.lock().position());
-        store.orders_generation.store(orders.generation, SeqCst);
+        let queues = Queues::default();
+        let peer_inbox = dispatcher::peer_inbox(&store, queues.calls.clone());
         Self {
-            boot: Boot { number: boot, position, author: orders.admitted.author_at(position) },
+            boot: Boot { number: boot, position, author: hard_state.admitted.author_at(position) },
             local_mark,
             copied_after: None,
-            orders,
-            orders_files,
+            hard_state,
+            hard_state_files,
             admitted: false,
             ending: None,
             refuted: None,
             intake: Intake::new(store.clone(), journal, headers),
-            holes: Holes::new(store.clone(), door::peer_inbox(&store)),
-            holder: OwedToHolder::default(),
+            holes: Holes::new(store.clone(), queues.clone(), peer_inbox),
+            leader: OwedToLeader::default(),
             heard: store.host.now(),
             flush_at: draw_flush_size(&store),
             flush_asked: false,
@@ -151,18 +137,21 @@ impl Node {
             arrivals: Vec::new(),
             stamped_durable: store.known().durable_point(),
             store,
+            queues,
         }
     }
 
-    pub fn boot_number(&self) -> u64 {
+    pub fn boot_number(&self) -> BootNumber {
         self.boot.number
     }
 
+    /// Runs the journal's loop, and the storage node's group commit: it handles all that has
+    /// queued, saves it with one fsync, and only then acknowledges (R1).
     pub async fn run(mut self) -> Ending {
         let frame_bytes = (self.store.identity.journal_bytes / FRAMES_PER_JOURNAL) as usize;
         loop {
             let mut next = self.wait().await;
-            // New frames would make up for lost ones, and hide the loss from the holder.
+            // New frames would make up for lost ones, and hide the loss from the leader.
             self.notice_snapshot();
             if let Some(ending) = self.ending {
                 return ending;
@@ -178,7 +167,7 @@ impl Node {
             }
             self.fill_holes();
             self.save().await;
-            self.answer_holder().await;
+            self.answer_leader().await;
             if let Some(ending) = self.ending {
                 return ending;
             }
@@ -193,7 +182,8 @@ impl Node {
     }
 
     async fn wait(&self) -> Option<Event> {
-        let (host, events) = (&self.store.host, &self.store.events);
+        let host = &self.store.host;
+        let events = &self.store.events;
         let retry = self.intake.unsaved.then(|| host.now() + WRITE_RETRY);
         match [retry, self.holes.due().filter(|_| self.admitted)].into_iter().flatten().min() {
             Some(due) => host.timeout(due.since(host.now()), events.pop()).await.flatten(),
@@ -215,7 +205,7 @@ impl Node {
             Event::Damaged(group) => self.holes.damaged(group),
             Event::OrdersRemoved(turn) => {
                 // After an error the next look at the folder brings us back here.
-                self.orders_files.replace(&self.store, turn, &self.orders).await.ok();
+                self.hard_state_files.replace(&self.store, turn, &self.hard_state).await.ok();
             }
             Event::Unregistered => self.ending = Some(Ending::Unregistered),
         }
@@ -224,7 +214,9 @@ impl Node {
     fn fill_holes(&mut self) {
         let now = self.store.host.now();
         if self.admitted && self.holes.due().is_some_and(|due| due <= now) {
-            self.holes.groups().into_iter().for_each(|group| self.intake.resume(group));
+            for group in self.holes.groups() {
+                self.intake.resume(group);
+            }
             self.holes.act(now);
         }
         if self.admitted && self.store.disk_full() {
@@ -232,10 +224,13 @@ impl Node {
         }
     }
 
+    /// Writes and syncs the journal's frame, if anything calls for that, and asks for a flush if
+    /// the journal is filling up.
     async fn save(&mut self) {
         let store = &*self.store;
         let started = store.host.now();
         let idle = started.since(self.last_save) > RETIME_EVERY;
+        // An empty frame is saved too, to time a slow disk again or to record the durable point.
         self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
         self.intake.unsaved |= self.admitted
             && started.since(self.last_save) > STAMP_DURABLE_AFTER
@@ -243,8 +238,8 @@ impl Node {
             && self.intake.measure_room() > 0;
         if self.intake.unsaved {
             let Known { durable, digest, floor, .. } = store.known();
-            let (orders, manifest) = (self.orders.generation, store.manifest_generation());
-            match self.intake.save(Stamp { durable, digest, floor, orders, manifest }).await {
+            let (hard_state, manifest) = (self.hard_state.generation, store.manifest_generation());
+            match self.intake.save(Stamp { durable, digest, floor, hard_state, manifest }).await {
                 Ok(()) => {
                     self.last_save = store.host.now();
                     self.stamped_durable = DurablePoint { lsn: durable, digest };
@@ -254,6 +249,7 @@ impl Node {
                         store.metrics.commit_queue.observe(started.since(read));
                         store.metrics.commit_fsync.observe(took);
                     }
+                    // The fsync time is a moving average, which forgets faster after an idle spell.
                     let memory = if idle { 1 } else { 7 };
                     self.fsync = (self.fsync * memory + took) / (memory + 1);
                 }
@@ -272,7 +268,7 @@ impl Node {
         }
     }
 
-    async fn answer_holder(&mut self) {
+    async fn answer_leader(&mut self) {
         // A snapshot from after this look holds the requests too, so its answers are merely late.
         self.notice_snapshot();
         if matches!(self.ending, Some(Ending::FromSnapshot)) {
@@ -280,12 +276,12 @@ impl Node {
         }
         let store = &*self.store;
         let position = store.ring.lock().position();
-        self.local_mark.raise(&store.host, self.orders.reach(position)).await;
-        if let Some((link, attempt)) = self.holder.fence.take() {
+        self.local_mark.raise(&store.host, self.hard_state.reach(position)).await;
+        if let Some((link, attempt)) = self.leader.fence.take() {
             let (boot, Known { durable, digest, .. }) = (self.boot, store.known());
             let continuity = self.local_mark.continuity();
             let (segments, batches) = self.intake.report(durable);
-            let assignment = self.orders.assignment.as_ref().map(|it| it.id);
+            let assignment = self.hard_state.assignment.as_ref().map(|it| it.id);
             let report = Report {
                 attempt,
                 boot,
@@ -298,18 +294,18 @@ impl Node {
                 continuity,
                 copied_after: self.copied_after,
             };
-            store.reply(&link, Answer::Report(report));
+            store.reply(&link, ReplyBody::Report(report));
         }
-        let segments = self.intake.take_progress(std::mem::take(&mut self.holder.wants_all));
-        if (std::mem::take(&mut self.holder.wants_ack) || !segments.is_empty())
-            && let Some(link) = &self.holder.link
+        let segments = self.intake.take_progress(std::mem::take(&mut self.leader.wants_all));
+        if (std::mem::take(&mut self.leader.wants_ack) || !segments.is_empty())
+            && let Some(link) = &self.leader.link
         {
             let assignment =
-                self.orders.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
-            let (boot, round, health) = (self.boot, self.holder.round, self.health());
+                self.hard_state.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
+            let (boot, round, health) = (self.boot, self.leader.round, self.health());
             let durable = store.known().durable;
             let ack = Ack { boot, position, round, durable, assignment, segments, health };
-            store.reply(link, Answer::Ack(ack));
+            store.reply(link, ReplyBody::Ack(ack));
         }
     }
 
@@ -326,7 +322,6 @@ impl Node {
                 + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),
             live_bytes: store.metrics.live_bytes.get() as u64,
-            // Until there has been a real copy, the disk is taken for the limit, and not the link.
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
                 .or(store.layer_writes.bytes_per_second())
                 .unwrap_or(0),

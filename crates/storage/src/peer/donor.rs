@@ -1,4 +1,4 @@
-//! Gives layers to peers that are copying them.
+//! Gives layers to peers that are copying.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,12 +8,13 @@ use ledgerline_host::{Instant, Link};
 use ledgerline_log::{GroupId, Lsn};
 use parking_lot::Mutex;
 
-use super::{CopyStep, Offered, PeerAnswer, answer};
+use super::{CopyStep, Offered, PeerReply, answer};
 use crate::layer::Layer;
+use crate::queue::Queue;
 use crate::store::{Known, Store};
 
-/// Long enough for a copy's node to restart and go on. A pin keeps merged layers on the disk, so it
-/// should not outlive a copy that has died by more.
+/// A pin lives long enough for a copy's node to restart and go on. It keeps merged layers on the
+/// disk, so it should not outlive a copy that has died by more.
 const PIN_LIFE: Duration = Duration::from_secs(60);
 /// A copy that has not read for this long no longer counts as load.
 const ACTIVE_FOR: Duration = Duration::from_secs(1);
@@ -29,7 +30,8 @@ pub struct Donation {
     pub step: CopyStep,
 }
 
-/// What the donor's threads share: the layers that are being copied, by each copy's own number.
+/// Holds what the donor's threads share: the layers that are being copied, by each copy's own
+/// number.
 #[derive(Default)]
 pub struct Pins(Mutex<BTreeMap<u64, Pin>>);
 
@@ -37,25 +39,27 @@ struct Pin {
     group: GroupId,
     layers: Vec<Arc<Layer>>,
     used: Instant,
-    /// False while the copy has only asked for an offer.
+    /// This is false while the copy has only asked for an offer.
     was_read: bool,
 }
 
-pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
+pub async fn run(store: Arc<Store>, donations: Arc<Queue<Donation>>, pins: Arc<Pins>) {
     while !store.is_stopped() {
+        // Wait for a request. While any pin is held, wake now and then to let unused ones expire.
         let idle = pins.0.lock().is_empty();
         let next = match idle {
-            true => store.donations.pop().await,
-            false => store.host.timeout(PIN_LIFE / 4, store.donations.pop()).await.flatten(),
+            true => donations.pop().await,
+            false => store.host.timeout(PIN_LIFE / 4, donations.pop()).await.flatten(),
         };
         let now = store.host.now();
         pins.release(|_, pin| now.since(pin.used) >= PIN_LIFE);
         let Some(Donation { link, call, step }) = next else { continue };
+        // Serve the step. One that cannot be served is declined, and `Close` has no answer.
         let given = match step {
             CopyStep::Open { pin, group, after, until, .. } => {
                 let offer = pins.open(&store, pin, group, (after, until));
                 let Known { durable, digest, .. } = store.known();
-                offer.map(|(layers, serving)| PeerAnswer::Offer {
+                offer.map(|(layers, serving)| PeerReply::Offer {
                     call,
                     durable,
                     digest,
@@ -67,7 +71,7 @@ pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
             {
                 Some((group, layer)) => {
                     let bytes = read(&store, group, &layer, offset, length).await;
-                    bytes.map(|bytes| PeerAnswer::Chunk { call, bytes: bytes.into() })
+                    bytes.map(|bytes| PeerReply::Chunk { call, bytes: bytes.into() })
                 }
                 None => None,
             },
@@ -76,12 +80,13 @@ pub async fn run(store: Arc<Store>, pins: Arc<Pins>) {
                 continue;
             }
         };
-        answer(&store, &link, &given.unwrap_or(PeerAnswer::Declined { call }));
+        answer(&store, &link, &given.unwrap_or(PeerReply::Declined { call }));
     }
 }
 
 impl Pins {
-    /// The pin's sound layers, chosen now if it is new, and how many other copies are reading.
+    /// Returns the pin's sound layers, chosen now if it is new, and how many other copies are
+    /// reading.
     fn open(
         &self,
         store: &Store,
@@ -104,7 +109,7 @@ impl Pins {
         Some((sound.map(describe).collect(), serving as u32))
     }
 
-    /// The pinned layer that has this byte of this file.
+    /// Returns the pinned layer that has this byte of this file.
     fn find(
         &self,
         now: Instant,
@@ -114,7 +119,8 @@ impl Pins {
     ) -> Option<(GroupId, Arc<Layer>)> {
         let mut pins = self.0.lock();
         let pin = pins.get_mut(&number)?;
-        (pin.used, pin.was_read) = (now, true);
+        pin.used = now;
+        pin.was_read = true;
         let byte = offset..offset.checked_add(1)?;
         let holds = |it: &&Arc<Layer>| it.file.number == file && it.overlaps(&byte);
         Some((pin.group, pin.layers.iter().find(holds)?.clone()))

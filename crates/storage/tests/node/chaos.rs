@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_log::{Lsn, PageId};
-use ledgerline_protocol::message::{Ask, Refusal};
+use ledgerline_protocol::message::{Refusal, RequestBody};
 use ledgerline_simhost::{NetConditions, Rng};
 
 use crate::fleet::{Fleet, simulate};
-use crate::holder::{TICK, segment_of};
+use crate::leader::{TICK, segment_of};
 use crate::model::{PAGES, groups};
 
 const NODES: usize = 3;
@@ -123,6 +123,17 @@ fn durable_points(fleet: &Fleet) -> impl DoubleEndedIterator<Item = Lsn> {
     fleet.model.batches.iter().map(|it| it.lsn()).filter(|&lsn| lsn <= fleet.durable)
 }
 
+#[test]
+fn no_key_is_wrongly_called_absent_under_random_faults() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            fleet.model.has_keys = true;
+            suffer_random_faults(fleet).await;
+        });
+    }
+}
+
 async fn suffer_random_faults(fleet: &mut Fleet) {
     let mut rng = fleet.sim.rng();
     fleet.sim.net().set_conditions(NetConditions {
@@ -136,6 +147,9 @@ async fn suffer_random_faults(fleet: &mut Fleet) {
         write(fleet, &mut rng, false).await;
         fault(fleet, &mut rng).await;
         read(fleet, &mut rng).await;
+        if fleet.model.has_keys {
+            probe(fleet, &mut rng).await;
+        }
     }
     recover(fleet).await;
 }
@@ -219,7 +233,7 @@ async fn fault(fleet: &mut Fleet, rng: &mut Rng) {
                 fleet.assign(node).await;
             }
             if rng.chance(0.5) {
-                fleet.send(other, Ask::Learn(fleet.history.clone()));
+                fleet.send(other, RequestBody::Learn(fleet.history.clone()));
             }
         }
     }
@@ -252,6 +266,20 @@ async fn read(fleet: &mut Fleet, rng: &mut Rng) {
     for _ in 0..12 {
         let Some(at) = durable_points(fleet).rev().nth(rng.below(4).pow(4)) else { continue };
         read_at(fleet, rng, at).await;
+    }
+}
+
+/// Asks for keys that a few pages have, mostly their latest.
+async fn probe(fleet: &mut Fleet, rng: &mut Rng) {
+    for _ in 0..30 {
+        let durable =
+            fleet.model.batches.iter().map(|it| it.lsn()).filter(|&it| it <= fleet.durable);
+        let Some(at) = durable.rev().nth(rng.below(4).pow(3)) else { continue };
+        let page = PageId(rng.range(0..4));
+        let key = fleet.model.page(page, at).key_hashes().nth(rng.below(4).pow(2));
+        if let Some(key) = key {
+            _ = fleet.probe(rng.below(NODES), (page, key), at).await;
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use ledgerline_storage::inspect;
 use crate::bad_blocks::forge_parity;
 use crate::fleet::{Fleet, simulate};
 
-const NEWCOMER: usize = 0;
+const LEARNER: usize = 0;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Gives the sources a few stripes for each group, and says how many bytes the first has to give.
@@ -24,29 +24,29 @@ async fn fill(fleet: &mut Fleet, sources: &[usize]) -> u64 {
     bytes
 }
 
-/// Lets the newcomer copy under its budget until it has about half of `bytes`.
+/// Lets the learner copy under its budget until it has about half of `bytes`.
 async fn copy_half(fleet: &mut Fleet, bytes: u64) -> u64 {
     loop {
-        fleet.catch_up(NEWCOMER, fleet.durable, false);
+        fleet.catch_up(LEARNER, fleet.durable, false);
         fleet.sim.sleep(SECOND / 10).await;
-        let copied = fleet.fresh_ack(NEWCOMER).await.health.copied_bytes;
+        let copied = fleet.fresh_ack(LEARNER).await.health.copied_bytes;
         if copied >= bytes / 2 {
             return copied;
         }
     }
 }
 
-/// Says how many bytes the newcomer has fetched in this boot.
+/// Says how many bytes the learner has fetched in this boot.
 async fn finish(fleet: &mut Fleet) -> u64 {
-    fleet.until_caught_up(NEWCOMER, false).await;
+    fleet.until_caught_up(LEARNER, false).await;
     let head = fleet.durable;
-    fleet.check_pages(NEWCOMER, head).await;
+    fleet.check_pages(LEARNER, head).await;
     fleet.sim.sleep(3 * SECOND).await;
-    let disk = fleet.machines[NEWCOMER].process().unwrap().disk();
+    let disk = fleet.machines[LEARNER].process().unwrap().disk();
     assert_eq!(inspect(&*disk, true).await.unwrap().bad_layers(), 0);
-    assert_eq!(fleet.metric(NEWCOMER, "storage_mended_blocks"), 0);
-    assert_eq!(fleet.files(NEWCOMER, "copy"), [""; 0]);
-    fleet.fresh_ack(NEWCOMER).await.health.copied_bytes
+    assert_eq!(fleet.metric(LEARNER, "storage_mended_blocks"), 0);
+    assert_eq!(fleet.files(LEARNER, "copy"), [""; 0]);
+    fleet.fresh_ack(LEARNER).await.health.copied_bytes
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_copy_goes_on_after_its_source_has_restarted_and_forgotten_it() {
         fleet.sim.sleep(SECOND).await;
         fleet.start_and_admit(1).await;
         assert_eq!(finish(fleet).await, bytes);
-        assert!(fleet.metric(NEWCOMER, "storage_copies_resumed") > 0);
+        assert!(fleet.metric(LEARNER, "storage_copies_resumed") > 0);
     });
 }
 
@@ -80,10 +80,10 @@ fn a_copy_goes_on_after_its_pin_has_expired() {
     simulate(3, 2, async |fleet| {
         let bytes = fill(fleet, &[1]).await;
         copy_half(fleet, bytes).await;
-        let newcomer = fleet.machines[NEWCOMER].clone();
-        newcomer.pause();
+        let learner = fleet.machines[LEARNER].clone();
+        learner.pause();
         fleet.sim.sleep(120 * SECOND).await;
-        newcomer.resume();
+        learner.resume();
         assert_eq!(finish(fleet).await, bytes);
     });
 }
@@ -96,13 +96,13 @@ fn a_copy_goes_on_after_its_own_node_has_restarted() {
             let before = copy_half(fleet, bytes).await;
             let power_cut = seed % 2 == 1;
             if power_cut {
-                fleet.machines[NEWCOMER].power_off();
+                fleet.machines[LEARNER].power_off();
             } else {
-                fleet.machines[NEWCOMER].kill();
+                fleet.machines[LEARNER].kill();
             }
-            fleet.start_and_admit(NEWCOMER).await;
+            fleet.start_and_admit(LEARNER).await;
             let after = finish(fleet).await;
-            assert!(fleet.metric(NEWCOMER, "storage_copies_resumed") > 0);
+            assert!(fleet.metric(LEARNER, "storage_copies_resumed") > 0);
             assert!(before + after < bytes + bytes / 4, "{before} + {after} of {bytes}");
         });
     }
@@ -123,6 +123,73 @@ fn copies_draw_on_every_source_and_outlive_all_but_one() {
 }
 
 #[test]
+fn sources_that_fold_at_different_times_under_load_give_right_pages() {
+    for seed in 0..6 {
+        simulate(seed, 4, async |fleet| {
+            // The learner has the start, so that some copies stand on layers of its own.
+            fleet.churn(seed as usize % 2 * 300, &[0, 1, 2, 3]).await;
+            fleet.machines[LEARNER].power_off();
+            fleet.churn(6000, &[1, 2, 3]).await;
+            fleet.start_and_admit(LEARNER).await;
+            fleet.copy_budget = 100 << 10;
+            for _ in 0..20 {
+                fleet.catch_up(LEARNER, fleet.durable, false);
+                fleet.churn(50, &[1, 2, 3]).await;
+            }
+            finish(fleet).await;
+            assert!(fleet.metric(LEARNER, "storage_copies") > 0);
+        });
+    }
+}
+
+#[test]
+fn a_resumed_copy_is_right_after_its_sources_have_restarted_folded_and_changed_epoch() {
+    for seed in 0..8 {
+        let [has_start, sources_restart, sources_fold] = [1, 2, 4].map(|bit| seed & bit != 0);
+        simulate(seed, 4, async |fleet| {
+            let sources = [1, 2, 3];
+            if has_start {
+                fleet.commit(300, &[0, 1, 2, 3]).await;
+                fleet.until_flushed(LEARNER).await;
+            }
+            fleet.machines[LEARNER].power_off();
+            fleet.commit(8000, &sources).await;
+            let bytes = fill(fleet, &sources).await;
+            fleet.start_and_admit(LEARNER).await;
+            copy_half(fleet, bytes).await;
+            fleet.machines[LEARNER].power_off();
+
+            // The sources hold batches that the next epoch annuls.
+            let cut = fleet.durable;
+            fleet.ship(20, &sources).await;
+            fleet.claim().await;
+            for source in sources {
+                if sources_restart {
+                    fleet.machines[source].power_off();
+                    fleet.start_and_admit(source).await;
+                }
+                fleet.fence(source).await;
+            }
+            fleet.cut(cut).await;
+            for source in sources {
+                fleet.assign(source).await;
+            }
+            match sources_fold {
+                true => fleet.churn(2000, &sources).await,
+                false => fleet.commit(2000, &sources).await,
+            }
+
+            fleet.start_and_admit(LEARNER).await;
+            finish(fleet).await;
+            let oldest = if sources_fold { fleet.floor } else { fleet.model.batches[1500].lsn() };
+            fleet.check_pages(LEARNER, oldest).await;
+            // A source that has restarted has lost its pins, and may have merged their layers away.
+            assert!(sources_restart || fleet.metric(LEARNER, "storage_copies_resumed") > 0);
+        });
+    }
+}
+
+#[test]
 fn a_source_never_passes_on_a_bad_block() {
     for (seed, step) in [(1, 4096 + 64), (2, 64), (3, 1000)] {
         simulate(seed, 3, async |fleet| {
@@ -137,7 +204,7 @@ fn a_source_never_passes_on_a_bad_block() {
             }
             fleet.copy_budget = u64::MAX;
             finish(fleet).await;
-            assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+            assert_eq!(fleet.metric(LEARNER, "storage_bad_layers"), 0);
         });
     }
 }
@@ -157,13 +224,13 @@ fn a_bad_block_that_parity_vouches_for_is_not_copied() {
         forge_parity(fleet, 1).await;
         fleet.copy_budget = u64::MAX;
         fleet.machines[2].pause();
-        while fleet.fresh_ack(NEWCOMER).await.health.copied_bytes == 0 {
-            fleet.catch_up(NEWCOMER, fleet.durable, false);
+        while fleet.fresh_ack(LEARNER).await.health.copied_bytes == 0 {
+            fleet.catch_up(LEARNER, fleet.durable, false);
         }
         fleet.sim.sleep(3 * SECOND).await;
         fleet.machines[2].resume();
         finish(fleet).await;
-        assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+        assert_eq!(fleet.metric(LEARNER, "storage_bad_layers"), 0);
     });
 }
 
@@ -172,7 +239,7 @@ fn a_copy_that_arrives_with_bad_blocks_is_not_installed() {
     simulate(5, 2, async |fleet| {
         let bytes = fill(fleet, &[1]).await;
         copy_half(fleet, bytes).await;
-        let (drive, plans) = (fleet.machines[NEWCOMER].drive(), fleet.files(NEWCOMER, "copy"));
+        let (drive, plans) = (fleet.machines[LEARNER].drive(), fleet.files(LEARNER, "copy"));
         let is_arriving = |name: &str| plans.contains(&name.replace("layers", "copy"));
         let mut files = drive.files();
         files.retain(|(name, size)| name.contains("layers") && is_arriving(name) && *size > 1000);
@@ -181,7 +248,7 @@ fn a_copy_that_arrives_with_bad_blocks_is_not_installed() {
             (0..1000).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 1));
         }
         finish(fleet).await;
-        assert_eq!(fleet.metric(NEWCOMER, "storage_bad_layers"), 0);
+        assert_eq!(fleet.metric(LEARNER, "storage_bad_layers"), 0);
     });
 }
 

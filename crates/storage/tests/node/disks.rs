@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use ledgerline_log::{GroupId, PageId};
-use ledgerline_protocol::layout::{Node, Seat, Segment};
-use ledgerline_protocol::message::Ask;
+use ledgerline_protocol::layout::{Member, Node, Segment};
+use ledgerline_protocol::message::RequestBody;
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
+use ledgerline_protocol::{BootNumber, JournalPosition};
 use ledgerline_simhost::FailedSync;
 use ledgerline_storage::{Limits, StartError, inspect};
 
 use crate::fleet::{Fleet, META, serve_metadata, simulate, start_as};
-use crate::holder::{node_name, segment_of};
+use crate::leader::{node_name, segment_of};
 use crate::model::{PAGES, group_of};
 
 /// Starts node 0, and says whether it gave its disk up.
@@ -25,7 +26,7 @@ async fn condemned_at_start(fleet: &mut Fleet) -> bool {
 /// Ten frames of one block each, which stay in the journal since none is durable.
 async fn stop_with_ten_frames(fleet: &mut Fleet, marked: bool) -> impl Fn(u64, u64) + use<> {
     fleet.ship(10, &[0]).await;
-    assert_eq!(fleet.last_ack(0).position, 10);
+    assert_eq!(fleet.last_ack(0).position, JournalPosition(10));
     if marked {
         fleet.record_mark(0).await;
     }
@@ -44,7 +45,7 @@ fn an_empty_disk_is_a_new_node() {
         fleet.machines[0].drive().wipe();
         fleet.start(0).await;
         assert_ne!(fleet.id(0), old);
-        assert_eq!(fleet.nodes[0].registration.boot, 2);
+        assert_eq!(fleet.nodes[0].registration.boot, BootNumber(2));
     });
 }
 
@@ -137,9 +138,9 @@ fn a_condemned_node_carries_on_empty_and_keeps_the_old_files_until_it_has_a_segm
     simulate(6, 2, async |fleet| {
         fleet.churn(100, &[0, 1]).await;
         let old = fleet.id(0);
-        fleet.send(0, Ask::Condemn { boot: 7 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(7) });
         fleet.fresh_ack(0).await;
-        fleet.send(0, Ask::Condemn { boot: 1 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
         while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
         assert_eq!(fleet.nodes[0].registration.condemned, [old]);
@@ -169,9 +170,9 @@ fn the_files_of_a_disk_that_was_never_condemned_are_left_alone() {
 }
 
 async fn record_seats_of_the_first_group(fleet: &Fleet) {
-    let seats = std::array::from_fn(|node| Seat {
+    let members = std::array::from_fn(|node| Member {
         voter: Segment { id: segment_of(node, GroupId(0)), node: fleet.id(node) },
-        newcomer: None,
+        learner: None,
     });
     let describe = |node: usize| Node {
         name: node_name(node),
@@ -181,7 +182,7 @@ async fn record_seats_of_the_first_group(fleet: &Fleet) {
     };
     let seat_all = |state: Option<VolumeState>| {
         let mut state = state?;
-        state.layout.groups = vec![seats];
+        state.layout.groups = vec![members];
         state.layout.next_segment = segment_of(6, GroupId(0));
         state.layout.nodes = (0..6).map(|it| (fleet.id(it), describe(it))).collect();
         Some(state)
@@ -195,7 +196,7 @@ fn a_condemned_disk_keeps_its_files_until_three_other_copies_answer() {
         fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
         record_seats_of_the_first_group(fleet).await;
         let old = fleet.id(0);
-        fleet.send(0, Ask::Condemn { boot: 1 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
         while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
 
@@ -220,7 +221,7 @@ fn a_condemned_disk_is_erased_however_slowly_three_other_copies_answer() {
             fleet.churn(20, &[0, 1, 2, 3, 4, 5]).await;
             record_seats_of_the_first_group(fleet).await;
             let old = fleet.id(0);
-            fleet.send(0, Ask::Condemn { boot: 1 });
+            fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
             while fleet.registration(0).await.id == old {}
             fleet.meet_again(0).await;
 
@@ -253,7 +254,7 @@ fn a_condemned_disk_keeps_its_files_while_every_other_copy_is_damaged() {
         fleet.sim.sleep(Duration::from_secs(3)).await;
         record_seats_of_the_first_group(fleet).await;
         let old = fleet.id(0);
-        fleet.send(0, Ask::Condemn { boot: 1 });
+        fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
         while fleet.registration(0).await.id == old {}
         fleet.meet_again(0).await;
 
@@ -282,7 +283,7 @@ fn a_condemned_disk_is_not_erased_on_the_word_of_a_copy_that_has_since_been_lost
             fleet.sim.sleep(Duration::from_secs(3)).await;
             record_seats_of_the_first_group(fleet).await;
             let old = fleet.id(0);
-            fleet.send(0, Ask::Condemn { boot: 1 });
+            fleet.send(0, RequestBody::Condemn { boot: BootNumber(1) });
             while fleet.registration(0).await.id == old {}
             fleet.meet_again(0).await;
 
@@ -333,7 +334,7 @@ fn the_position_does_not_move_before_this_boot_is_admitted() {
         fleet.machines[0].kill();
         fleet.start(0).await;
         fleet.commit(1, &[1]).await;
-        fleet.send(0, Ask::Assign(stale));
+        fleet.send(0, RequestBody::Assign(stale));
         fleet.send(0, fleet.append(vec![fleet.model.batches[5].shipment.clone()]));
         fleet.catch_up(0, fleet.durable, true);
         fleet.sim.sleep(Duration::from_secs(2)).await;
@@ -418,7 +419,7 @@ fn a_full_disk_can_still_be_fenced_and_drained() {
 }
 
 #[test]
-fn orders_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
+fn hard_state_that_a_frame_rests_on_cannot_be_lost_unnoticed() {
     simulate(11, 1, async |fleet| {
         fleet.ship(1, &[0]).await;
         fleet.machines[0].power_off();

@@ -1,14 +1,14 @@
 //! Epochs, reports and cuts (R1, R4, R5).
 
 use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::NodeId;
-use ledgerline_protocol::message::{Answer, Ask, Assign, Fence, Request};
+use ledgerline_protocol::message::{Assign, Fence, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::{JournalPosition, NodeId};
 
 use crate::fleet::simulate;
-use crate::holder::segment_of;
+use crate::leader::segment_of;
 use crate::model::{HOT_PAGE, group_of, groups};
 
-fn is(wanted: Answer) -> impl Fn(&Answer) -> Option<()> {
+fn is(wanted: ReplyBody) -> impl Fn(&ReplyBody) -> Option<()> {
     move |answer| (*answer == wanted).then_some(())
 }
 
@@ -21,14 +21,14 @@ fn a_fenced_node_takes_nothing_from_the_old_writer_even_after_a_restart() {
         // Not recorded, so that the node has only its own disk to remember it by.
         fleet.epoch = Epoch(2);
         let before = fleet.fence(0).await;
-        fleet.call(0, late.clone(), is(Answer::Fenced)).await;
+        fleet.call(0, late.clone(), is(ReplyBody::Fenced)).await;
         fleet.machines[0].power_off();
         let stored = ledgerline_storage::inspect(&*fleet.machines[0].start().disk(), false).await;
         assert_eq!(stored.unwrap().epoch, Epoch(2));
         fleet.machines[0].kill();
         fleet.record().await;
         fleet.start_and_admit(0).await;
-        fleet.call(0, late, is(Answer::Fenced)).await;
+        fleet.call(0, late, is(ReplyBody::Fenced)).await;
         assert_eq!(fleet.fence(0).await.position, before.position);
     });
 }
@@ -63,10 +63,10 @@ fn a_node_behind_on_history_or_at_anothers_address_does_nothing() {
         fleet.cut(Lsn::ZERO).await;
         let batch = fleet.model.extend();
         let append = fleet.request(0, fleet.append(vec![batch]));
-        fleet.call(0, append.clone(), is(Answer::Behind)).await;
+        fleet.call(0, append.clone(), is(ReplyBody::Behind)).await;
         let wanted = NodeId(7);
-        fleet.call(0, Request { to: wanted, ..append }, is(Answer::WrongNode { wanted })).await;
-        assert_eq!(fleet.fence(0).await.position, 0);
+        fleet.call(0, Request { to: wanted, ..append }, is(ReplyBody::WrongNode { wanted })).await;
+        assert_eq!(fleet.fence(0).await.position, JournalPosition(0));
     });
 }
 
@@ -161,7 +161,7 @@ fn a_durable_point_that_comes_from_a_peer_brings_its_digest() {
             if is_flushed {
                 fleet.until_flushed(0).await;
             }
-            // A holder in recovery names no durable point.
+            // A leader in recovery names no durable point.
             let (point, head) = (fleet.durable_point(), std::mem::take(&mut fleet.durable));
             fleet.claim().await;
             fleet.until_caught_up(1, true).await;
@@ -180,12 +180,14 @@ fn a_node_serves_one_claim_of_an_epoch_even_after_a_restart() {
         let fence = Fence { attempt: 0, history: fleet.history.clone(), layout_version: u64::MAX };
         let assign = Assign { segments: Vec::new(), ..fleet.assignment(0) };
         for _ in 0..2 {
-            for ask in
-                [Ask::Fence(fence.clone()), Ask::Assign(assign.clone()), fleet.append(vec![])]
-            {
+            for ask in [
+                RequestBody::Fence(fence.clone()),
+                RequestBody::Assign(assign.clone()),
+                fleet.append(vec![]),
+            ] {
                 let mut request = fleet.request(0, ask);
                 request.view.claim += 1;
-                fleet.call(0, request, is(Answer::Fenced)).await;
+                fleet.call(0, request, is(ReplyBody::Fenced)).await;
             }
             fleet.machines[0].power_off();
             fleet.start(0).await;

@@ -1,35 +1,37 @@
-//! Simulated machines that run storage nodes, with a holder to drive them.
+//! Simulated machines that run storage nodes, with a leader to drive them.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use ledgerline_archive::Settings;
 use ledgerline_meta::embedded;
 use ledgerline_simhost::{Machine, Sim};
 use ledgerline_storage::{Config, Limits, StartError};
 
-use crate::holder::{Holder, node_name};
+use crate::leader::{Leader, node_name};
 
 pub const META: &str = "meta:1";
 
 pub struct Fleet {
     pub sim: Sim,
     pub machines: Vec<Machine>,
-    /// For the nodes that are started from now on.
+    /// These two are for the nodes that are started from now on.
     pub limits: Limits,
-    holder: Holder,
+    pub archive: Option<Settings>,
+    leader: Leader,
 }
 
 impl Deref for Fleet {
-    type Target = Holder;
+    type Target = Leader;
 
-    fn deref(&self) -> &Holder {
-        &self.holder
+    fn deref(&self) -> &Leader {
+        &self.leader
     }
 }
 
 impl DerefMut for Fleet {
-    fn deref_mut(&mut self) -> &mut Holder {
-        &mut self.holder
+    fn deref_mut(&mut self) -> &mut Leader {
+        &mut self.leader
     }
 }
 
@@ -42,6 +44,8 @@ pub fn config(name: &str, address: &str) -> Config {
         http_address: None,
         own_store: None,
         limits: usual_limits(),
+        archive: None,
+        origins: None,
     }
 }
 
@@ -55,7 +59,7 @@ pub fn serve_metadata(sim: &Sim, name: &str) {
 }
 
 pub async fn start_as(machine: &Machine, name: &str, meta: &str) -> Result<(), StartError> {
-    start_with(machine, name, meta, usual_limits()).await
+    start_with(machine, name, meta, usual_limits(), None).await
 }
 
 async fn start_with(
@@ -63,10 +67,11 @@ async fn start_with(
     name: &str,
     meta: &str,
     limits: Limits,
+    archive: Option<Settings>,
 ) -> Result<(), StartError> {
     let process = machine.start();
     let meta = Arc::new(embedded::Client::new(&process.host(), meta));
-    let config = Config { limits, ..config(name, &format!("{}:1", machine.name())) };
+    let config = Config { limits, archive, ..config(name, &format!("{}:1", machine.name())) };
     ledgerline_storage::start(process.host(), process.disk(), meta, config).await
 }
 
@@ -79,10 +84,11 @@ pub fn simulate(seed: u64, nodes: usize, test: impl AsyncFnOnce(&mut Fleet)) {
         for machine in &machines {
             start_as(machine, machine.name(), META).await.unwrap();
         }
-        let host = sim.machine("holder").start().host();
+        let host = sim.machine("leader").start().host();
         let meta = Arc::new(embedded::Client::new(&host, META));
-        let holder = Holder::open(host, meta, nodes, sim.rng()).await;
-        test(&mut Fleet { sim: sim.clone(), machines, limits: usual_limits(), holder }).await;
+        let leader = Leader::open(host, meta, nodes, sim.rng()).await;
+        let (limits, archive) = (usual_limits(), None);
+        test(&mut Fleet { sim: sim.clone(), machines, limits, archive, leader }).await;
     });
     sim.shut_down();
 }
@@ -90,9 +96,8 @@ pub fn simulate(seed: u64, nodes: usize, test: impl AsyncFnOnce(&mut Fleet)) {
 impl Fleet {
     /// Starts the node on whatever its disk holds, and does not admit it.
     pub async fn start(&mut self, node: usize) {
-        start_with(&self.machines[node], &node_name(node), META, self.limits.clone())
-            .await
-            .unwrap();
+        let (limits, archive) = (self.limits.clone(), self.archive.clone());
+        start_with(&self.machines[node], &node_name(node), META, limits, archive).await.unwrap();
         self.meet_again(node).await;
     }
 

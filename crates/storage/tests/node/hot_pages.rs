@@ -11,7 +11,7 @@ use crate::model::{GROUPS, HOT_PAGE};
 
 /// They make 4 MB of log, which does not compress.
 const REWRITES: usize = 2500;
-const MOST_BYTES: usize = 512 << 10;
+pub const MOST_BYTES: usize = 512 << 10;
 
 async fn rewrite_once(fleet: &mut Fleet, nodes: &[usize]) {
     let batch = fleet.model.rewrite_hot_page();
@@ -23,7 +23,7 @@ async fn rewrite_once(fleet: &mut Fleet, nodes: &[usize]) {
 }
 
 /// Leaves the floor at the start, and gives some points of the history.
-async fn rewrite(fleet: &mut Fleet) -> Vec<Lsn> {
+pub async fn rewrite(fleet: &mut Fleet) -> Vec<Lsn> {
     for _ in 0..REWRITES {
         rewrite_once(fleet, &[0]).await;
     }

@@ -1,5 +1,6 @@
 //! Storage nodes driven message by message, as a writer would, against a model of the log.
 
+mod archiving;
 mod bad_blocks;
 mod chaos;
 mod copies;
@@ -8,12 +9,13 @@ mod fencing;
 mod fleet;
 mod freed_pages;
 mod fuzz;
-mod holder;
 mod holes;
 mod hot_pages;
 mod largest_allocation;
+mod leader;
 mod model;
 mod pages;
+mod probes;
 mod reads;
 mod real_files;
 mod relays;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ledgerline_log::PageId;
-use ledgerline_protocol::message::{Answer, Ask, ReadPage, Refusal};
+use ledgerline_protocol::message::{ReadPage, Refusal, ReplyBody, RequestBody};
 use ledgerline_storage::inspect;
 
 use crate::fleet::{Fleet, simulate};
@@ -16,8 +16,15 @@ const BACKGROUND_READS: &str = r#"storage_disk_reads_total{for="background"}"#;
 /// Leaves node 0 just started, with several layers in each segment and no merge to do.
 async fn fill_and_restart(fleet: &mut Fleet) {
     fleet.churn(1500, &[0]).await;
-    fleet.until_flushed(0).await;
-    fleet.sim.sleep(Duration::from_secs(3)).await;
+    loop {
+        fleet.until_flushed(0).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        // Merges may just have left the segments with a layer or two.
+        if fleet.metric(0, "storage_layers") > 2 * u64::from(GROUPS) {
+            break;
+        }
+        fleet.churn(50, &[0]).await;
+    }
     fleet.machines[0].kill();
     fleet.limits.cache_bytes = 4 << 20;
     fleet.start_and_admit(0).await;
@@ -30,12 +37,12 @@ async fn read_at_once(fleet: &Fleet, count: u64) -> Vec<Result<(), Refusal>> {
     for id in 0..count {
         let (page, group) = (PageId(id % PAGES), group_of(PageId(id % PAGES)));
         let upto = fleet.model.tail(group, fleet.durable);
-        fleet.send(0, Ask::ReadPage(ReadPage { id, group, page, upto }));
+        fleet.send(0, RequestBody::ReadPage(ReadPage { id, group, page, upto }));
     }
     let all = || (heard.lock().others.len() as u64 == count).then_some(());
     fleet.until("an answer to every read", || {}, all).await;
-    let outcome = |answer: &Answer| match answer {
-        Answer::Page { page, .. } => page.clone().map(drop),
+    let outcome = |answer: &ReplyBody| match answer {
+        ReplyBody::Page { page, .. } => page.clone().map(drop),
         other => panic!("{other:?}"),
     };
     heard.lock().others.iter().map(|reply| outcome(&reply.body)).collect()
@@ -63,6 +70,20 @@ fn a_node_starts_without_reading_a_layer_and_then_reads_one_block_for_a_page() {
             assert!(fleet.metric(0, PAGE_READS) - before <= PAGES);
         });
     }
+}
+
+#[test]
+fn a_layer_is_preloaded_only_once_reads_have_missed_its_records() {
+    simulate(1, 1, async |fleet| {
+        fill_and_restart(fleet).await;
+        fleet.sim.sleep(Duration::from_secs(3)).await;
+        assert_eq!(fleet.metric(0, "storage_preloaded_layers"), 0);
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+        fleet.sim.sleep(Duration::from_secs(1)).await;
+        let preloaded = fleet.metric(0, "storage_preloaded_layers");
+        assert!((1..=fleet.metric(0, "storage_layers")).contains(&preloaded), "{preloaded}");
+    });
 }
 
 #[test]

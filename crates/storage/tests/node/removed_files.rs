@@ -104,7 +104,7 @@ fn a_mixed_folder_is_condemned_or_has_all_that_it_acknowledged() {
             disk.sync_names().await.unwrap();
             machine.resume();
 
-            // The node looks at its folder, and may halt, while the holder waits for it.
+            // The node looks at its folder, and may halt, while the leader waits for it.
             let (sim, mut acknowledged) = (fleet.sim.clone(), fleet.durable);
             let more = if rng.chance(0.5) { 3 } else { 100 };
             let halt = async {

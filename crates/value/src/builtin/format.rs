@@ -72,7 +72,8 @@ fn quoted(prefix: &str, text: &str, quote: u8, doubled: &[u8]) -> String {
     String::from_utf8(out).expect("only ASCII was added")
 }
 
-/// Specifiers are `%[position$][-][width]type`, where a width of `*[position$]` is an argument.
+/// Fills in a template as SQL's `format` does. Specifiers are `%[position$][-][width]type`, where a
+/// width of `*[position$]` is an argument.
 fn format(context: &Context, template: &str, args: &[Value]) -> Result<Value> {
     let mut out = String::new();
     let mut specifier = Specifier { rest: template, args, next: 0 };

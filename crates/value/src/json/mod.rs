@@ -36,14 +36,14 @@ fn key_order(a: &str, b: &str) -> Ordering {
     (a.len(), a).cmp(&(b.len(), b))
 }
 
-/// The position that an index names, counting from the end if it is negative.
+/// Returns the position that an index names, counting from the end if it is negative.
 pub(crate) fn position(index: i64, length: usize) -> Option<usize> {
     let index = if index < 0 { index + length as i64 } else { index };
     usize::try_from(index).ok().filter(|&index| index < length)
 }
 
 impl Jsonb {
-    /// Of pairs with one key, the last is kept.
+    /// Makes an object from pairs in any order. Of pairs with one key, the last is kept.
     pub fn object(mut pairs: Vec<(Text, Jsonb)>) -> Jsonb {
         pairs.reverse();
         pairs.sort_by(|a, b| {
@@ -54,12 +54,12 @@ impl Jsonb {
         Jsonb::Object(pairs)
     }
 
-    /// What `jsonb_typeof` says.
+    /// Returns the name of the value's kind, as `jsonb_typeof` does.
     pub fn kind(&self) -> &'static str {
         ["null", "string", "number", "boolean", "array", "object"][usize::from(self.rank())]
     }
 
-    /// Values of different kinds sort in this order.
+    /// Ranks the kinds of value in the order in which they sort.
     pub(crate) fn rank(&self) -> u8 {
         match self {
             Jsonb::Null => 0,
@@ -93,12 +93,12 @@ impl Jsonb {
         position(index, items.len()).map(|index| &items[index])
     }
 
-    /// One step of a path: a key, or an index written as text.
+    /// Follows one step of a path, which is a key or an index written as text.
     pub fn step(&self, step: &str) -> Option<&Jsonb> {
         self.field(step).or_else(|| self.item(step.parse::<i32>().ok()?.into()))
     }
 
-    /// `?`: whether this has the key, or is or holds the string.
+    /// Tells whether this has the key, or is or holds the string, as the operator `?` does.
     pub(crate) fn has(&self, key: &str) -> bool {
         checkpoint();
         let is_key = |item: &Jsonb| matches!(item, Jsonb::String(text) if text == key);
@@ -108,7 +108,8 @@ impl Jsonb {
         }
     }
 
-    /// `@>`. Only at the top may an array contain a bare scalar.
+    /// Tests containment, as the operator `@>` does. Only at the top may an array contain a bare
+    /// scalar.
     pub(crate) fn contains(&self, other: &Jsonb) -> bool {
         match self {
             Jsonb::Array(items) if other.is_scalar() => items.contains(other),
@@ -129,7 +130,8 @@ impl Jsonb {
         }
     }
 
-    /// PostgreSQL's order, in which a document that is an empty array comes even before null.
+    /// Compares whole documents in PostgreSQL's order, in which an empty array comes even before
+    /// null.
     pub(crate) fn cmp_document(&self, other: &Jsonb) -> Ordering {
         other.is_empty_array().cmp(&self.is_empty_array()).then_with(|| self.cmp_nested(other))
     }
@@ -161,17 +163,32 @@ impl Jsonb {
         items.iter().chain(pairs.iter().map(|(_, value)| value))
     }
 
+    /// Returns what is left of `room` after its bytes, if they fit.
+    pub(crate) fn room_left(&self, room: usize) -> Option<usize> {
+        let text_bytes = match self {
+            Jsonb::String(text) => text.len(),
+            Jsonb::Number(number) => number.heap_bytes(),
+            Jsonb::Object(pairs) if pairs.len() < room => {
+                pairs.iter().map(|(key, _)| key.len()).sum()
+            }
+            _ => 0,
+        };
+        let room = room.checked_sub(size_of::<Jsonb>() + text_bytes)?;
+        self.children().try_fold(room, |room, child| child.room_left(room))
+    }
+
     fn depth(&self) -> usize {
         self.children().map(|child| child.depth() + 1).max().unwrap_or(0)
     }
 
-    /// For a document built out of others, which may have grown too deep or too large.
+    /// Checks a document that was built out of others, and so may have grown too deep or too large.
     pub(crate) fn bounded(self) -> Result<Jsonb> {
         crate::value::check_size(self.heap_bytes())?;
         if self.depth() > MAX_DEPTH { Err(too_deep()) } else { Ok(self) }
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
+        crate::interrupt::checkpoint();
         let own = match self {
             Jsonb::String(text) => text.len(),
             Jsonb::Number(number) => number.heap_bytes(),
@@ -194,7 +211,7 @@ impl Jsonb {
         depth * INDENT.len() + inner.sum::<usize>()
     }
 
-    /// With `indent`, one item a line, at that depth.
+    /// Writes the document as text. If `indent` is given, it writes one item a line, at that depth.
     fn write(&self, out: &mut impl Write, indent: Option<usize>) -> fmt::Result {
         let (open, close) = match self {
             Jsonb::Null => return out.write_str("null"),

@@ -61,13 +61,14 @@ impl ArrayReader<'_> {
         self.rest.strip_prefix(wanted).map(|rest| self.rest = rest).is_some()
     }
 
-    /// `[0:2][1:3]=`, if present.
+    /// Reads an array's explicit bounds, such as `[0:2][1:3]=`, if they are present.
     fn bounds(&mut self) -> Option<Vec<Dimension>> {
         let mut dimensions = Vec::new();
         while self.eat('[') {
             let (bounds, rest) = self.rest.split_once(']')?;
             let (lower, upper) = bounds.split_once(':').unwrap_or(("1", bounds));
-            let (lower, upper) = (lower.parse::<i32>().ok()?, upper.parse::<i32>().ok()?);
+            let lower = lower.parse::<i32>().ok()?;
+            let upper = upper.parse::<i32>().ok()?;
             dimensions.push(Dimension { lower, length: upper.checked_sub(lower)?.checked_add(1)? });
             self.rest = rest;
         }
@@ -96,7 +97,9 @@ impl ArrayReader<'_> {
 
     fn item(&mut self) -> Option<()> {
         let quoted = self.eat('"');
-        let (mut text, mut kept, mut escaped) = (String::new(), 0, false);
+        let mut text = String::new();
+        let mut kept = 0;
+        let mut escaped = false;
         let mut chars = self.rest.chars();
         loop {
             checkpoint();
@@ -104,7 +107,8 @@ impl ArrayReader<'_> {
             match chars.next()? {
                 '\\' => {
                     text.push(chars.next()?);
-                    (kept, escaped) = (text.len(), true);
+                    kept = text.len();
+                    escaped = true;
                 }
                 '"' if quoted => break self.rest = chars.as_str(),
                 ',' | '}' if !quoted => break,
@@ -154,7 +158,8 @@ fn write_list(context: &Context, dimensions: &[Dimension], items: &[Value], out:
     out.push(b'}');
 }
 
-/// Quotes where needed. Arrays escape with a backslash, and records by doubling.
+/// Writes an item of an array or a record, in quotes if it needs them. Arrays escape with a
+/// backslash, and records by doubling.
 fn write_quoted(context: &Context, value: &Value, in_array: bool, out: &mut Vec<u8>) {
     let start = out.len();
     write_text(context, value, out);
@@ -203,7 +208,9 @@ pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) ->
 
 fn split_record(text: &str, count: usize) -> Option<Vec<Option<String>>> {
     let mut chars = text.strip_prefix('(')?.chars().peekable();
-    let (mut parts, mut part, mut quoted) = (Vec::new(), None::<String>, false);
+    let mut parts = Vec::new();
+    let mut part = None::<String>;
+    let mut quoted = false;
     while parts.len() < count {
         checkpoint();
         match chars.next()? {

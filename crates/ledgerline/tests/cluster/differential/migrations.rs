@@ -11,7 +11,7 @@ use tokio_postgres::Client;
 use super::Servers;
 use super::client::{Answer, Failure, Format, connect, run, run_simply};
 use super::migration::{Migrations, Relation, SCHEMAS, first_schema};
-use crate::harness::succeed;
+use ledgerline_testbed::succeed;
 
 const CHAINS: u64 = 40;
 const STEPS: usize = 60;

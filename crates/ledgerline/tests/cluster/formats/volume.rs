@@ -7,14 +7,14 @@
 use std::fs;
 use std::path::Path;
 
+use ledgerline_catalog::encoding::CATALOG_VERSION;
 use ledgerline_protocol::codec::METADATA_VERSION;
-use ledgerline_sql::catalog::encoding::CATALOG_VERSION;
 use ledgerline_storage::formats::DISK_VERSION;
+use ledgerline_testbed::{Cluster, ledgerline, query, run, succeed, until};
 use serde_json::Value;
 use tokio::process::Command;
 
 use super::{is_pinning, pinned_file};
-use crate::harness::{Cluster, ledgerline, query, run, succeed, until};
 
 const ARCHIVE: &str = "volume.tar.gz";
 const RELEASE_PREFIX: &str = "volume-";
@@ -61,9 +61,8 @@ async fn the_volume_of_each_release_opens_and_behaves_as_it_did() {
     for archive in names.iter().filter(|name| name.starts_with(RELEASE_PREFIX)) {
         let old = tempfile::tempdir().unwrap();
         unpack(archive, old.path()).await;
-        if versions_in(old.path()) == versions() {
-            check(old.path(), &fs::read_to_string(old.path().join(CHECKS)).unwrap()).await;
-        }
+        // Whatever its versions, it must open: as it is, or through a migration.
+        check(old.path(), &fs::read_to_string(old.path().join(CHECKS)).unwrap()).await;
     }
 }
 

@@ -9,10 +9,10 @@ use std::io;
 use ledgerline_log::page::frees_page;
 use ledgerline_log::{Lsn, PageId};
 
-use super::{EXTRA_IMAGE_FACTOR, Folder};
-use crate::changes::Version;
+use super::{EXTRA_IMAGE_FACTOR, PageFolder};
+use crate::layer::changes::Version;
 use crate::layer::{Key, PageInput, SealedImage};
-use crate::rebuild::rebuild;
+use crate::segment::rebuild::rebuild;
 
 /// Between two images lie this many times the records that make a fold, so the images add about 3%.
 const FOLDS_PER_IMAGE: usize = 64;
@@ -30,10 +30,11 @@ pub struct History {
     is_freed: bool,
 }
 
-impl Folder<'_, '_> {
+impl PageFolder<'_, '_> {
     /// Begins the next page. Only for a merge.
     pub async fn begin_history(&mut self, page: PageId) -> io::Result<History> {
         self.write_waiting().await?;
+        self.note_if_new(page);
         let after = self.layers[self.below.len()].info.after;
         let wanted = Key { page, lsn: self.horizon.max(after) };
         let rebuilt = rebuild(self.store.background_access(), self.layers, wanted, None).await;

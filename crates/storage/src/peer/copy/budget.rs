@@ -1,4 +1,4 @@
-//! How fast copies may go: the rate that the holder allows those that no commit waits for, and how
+//! How fast copies may go: the rate that the leader allows those that no commit waits for, and how
 //! much each may have on its way.
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -28,10 +28,9 @@ use transfer::Transfer;
 use super::{CopyStep, Offered, Peer};
 use crate::claims::Claim;
 use crate::layer::{Layer, Output};
-use crate::node::Event;
 use crate::queue::Queue;
 use crate::segment::Segment;
-use crate::store::{Known, Store};
+use crate::store::{CopyError, Event, Known, Store};
 
 /// However small, a copy costs a new file, a manifest and several fsyncs. It pays the budget for
 /// this many steps more, or hundreds of small ones would all go at once.
@@ -69,14 +68,6 @@ impl CopyJob {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CopyError {
-    /// The source's other copies should go elsewhere too.
-    Silent,
-    /// Try again, from another source.
-    Failed,
-}
-
 /// What the copies under way share.
 struct Copier {
     store: Arc<Store>,
@@ -100,9 +91,9 @@ struct Holdings {
     room: Option<Claim>,
 }
 
-/// The journal's task bounds how many jobs run at once.
-pub async fn run(store: Arc<Store>) {
-    let mut interrupted = std::mem::take(&mut *store.interrupted_copies.lock());
+/// Runs the copier's task. It takes up the `interrupted` copies of an earlier boot as their holes
+/// are found again. The journal's task bounds how many jobs run at once.
+pub async fn run(store: Arc<Store>, jobs: Arc<Queue<CopyJob>>, mut interrupted: Vec<Interrupted>) {
     let budget = Budget::new(store.host.now());
     let copier =
         Arc::new(Copier { store, budget, load: Load::default(), finished: Queue::default() });
@@ -111,8 +102,8 @@ pub async fn run(store: Arc<Store>) {
         while !store.is_stopped() {
             copier.sweep(&mut interrupted).await;
             let job = match interrupted.is_empty() {
-                true => store.copy_jobs.pop().await,
-                false => store.host.timeout(SWEEP_EVERY, store.copy_jobs.pop()).await.flatten(),
+                true => jobs.pop().await,
+                false => store.host.timeout(SWEEP_EVERY, jobs.pop()).await.flatten(),
             };
             let Some(job) = job else { continue };
             let fills_hole =
@@ -184,7 +175,7 @@ impl Copier {
 
     fn output<'a>(&'a self, job: &'a CopyJob) -> Output<'a> {
         let urgent = || job.segment.urgent.load(Relaxed);
-        Output::new(&self.store, &self.store.metrics.copy_written, urgent)
+        self.store.new_output(&self.store.metrics.copy_written, urgent)
     }
 
     async fn complete(

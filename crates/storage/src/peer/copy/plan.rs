@@ -6,7 +6,7 @@ use ledgerline_log::Lsn;
 use ledgerline_protocol::{NodeId, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{LoadError, read_small, replace_small, synced};
+use crate::format::files::{LoadError, read_small, replace_small, synced};
 use crate::peer::Offered;
 use crate::store::Store;
 

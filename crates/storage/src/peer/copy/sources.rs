@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::CopyError;
 use super::plan::bytes_of;
-use crate::peer::{CopyStep, Offered, Peer, PeerAnswer, PeerAsk};
+use crate::peer::{CopyStep, Offered, Peer, PeerReply, PeerRequest};
 use crate::store::Store;
 
 /// The waits for the tries of one step. Then the source counts as silent.
@@ -41,9 +41,9 @@ pub struct Offer {
     serving: u32,
 }
 
-pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAnswer, CopyError> {
+pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerReply, CopyError> {
     let call = store.host.random();
-    let (_open, mut answer) = store.calls.open(call);
+    let (_open, mut answer) = source.calls.open(call);
     let waits: &[Duration] = match step {
         CopyStep::Read { length: BULK_BYTES.., .. } => &BULK_PATIENCE,
         _ => &PATIENCE,
@@ -52,13 +52,13 @@ pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerAn
         if store.is_stopped() || source.link.is_broken() {
             break;
         }
-        source.ask(store, &PeerAsk::Copy { call, step });
+        source.ask(store, &PeerRequest::Copy { call, step });
         for _ in 0..WAITS_WHILE_HEARD {
-            let answers_before = store.calls.answers_from(source.id);
+            let answers_before = source.calls.answers_from(source.id);
             if let Some(Ok(answer)) = store.host.timeout(patience, &mut answer).await {
                 return Ok(answer);
             }
-            if store.calls.answers_from(source.id) == answers_before {
+            if source.calls.answers_from(source.id) == answers_before {
                 break;
             }
         }
@@ -73,7 +73,7 @@ pub async fn ask_for_offer(
     open: CopyStep,
 ) -> Result<Offer, CopyError> {
     match call(store, source, open).await? {
-        PeerAnswer::Offer { layers, serving, .. } => {
+        PeerReply::Offer { layers, serving, .. } => {
             Ok(Offer { source: source.clone(), layers, serving })
         }
         _ => Err(CopyError::Failed),
@@ -95,7 +95,7 @@ pub async fn survey(store: &Store, peers: &[Peer], open: CopyStep) -> Vec<Offer>
 }
 
 pub fn release(store: &Store, source: &Peer, pin: u64) {
-    source.ask(store, &PeerAsk::Copy { call: 0, step: CopyStep::Close { pin } });
+    source.ask(store, &PeerRequest::Copy { call: 0, step: CopyStep::Close { pin } });
 }
 
 /// How many of this node's copies are drawing on each source.

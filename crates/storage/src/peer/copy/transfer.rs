@@ -13,7 +13,7 @@ use ledgerline_protocol::DurablePoint;
 use super::plan::{CopyPlan, bytes_of};
 use super::{Copier, CopyError, CopyJob, budget, sources};
 use crate::layer::{Layer, Output};
-use crate::peer::{CopyStep, Peer, PeerAnswer};
+use crate::peer::{CopyStep, Peer, PeerReply};
 
 /// How soon a source that failed a step is asked again.
 const REOPEN_AFTER: Duration = Duration::from_millis(100);
@@ -152,7 +152,7 @@ impl Transfer<'_> {
                 return Err(Stop::Needless);
             }
             match answer {
-                PeerAnswer::Chunk { bytes, .. } if bytes.len() == length as usize => {
+                PeerReply::Chunk { bytes, .. } if bytes.len() == length as usize => {
                     self.output.buffer().extend_from_slice(&bytes);
                 }
                 _ => return Err(Stop::Source(CopyError::Failed)),

@@ -1,0 +1,76 @@
+#![doc = include_str!("../README.md")]
+
+mod amend;
+pub mod built_in_oids;
+mod cache;
+mod changes;
+mod collation;
+mod conflicts;
+mod constraint;
+mod default_grants;
+pub mod encoding;
+mod engine_error;
+mod function;
+mod load;
+pub mod mentions;
+mod names;
+mod object;
+mod oids;
+pub mod parse;
+mod password;
+pub mod predefined;
+mod privilege;
+mod relation;
+pub mod row_format;
+mod size;
+mod snapshot;
+mod store;
+mod types;
+
+pub use cache::CatalogCache;
+pub use collation::Collation;
+pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
+pub use constraint::{
+    Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
+};
+pub use default_grants::{DefaultGrants, ObjectClass};
+pub use engine_error::{EngineResult, engine_error};
+pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
+pub use names::Namer;
+pub use names::schema_and_name;
+pub use object::{Database, EnumLabel, EnumType, Object, Schema};
+pub use oids::Position;
+pub use password::ScramVerifier;
+pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
+pub use relation::{
+    Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
+    StoredSql, Table, View, ViewSource,
+};
+pub use size::check_object_bytes;
+pub use snapshot::{Catalog, SearchPath};
+#[cfg(feature = "testing")]
+pub use store::set_oid_counter;
+pub use store::{adopt_superuser, altered_concurrently, bootstrap};
+
+// A plan names trees, locks and directions, but the planner has no other business with the engine.
+pub use ledgerline_engine::{Direction, LockMode, RowFormat, RowLock, TreeId};
+/// Names one object for as long as it exists. Objects of all kinds draw from one counter (`oids.rs`).
+pub use ledgerline_value::Oid;
+
+// Tools know these by number, so they are PostgreSQL's.
+pub const BOOTSTRAP_SUPERUSER: Oid = 10;
+/// `pg_database_owner`, whose one member is whoever owns the database.
+pub const DATABASE_OWNER: Oid = 6171;
+pub const PG_CATALOG: Oid = 11;
+pub const PUBLIC_SCHEMA: Oid = 2200;
+pub const INFORMATION_SCHEMA: Oid = 13000;
+pub const FIRST_USER_OID: Oid = 16384;
+
+pub const DATABASE: Oid = 5;
+pub const DATABASE_NAME: &str = "ledgerline";
+/// Begins the name of each session's schema of temporary objects.
+pub const TEMPORARY_PREFIX: &str = "pg_temp_";
+
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(remote = "TreeId")]
+struct StoredTreeId(u64);

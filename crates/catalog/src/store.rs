@@ -1,0 +1,371 @@
+//! The catalog in the volume: one key for each object, and a header that each commit of DDL rewrites.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ledgerline_engine::{Engine, Isolation, Snapshot, Transaction, TreeId};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::EngineResult;
+use crate::amend::Sources;
+use crate::encoding::{CATALOG_VERSION, decode, encode};
+use crate::{
+    BOOTSTRAP_SUPERUSER, Catalog, Database, EnumType, FIRST_USER_OID, Index, Object, Oid, Position,
+    Relation, Role, Schema, ScramVerifier,
+};
+
+/// The key of the catalog's header. It sorts before every object, whose key is its oid.
+pub(crate) const HEADER_KEY: &[u8] = &[0];
+/// These keep the header, which every commit of DDL writes, to a kilobyte or two.
+const MAX_RECENT_STEPS: usize = 64;
+const MAX_RECENT_OBJECTS: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Header {
+    /// A number that is drawn at random for each change, so that a rolled-back version is never
+    /// mistaken for the one that took its place.
+    pub(crate) generation: u64,
+    next_oid: Oid,
+    /// How often the counter of oids has gone round.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    oid_laps: u32,
+    /// The last commits of DDL, the newest first, with none missing between them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    recent: Vec<Step>,
+}
+
+/// What one commit did to the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Step {
+    /// The generation that it replaced.
+    from: u64,
+    /// The objects that it saved or erased.
+    objects: Vec<Oid>,
+}
+
+impl Header {
+    pub(crate) fn new(next: Position) -> Header {
+        Header {
+            generation: rand::random(),
+            next_oid: next.oid(),
+            oid_laps: next.laps(),
+            recent: Vec::new(),
+        }
+    }
+
+    /// The header that replaces this one when a change to these objects commits.
+    pub(crate) fn followed_by(self, next: Position, objects: Vec<Oid>) -> Header {
+        let mut listed = 0;
+        let steps = [Step { from: self.generation, objects }].into_iter().chain(self.recent);
+        let recent = steps.take(MAX_RECENT_STEPS).take_while(|step| {
+            listed += step.objects.len();
+            listed <= MAX_RECENT_OBJECTS
+        });
+        Header { recent: recent.collect(), ..Header::new(next) }
+    }
+
+    /// The objects that may differ from those of an earlier generation, if that is a recent one.
+    pub(crate) fn changed_since(&self, generation: u64) -> Option<BTreeSet<Oid>> {
+        let last = self.recent.iter().position(|step| step.from == generation)?;
+        Some(self.recent[..=last].iter().flat_map(|step| &step.objects).copied().collect())
+    }
+
+    /// That of the counter of oids.
+    pub(crate) fn position(&self) -> Position {
+        Position::new(self.oid_laps, self.next_oid)
+    }
+
+    /// Encodes the header. The version comes first and by itself, so that any build can tell which
+    /// one it has met.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        [vec![CATALOG_VERSION], encode(self)].concat()
+    }
+}
+
+/// Which snapshots a catalog in memory is right for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Origin {
+    #[default]
+    Unread,
+    /// The catalog is for the snapshots with this [`Snapshot::catalog_version`].
+    Committed(u64),
+    /// The catalog is for the snapshots of a transaction above READ COMMITTED that has
+    /// `in_snapshot`, while `newest` is the newest version. See `amend.rs`.
+    Amended { in_snapshot: u64, newest: u64 },
+    /// The catalog is for the snapshots of the transaction that changed it, for which its base is
+    /// right. It has exactly the changes that are among the transaction's writes: a rollback to a
+    /// savepoint puts back the earlier catalog, and the transaction's end calls
+    /// [`Catalog::expire`].
+    Changed,
+}
+
+impl Origin {
+    /// Returns the origin that a statement's catalog must have, if its transaction has not changed
+    /// the catalog.
+    #[inline]
+    pub(crate) fn of(snapshot: &Snapshot) -> Origin {
+        match (snapshot.catalog_version(), snapshot.newest_catalog_version()) {
+            (in_snapshot, newest) if in_snapshot == newest => Origin::Committed(newest),
+            (in_snapshot, newest) => Origin::Amended { in_snapshot, newest },
+        }
+    }
+}
+
+impl Catalog {
+    /// Whether this is the catalog in `snapshot`. A statement asks once it has its table locks and
+    /// its snapshot, and is planned again if not. On a replica nothing else keeps DDL out.
+    pub fn is_current(&self, snapshot: &Snapshot) -> bool {
+        self.unchanged().origin == Origin::of(snapshot)
+    }
+
+    pub fn is_withheld(&self, index: &Index) -> bool {
+        self.withheld.contains(&index.tree)
+    }
+
+    /// Fails with 40001 if a table was altered after the transaction's snapshot, since a write
+    /// would then miss an index or a constraint. The caller locked the table before it found this
+    /// catalog to be current.
+    #[inline]
+    pub fn confirm_unaltered(&self, table: Oid) -> Result<()> {
+        let Some(Sources { newest, .. }) = &self.sources else { return Ok(()) };
+        let seen = self.unchanged();
+        let schema = seen.relation(table).map(|table| table.schema);
+        if newest.relation(table) == seen.relation(table)
+            && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
+            && newest.references_to(table) == seen.references_to(table)
+            && !seen.relation(table).is_some_and(|it| self.has_enum(it, has_swapped_labels))
+        {
+            return Ok(());
+        }
+        Err(altered_concurrently())
+    }
+
+    /// Fails with 40001 if the labels of an enum in the table have changed since the transaction's
+    /// snapshot. This catalog could then not read the newest rows.
+    pub fn confirm_same_labels(&self, table: &Relation) -> Result<()> {
+        if self.has_enum(table, |was, is| was.labels != is.labels) {
+            return Err(altered_concurrently());
+        }
+        Ok(())
+    }
+
+    /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
+    fn has_enum(&self, table: &Relation, test: fn(&EnumType, &EnumType) -> bool) -> bool {
+        let Some(Sources { in_snapshot, newest }) = &self.sources else { return false };
+        let mut pending: Vec<_> = table.live_columns().map(|(_, column)| &column.ty).collect();
+        while let Some(ty) = pending.pop() {
+            match ty {
+                Type::Array(element) => pending.push(element),
+                Type::Composite(row) => pending.extend(row.fields.iter().map(|field| &field.ty)),
+                Type::Enum(ty) => {
+                    let versions = in_snapshot.enum_type(ty.oid).zip(newest.enum_type(ty.oid));
+                    if versions.is_some_and(|(was, is)| test(was, is)) {
+                        return true;
+                    }
+                }
+                _ => {}
+            }
+        }
+        false
+    }
+
+    /// Whether the columns of any of these tables have changed since the transaction's snapshot.
+    #[inline]
+    pub fn has_outdated_columns(&self, tables: &[Oid]) -> bool {
+        let Some(Sources { newest, .. }) = &self.sources else { return false };
+        let mut in_snapshot = tables.iter().filter_map(|&oid| self.unchanged().relation(oid));
+        in_snapshot
+            .any(|old| newest.relation(old.oid).is_some_and(|new| new.columns != old.columns))
+    }
+
+    /// Fails with 40001 unless `snapshot`, which may be older than this catalog, has all the trees
+    /// through which these tables would be read. It need not have those that were `emptied` since.
+    pub async fn confirm_readable_in(
+        &self,
+        txn: &mut Transaction,
+        snapshot: &Snapshot,
+        tables: &[Oid],
+        emptied: &FxHashSet<TreeId>,
+    ) -> Result<()> {
+        if read_header(txn, snapshot).await?.generation == self.header.generation {
+            return Ok(());
+        }
+        let readable = |table: &Relation| -> Vec<TreeId> {
+            let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
+            indexes.chain(table.table().map(|table| table.tree)).collect()
+        };
+        for table in tables.iter().filter_map(|&oid| self.relation(oid)) {
+            let then = read_relation(txn, snapshot, table.oid).await?;
+            let then = then.as_deref().map(readable).unwrap_or_default();
+            if !readable(table).iter().all(|tree| then.contains(tree) || emptied.contains(tree)) {
+                return Err(altered_concurrently());
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the transaction's own DDL changed how `table` is stored while a statement was
+    /// writing to it, as a trigger's could. No lock keeps a transaction out of its own way.
+    #[inline]
+    pub fn confirm_in_place(&self, table: &Relation) -> Result<()> {
+        let trees = |table: &Relation| -> Vec<TreeId> {
+            table
+                .table()
+                .map(|it| it.tree)
+                .into_iter()
+                .chain(table.indexes().map(|it| it.tree))
+                .collect()
+        };
+        let same = |now: &Arc<Relation>| {
+            trees(now) == trees(table) && now.columns.len() == table.columns.len()
+        };
+        if self.has_changed(table.oid) && !self.relation(table.oid).is_some_and(same) {
+            bail!(
+                OBJECT_IN_USE,
+                "cannot alter \"{}\" because it is being used by active queries in this session",
+                table.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether the transaction has itself made, altered or dropped this object.
+    #[inline]
+    pub fn has_changed(&self, oid: Oid) -> bool {
+        self.changes.as_ref().is_some_and(|it| it.objects.contains(&oid))
+    }
+
+    /// Whether the transaction has itself changed one of the table's columns from one type of integer
+    /// to another.
+    pub fn has_widened_a_column(&self, table: Oid) -> bool {
+        let is_integer = |ty: &Type| matches!(ty, Type::Int2 | Type::Int4 | Type::Int8);
+        let versions = || self.unchanged().relation(table).zip(self.relation(table));
+        self.has_changed(table)
+            && versions().is_some_and(|(was, is)| {
+                let mut types = was.columns.iter().zip(&is.columns).map(|(a, b)| (&a.ty, &b.ty));
+                types.any(|(was, is)| was != is && is_integer(was) && is_integer(is))
+            })
+    }
+
+    /// Returns a relation as the newest commit has it, for what acts outside any snapshot.
+    pub async fn newest_relation(
+        &self,
+        txn: &mut Transaction,
+        oid: Oid,
+    ) -> Result<Option<Arc<Relation>>> {
+        let snapshot = txn.latest().sql()?;
+        if self.is_current(&snapshot) {
+            return Ok(self.relation(oid).cloned());
+        }
+        read_relation(txn, &snapshot, oid).await
+    }
+}
+
+/// Whether a name has passed from one label to another.
+fn has_swapped_labels(was: &EnumType, is: &EnumType) -> bool {
+    let ranks: FxHashMap<_, _> = is.labels.iter().map(|label| (&label.name, &label.rank)).collect();
+    was.labels.iter().any(|label| ranks.get(&label.name).is_some_and(|rank| **rank != label.rank))
+}
+
+pub fn altered_concurrently() -> SqlError {
+    error!(SERIALIZATION_FAILURE, "could not serialize access due to a concurrent schema change")
+        .with_hint("The transaction might succeed if retried.")
+}
+
+/// Gives an empty volume its database, its `public` schema and its first superuser. Does nothing
+/// to a volume that has them, so every new writer calls it.
+pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
+    let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
+    let snapshot = txn.latest().sql()?;
+    if txn.get(&snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let header = Header::new(Position::new(0, FIRST_USER_OID));
+    if txn.insert(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?.is_some() {
+        return Ok(());
+    }
+    let owner = BOOTSTRAP_SUPERUSER;
+    let superuser = Role {
+        superuser: true,
+        create_role: true,
+        create_db: true,
+        login: true,
+        verifier: Some(ScramVerifier::from_password(password, rand::random())),
+        ..Role::new(owner, user)
+    };
+    let database = Database { decoy_key: Some(rand::random()), ..Database::new(owner) };
+    for object in [Object::from(superuser), Schema::public().into(), database.into()] {
+        txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
+    }
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+/// Gives a restored volume's first superuser the password of the cluster that it is in now. Does
+/// nothing if that role no longer has this name.
+pub async fn adopt_superuser(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
+    bootstrap(engine, user, password).await?;
+    // Every commit of DDL writes the header, so at this level one that comes between fails this one.
+    let mut txn = engine.connect(0).begin(Isolation::Serializable);
+    let snapshot = txn.statement().sql()?;
+    let header = read_header(&mut txn, &snapshot).await?;
+    let position = header.position();
+    let header = header.followed_by(position, vec![BOOTSTRAP_SUPERUSER]);
+    let key = BOOTSTRAP_SUPERUSER.to_be_bytes();
+    let stored = txn.get(&snapshot, TreeId::CATALOG, &key).await.sql()?;
+    let Some(Object::Role(role)) = stored.map(|bytes| decode(&bytes)).transpose()? else {
+        return Ok(());
+    };
+    if role.name != user || role.verifier.as_ref().is_some_and(|it| it.is_of(password)) {
+        return Ok(());
+    }
+    let verifier = Some(ScramVerifier::from_password(password, rand::random()));
+    let role = Object::from(Role { verifier, ..Role::clone(&role) });
+    txn.put(TreeId::CATALOG, &key, &encode(&role)).await.sql()?;
+    txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.sql()?;
+    txn.commit().await.sql()?.wait().await.sql()
+}
+
+pub(crate) async fn read_header(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Header> {
+    decode_header(txn.get(snapshot, TreeId::CATALOG, HEADER_KEY).await.sql()?.as_deref())
+}
+
+pub(crate) fn decode_header(stored: Option<&[u8]>) -> Result<Header> {
+    let Some(bytes) = stored else {
+        bail!(CANNOT_CONNECT_NOW, "the database system is starting up");
+    };
+    let (&format, header) = bytes.split_first().unwrap_or((&0, &[]));
+    if format != CATALOG_VERSION {
+        bail!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the volume's catalog has format {format}, and this program reads format \
+             {CATALOG_VERSION}"
+        );
+    }
+    decode(header)
+}
+
+async fn read_relation(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    oid: Oid,
+) -> Result<Option<Arc<Relation>>> {
+    let stored = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+    match stored.map(|bytes| decode(&bytes)).transpose()? {
+        Some(Object::Relation(relation)) => Ok(Some(relation)),
+        _ => Ok(None),
+    }
+}
+
+/// Commits a catalog whose counter of oids has gone round `laps` times, and stands at `next_oid`.
+#[cfg(feature = "testing")]
+pub async fn set_oid_counter(engine: &Arc<Engine>, laps: u32, next_oid: Oid) {
+    let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
+    let header = Header::new(Position::new(laps, next_oid));
+    txn.put(TreeId::CATALOG, HEADER_KEY, &header.to_bytes()).await.expect("this is the writer");
+    let ticket = txn.commit().await.expect("this is the writer");
+    ticket.wait().await.expect("this is the writer");
+}

@@ -1,0 +1,81 @@
+//! `psql` and `bench`, pointed at a cluster without its password passing through any arguments.
+
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use ledgerline_audit::bench;
+use ledgerline_audit::client::Target;
+use ledgerline_host::real::NODE_NAME;
+
+use crate::config::Cluster;
+use crate::config::secrets::{AUTHORITY, DATABASE, SUPERUSER};
+use crate::status::{Observer, Status};
+
+/// The cluster's database nodes, and nobody who pretends to be one: this is the superuser's password.
+pub fn own_target(cluster: &Cluster, status: &Status) -> anyhow::Result<Target> {
+    cluster.password()?;
+    let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
+    Ok(Target::parse(dsn, authority(cluster).as_deref())?.only_nodes_named(NODE_NAME))
+}
+
+fn authority(cluster: &Cluster) -> Option<PathBuf> {
+    cluster.secrets.as_ref().filter(|_| cluster.uses_tls()).map(|folder| folder.join(AUTHORITY))
+}
+
+pub async fn psql(observer: &Observer, arguments: &[String]) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    let answering = status.nodes.iter().filter(|node| node.up).filter_map(|node| node.sql.as_ref());
+    let (hosts, ports): (Vec<_>, Vec<_>) =
+        answering.map(|it| (it.host.trim_matches(['[', ']']), it.port.to_string())).unzip();
+    ensure!(!hosts.is_empty(), "no database node answers; see `ledgerline status`");
+    let mut psql = std::process::Command::new("psql");
+    psql.args(arguments).envs([
+        ("PGHOST", &*hosts.join(",")),
+        ("PGPORT", &ports.join(",")),
+        ("PGUSER", SUPERUSER),
+        ("PGDATABASE", DATABASE),
+        ("PGPASSWORD", &observer.cluster.password()?),
+        ("PGTARGETSESSIONATTRS", if status.read_only { "any" } else { "read-write" }),
+        ("PGREQUIREAUTH", "scram-sha-256"),
+    ]);
+    if let Some(authority) = authority(&observer.cluster) {
+        psql.env("PGSSLMODE", "verify-ca").env("PGSSLROOTCERT", authority);
+    }
+    Err(psql.exec()).context("cannot run psql; Debian has it in postgresql-client")
+}
+
+pub async fn bench(mut args: bench::Args, cluster: Option<Observer>) -> anyhow::Result<()> {
+    if let Some(observer) = cluster {
+        args.target = Some(own_target(&observer.cluster, &observer.observe(false).await)?);
+    }
+    let live = bench::Live::default();
+    let report = tokio::select! {
+        report = bench::run(&args, &live) => report?,
+        _ = stop_when_interrupted(&live) => std::process::exit(130),
+    };
+    let Some(report) = report else { return Ok(()) };
+    match &args.json {
+        Some(path) if path.as_os_str() == "-" => {
+            eprint!("{report}");
+            println!("{}", serde_json::to_string(&report)?);
+        }
+        Some(path) => {
+            print!("{report}");
+            std::fs::write(path, serde_json::to_vec(&report)?)
+                .context(path.display().to_string())?;
+        }
+        None => print!("{report}"),
+    }
+    ensure!(report.passed(), "the database did not keep its word");
+    Ok(())
+}
+
+/// Once the run has begun, lets Ctrl-C end it early, with its figures and its check. Returns on the
+/// second Ctrl-C.
+async fn stop_when_interrupted(live: &bench::Live) -> std::io::Result<()> {
+    live.next_second().await;
+    tokio::signal::ctrl_c().await?;
+    live.stop();
+    tokio::signal::ctrl_c().await
+}

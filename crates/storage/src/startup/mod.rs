@@ -1,0 +1,595 @@
+//! Starting: judge the disk against the metadata store (R9), register, and only then listen.
+
+pub mod inspect;
+mod load;
+mod quarantine;
+pub mod restore;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ledgerline_host::{Backoff, Disk, Host, Priority};
+use ledgerline_meta as meta;
+use ledgerline_protocol::doubt::LocalMark;
+use ledgerline_protocol::metadata::{
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
+};
+use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
+use ledgerline_protocol::{BootNumber, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::background::{
+    damage, filters, flush, merge, predecessors, preload, registration, room, scrub,
+};
+use crate::format::files::{
+    self, IDENTITY, Identity, LoadError, ORIGIN, read_small, replace_small,
+};
+use crate::format::hard_state::HardStateFiles;
+use crate::format::manifest::Manifest;
+use crate::holdings::{Holdings, Prefix};
+use crate::local_mark::{Beginning, Keeper};
+use crate::namesake::Whereabouts;
+use crate::node::{Dispatcher, Ending, Queues, StorageNode};
+use crate::peer::{copy, donor};
+use crate::relay::Relay;
+use crate::startup::load::{Loaded, load};
+use crate::store::{Known, Store, WRITE_RETRY};
+use crate::{Config, Limits, condemn_guard, metrics, namesake, read};
+
+/// A thousand nodes may start at once, and their retries must not keep the store from answering any.
+const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(6));
+
+/// Says why a node will not run. Each needs an operator, and leaves the folder as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the data folder belongs to node {name} in zone {zone}")]
+    OtherNode { name: String, zone: String },
+    #[error("the data folder belongs to another cluster, or the metadata store has been lost")]
+    OtherCluster,
+    #[error(
+        "{name} is already running at {address}, so this is a copy of it; see \"Copying a \
+         cluster\" in the operations guide"
+    )]
+    Namesake { name: String, address: String },
+    #[error(
+        "the data folder is a copy, and {name} last ran at {address}; if it has moved here for \
+         good, remove the file `{ORIGIN}` from the folder, and otherwise see \"Copying a cluster\" \
+         in the operations guide"
+    )]
+    Copied { name: String, address: String },
+    #[error("the volume has no zone {zone}; its zones are {zones}")]
+    OtherZone { zone: String, zones: String },
+    #[error("{0}; see OldMetadata in the runbook")]
+    OldMetadata(OldMetadata),
+    #[error(
+        "the metadata was rebuilt from an `inspect` of this disk that is out of date; empty the \
+         store, and rebuild it from new ones"
+    )]
+    Misdescribed,
+    #[error(transparent)]
+    Metadata(#[from] meta::Error),
+    #[error("cannot read the data folder")]
+    Folder(#[from] LoadError),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+}
+
+enum Verdict {
+    Sound(Box<Loaded>),
+    /// The disk may never serve again, for this reason.
+    Condemned(String),
+    Contradicted(LostCommits),
+}
+
+struct Process {
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+    /// The disk that this process started on, if it was last known at another address.
+    moved: OnceLock<NodeId>,
+}
+
+/// Starts a node, which then runs for the life of the process. Resolves once it listens, however
+/// long the metadata store takes to answer, or an operator to end a quarantine.
+pub async fn start(
+    host: Host,
+    disk: Arc<dyn Disk>,
+    meta: Arc<dyn meta::Store>,
+    config: Config,
+) -> Result<(), StartError> {
+    let (ready, outcome) = oneshot::channel();
+    let process = Process { host: host.clone(), disk, meta, config, moved: OnceLock::new() };
+    host.runtime.spawn_dedicated("journal", Priority::Foreground, Box::pin(process.run(ready)));
+    match outcome.await {
+        Ok(outcome) => outcome,
+        // The process is ending.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// A disk that is ready to serve.
+struct Booted {
+    node: StorageNode,
+    /// The copies that an earlier boot left unfinished.
+    interrupted: Vec<copy::Interrupted>,
+}
+
+impl Process {
+    async fn run(self, ready: oneshot::Sender<Result<(), StartError>>) {
+        metrics::quarantined(&self.host.metrics).set(0);
+        let dispatcher =
+            Arc::new(Dispatcher::new(Relay::new(self.host.clone(), self.config.advertise.clone())));
+        let first = self.boot(None).await.and_then(|booted| {
+            dispatcher.route_to(Some(&booted.node));
+            let address = self.config.listen.clone();
+            let listening = self.host.network.listen(&address, dispatcher.clone().inbox());
+            listening.map(|()| booted).map_err(|cause| StartError::Listen { address, cause })
+        });
+        let mut booted = match first {
+            Ok(booted) => booted,
+            Err(error) => return drop(ready.send(Err(error))),
+        };
+        ready.send(Ok(())).ok();
+        loop {
+            let Booted { node, interrupted } = booted;
+            let (store, queues) = (node.store.clone(), node.queues.clone());
+            spawn_tasks(&store, &queues, &self.meta, interrupted);
+            if let Some(settings) = &self.config.archive {
+                crate::archiver::spawn(&store, settings, queues.archive_orders.clone());
+            }
+            let first = self.first_registration(store.identity.id, None);
+            let own = Registration { boot: node.boot_number(), ..first };
+            let watch = registration::run(store.clone(), self.meta.clone(), own);
+            store.spawn("registration", Priority::Background, watch);
+            let ending = node.run().await;
+            dispatcher.route_to(None);
+            queues.close();
+            store.stop().await;
+            booted = match self.boot(Some((store.identity.id, ending))).await {
+                Ok(booted) => booted,
+                Err(error) => return self.host.runtime.halt(&error.to_string()),
+            };
+            dispatcher.route_to(Some(&booted.node));
+        }
+    }
+
+    /// `last` is the disk of this process's last boot, and how that ended.
+    async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<Booted, StartError> {
+        let Self { host, disk, config, .. } = self;
+        let identity = self.identity().await?;
+        let cluster = self.cluster(identity.as_ref()).await?;
+        let key = format!("{STORAGE_PREFIX}{}", config.name);
+        let registered = self.ask(|| meta::read::<Registration>(&*self.meta, &key)).await?;
+        let registered = registered.map(|it| it.value);
+        let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
+        let volume = volume.map(|it| it.value);
+
+        check_zone(&config.zone, volume.as_ref())?;
+        let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
+        known.refuse_namesake(host, cluster, identity.is_none()).await?;
+        let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
+        if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
+            known.refuse_copy(&**disk, config, id).await?;
+            self.moved.get_or_init(|| id);
+        }
+
+        let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
+        let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
+        let known_loss = registered.as_ref().and_then(|it| it.lost_commits);
+        let suspected_loss = match last {
+            Some((_, Ending::Contradicted(lost))) => Some(lost),
+            _ => None,
+        };
+        let mut condemned = None;
+        let mut sound = None;
+        let mut is_loss_accepted = false;
+        if let Some(identity) = identity {
+            let id = identity.id;
+            let judged = if accused == Some(id) {
+                Verdict::Condemned("the writer remembers more of it than it has".to_owned())
+            } else if was_condemned(id) {
+                Verdict::Condemned("it was condemned before".to_owned())
+            } else if let Some(lost) = known_loss.filter(|lost| lost.disk == id) {
+                Verdict::Contradicted(lost)
+            } else {
+                self.examine(&key, &identity, volume.as_ref(), suspected_loss).await?
+            };
+            match judged {
+                Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
+                Verdict::Condemned(reason) => condemned = Some((identity, reason)),
+                Verdict::Contradicted(lost) => {
+                    let unregistered = self.first_registration(id, volume.as_ref());
+                    quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
+                    let reason = "an operator has accepted the loss of commits that it held";
+                    (condemned, is_loss_accepted) = (Some((identity, reason.to_owned())), true);
+                }
+            }
+        } else if let Some(id) = registered.as_ref().map(|it| it.id) {
+            let names = disk.list().await.map_err(LoadError::Io)?;
+            let has_files = names.iter().any(|name| files::owner(name) == Some(id));
+            let reason = "its identity is missing or damaged";
+            condemned = has_files.then(|| (self.identity_for(cluster, id), reason.to_owned()));
+        }
+
+        // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
+        // is registered only once it exists, or a new volume could be laid out on one that never will.
+        if let Some((former, reason)) = &condemned {
+            let id = former.id;
+            is_loss_accepted |= known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged);
+            // A disk that has moved may be a copy, and the verdict would fall on the original too.
+            let may_sentence = self.moved.get() != Some(&id);
+            if accused == Some(id) && may_sentence {
+                self.sentence(&key, id).await?;
+            }
+            let durable = match is_loss_accepted {
+                true => Prefix::default(),
+                false => Holdings::read(&**disk, former, volume.as_ref()).await.durable,
+            };
+            if let Err(lost) = condemn_guard::wait(host, &*self.meta, id, &durable, reason).await {
+                let unregistered = self.first_registration(id, volume.as_ref());
+                quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
+                is_loss_accepted = true;
+                condemn_guard::wait(host, &*self.meta, id, &Prefix::default(), reason).await.ok();
+            }
+            // That may have taken hours, and have ended because the original's cluster started.
+            known.refuse_namesake(host, cluster, false).await?;
+            if may_sentence {
+                self.sentence(&key, id).await?;
+            }
+        }
+        let former = condemned.as_ref().map(|it| &it.0);
+        let is_new = sound.is_none();
+        let (identity, mut loaded) = match sound {
+            Some(sound) => sound,
+            None => self.format(cluster, NodeId(host.random()), former, volume.as_ref()).await?,
+        };
+        if let Some(former) = former.filter(|_| is_loss_accepted) {
+            // What an error leaves is set aside.
+            files::remove_all(host, &**disk, former).await.ok();
+        }
+        let found = loaded.hard_state.reach(loaded.replayed.ring.position());
+        let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
+        let last_admitted = loaded.hard_state.admitted.number;
+        let marked = volume.as_ref().and_then(|it| it.marks.get(&identity.id)).map(|it| it.boot);
+        let last_boot =
+            registered.map(|it| it.boot).max(marked).unwrap_or_default().max(last_admitted);
+        let copied_after =
+            namesake::note_folder(host, &**disk, config, identity.id, last_boot).await?;
+        // A number tells the disk's frames and marks from those of its other boots (R9).
+        let number = |highest: BootNumber| {
+            beginning.lock().number(highest, |last_here| match is_new {
+                true => highest.next(),
+                false => LocalMark::next_boot(last_here, highest.max(last_admitted), host.random()),
+            })
+        };
+        self.register(&key, identity.id, number, volume.as_ref()).await?;
+        let local_mark = beginning.into_inner().registered();
+        if volume.is_none() && Box::pin(self.restore(&identity)).await? {
+            loaded = load(&**disk, &identity, &Default::default()).await?;
+        }
+        loaded.hard_state.epoch =
+            loaded.hard_state.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
+        let mut booted = self.assemble(identity, loaded, local_mark).await?;
+        booted.node.copied_after = copied_after;
+        booted.node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
+        if let Some((Identity { id, .. }, reason)) = condemned {
+            tracing::warn!(
+                "starting as a new, empty node: disk {:x} is condemned, as {reason}",
+                id.0
+            );
+            booted.node.store.metrics.condemned.inc();
+        }
+        Ok(booted)
+    }
+
+    /// Records that the disk is condemned for good.
+    async fn sentence(&self, key: &str, id: NodeId) -> Result<(), meta::Error> {
+        let sentence = |entry: Option<Registration>| {
+            let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
+            entry.condemned.push(id);
+            Some(entry)
+        };
+        self.ask(|| meta::update(&*self.meta, key, sentence)).await.map(drop)
+    }
+
+    /// Reads the disk's identity. Gives `None` if there is none that can be read.
+    async fn identity(&self) -> Result<Option<Identity>, StartError> {
+        match read_small::<Identity>(&*self.disk, IDENTITY).await {
+            Ok(Identity { name, zone, .. })
+                if name != self.config.name || zone != self.config.zone =>
+            {
+                Err(StartError::OtherNode { name, zone })
+            }
+            Ok(identity) => Ok(Some(identity).filter(Identity::is_sane)),
+            Err(LoadError::Damaged(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns the cluster's id, which the first empty node draws.
+    async fn cluster(&self, identity: Option<&Identity>) -> Result<u64, StartError> {
+        loop {
+            let stored = self.ask(|| meta::cluster_id(&*self.meta)).await?;
+            match (stored, identity.map(|it| it.cluster)) {
+                (Some(cluster), None) => return Ok(cluster),
+                (stored, Some(ours)) => {
+                    return stored.filter(|it| *it == ours).ok_or(StartError::OtherCluster);
+                }
+                (None, None) => {
+                    let drawn = self.host.random();
+                    let draw = |stored: Option<u64>| stored.is_none().then_some(drawn);
+                    self.ask(|| meta::update(&*self.meta, CLUSTER_KEY, draw)).await?;
+                }
+            }
+        }
+    }
+
+    /// Holds the disk against the metadata. `key` is that of the node's registration.
+    ///
+    /// `suspected_loss` is what a message's history implied. A quarantine lasts until an operator ends
+    /// it, and a message may be wrong, so the loss counts only if the recorded history shows it too.
+    async fn examine(
+        &self,
+        key: &str,
+        identity: &Identity,
+        volume: Option<&VolumeState>,
+        suspected_loss: Option<LostCommits>,
+    ) -> Result<Verdict, StartError> {
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = match load(&*self.disk, identity, &history).await {
+            Ok(loaded) => Box::new(loaded),
+            Err(LoadError::Damaged(reason)) => return Ok(Verdict::Condemned(reason)),
+            Err(error) => return Err(error.into()),
+        };
+        let Some(volume) = volume else { return Ok(Verdict::Sound(loaded)) };
+        // The last boot may have been told a higher durable point than it had time to journal.
+        let durable = suspected_loss.map_or(loaded.told_durable, |it| it.durable);
+        let durable = durable.max(loaded.told_durable);
+        if let Some(lost) = LostCommits::find(identity.id, durable, &loaded.own_history, &history) {
+            return Ok(Verdict::Contradicted(lost));
+        }
+        if let Some(lost) = suspected_loss {
+            tracing::error!("a message implied that {lost}, which the metadata does not confirm");
+        }
+        let assigned = loaded.hard_state.assignment.as_ref().map(|it| it.id);
+        let forgotten = assigned.and_then(|id| OldMetadata::find_forgotten(id, volume));
+        if let Some(old) = OldMetadata::find(loaded.hard_state.revision(), volume).or(forgotten) {
+            // `status` reads this, and could not otherwise tell why the node is down.
+            let note = |entry: Option<_>| Some(Registration { old_metadata: Some(old), ..entry? });
+            self.ask(|| meta::update(&*self.meta, key, note)).await?;
+            return Err(StartError::OldMetadata(old));
+        }
+        let position = loaded.replayed.ring.position();
+        let assignment = loaded.hard_state.assignment.as_ref().map(|it| it.id);
+        if volume
+            .rebuilt_from
+            .as_ref()
+            .is_some_and(|it| it.misdescribes(identity.id, assignment, position))
+        {
+            return Err(StartError::Misdescribed);
+        }
+        let author = loaded.hard_state.admitted.author_at(position);
+        Ok(match volume.marks.get(&identity.id) {
+            Some(mark) if position < mark.position => Verdict::Condemned(format!(
+                "its journal ends at frame {position}, and it has acknowledged frame {}",
+                mark.position
+            )),
+            Some(mark) if !mark.is_reached(author, position) => Verdict::Condemned(format!(
+                "boot {} wrote its last frame, and boot {} has since run on another copy of it",
+                author.0, mark.boot.0
+            )),
+            _ => Verdict::Sound(loaded),
+        })
+    }
+
+    /// Makes the registration for a name that the metadata store does not know, before its first
+    /// boot.
+    fn first_registration(&self, id: NodeId, volume: Option<&VolumeState>) -> Registration {
+        Registration {
+            id,
+            zone: self.config.zone.clone(),
+            address: self.config.advertise.clone(),
+            http_address: self.config.http_address.clone(),
+            boot: volume.map_or(BootNumber::ZERO, |it| boots_before(&it.layout)),
+            condemned: Vec::new(),
+            draining: false,
+            vouched_boot: None,
+            vouched_store: None,
+            lost_commits: None,
+            old_metadata: None,
+            accepted_tear: None,
+            accepted_digest: 0,
+            archive: self.config.archive.as_ref().map(|it| it.location.fingerprint()),
+        }
+    }
+
+    /// `number` gives that of this boot, from the highest that the metadata knows.
+    async fn register(
+        &self,
+        key: &str,
+        id: NodeId,
+        number: impl Fn(BootNumber) -> BootNumber + Sync,
+        volume: Option<&VolumeState>,
+    ) -> Result<(), StartError> {
+        // A registration that the writer put back may have missed the last start.
+        let marked_boot =
+            volume.and_then(|it| it.marks.get(&id)).map_or(BootNumber::ZERO, |mark| mark.boot);
+        let next = |old: Option<Registration>| {
+            let first = self.first_registration(id, volume);
+            let old = old.unwrap_or_else(|| first.clone());
+            Some(Registration {
+                boot: number(old.boot.max(marked_boot)),
+                lost_commits: old.unacknowledged_loss(),
+                condemned: old.condemned,
+                draining: old.draining,
+                accepted_tear: old.accepted_tear,
+                accepted_digest: old.accepted_digest,
+                ..first
+            })
+        };
+        self.ask(|| meta::update(&*self.meta, key, next)).await?;
+        Ok(())
+    }
+
+    /// As the configuration would have it.
+    fn identity_for(&self, cluster: u64, id: NodeId) -> Identity {
+        let Config { name, zone, limits, .. } = self.config.clone();
+        let Limits { journal_bytes, journal_block, stripe, .. } = limits;
+        let condemned_here = None;
+        Identity { cluster, name, zone, id, journal_bytes, journal_block, stripe, condemned_here }
+    }
+
+    /// Makes a new disk, beside the files of the `former` one.
+    async fn format(
+        &self,
+        cluster: u64,
+        id: NodeId,
+        former: Option<&Identity>,
+        volume: Option<&VolumeState>,
+    ) -> Result<(Identity, Loaded), StartError> {
+        let identity = Identity {
+            condemned_here: former.map(|it| it.id).filter(|id| self.moved.get() == Some(id)),
+            ..self.identity_for(cluster, id)
+        };
+        assert!(identity.is_sane(), "the journal must be a whole number of blocks");
+        let mut warned = false;
+        while let Err(error) = self.write_empty_files(&identity, former).await {
+            if !std::mem::replace(&mut warned, true) {
+                tracing::warn!("cannot format the data folder, and will keep trying: {error}");
+            }
+            self.host.sleep(WRITE_RETRY).await;
+        }
+        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+        let loaded = load(&*self.disk, &identity, &history).await?;
+        Ok((identity, loaded))
+    }
+
+    async fn write_empty_files(
+        &self,
+        identity: &Identity,
+        former: Option<&Identity>,
+    ) -> io::Result<()> {
+        let (host, disk) = (&self.host, &*self.disk);
+        if let Some(former) = former {
+            replace_small(host, disk, &former.former_file(), former).await?;
+        }
+        files::synced(host, disk.create(&identity.journal_file()).await?.sync().await).await;
+        HardStateFiles::create(host, disk, identity).await?;
+        replace_small(host, disk, &identity.manifest_file(), &Manifest::default()).await?;
+        replace_small(host, disk, IDENTITY, identity).await.map(drop)
+    }
+
+    async fn assemble(
+        &self,
+        identity: Identity,
+        loaded: Loaded,
+        local_mark: Keeper,
+    ) -> Result<Booted, LoadError> {
+        let (store, interrupted) = self.open_store(identity, &loaded).await?;
+        let Loaded { hard_state, hard_state_files, replayed, headers, .. } = loaded;
+        let journal = replayed.journal;
+        let node =
+            StorageNode::new(store, local_mark, hard_state, hard_state_files, journal, headers);
+        Ok(Booted { node, interrupted })
+    }
+
+    /// Makes what was loaded durable, and removes what an earlier boot left half done, except for
+    /// the copies that can go on.
+    async fn open_store(
+        &self,
+        identity: Identity,
+        loaded: &Loaded,
+    ) -> Result<(Arc<Store>, Vec<copy::Interrupted>), LoadError> {
+        let Loaded { hard_state, hard_state_files, manifest, replayed, segments, .. } = loaded;
+        let known = Known {
+            epoch: hard_state.epoch,
+            claim: hard_state.claim(),
+            history: Arc::new(hard_state.history.clone()),
+            durable: loaded.durable,
+            digest: loaded.digest,
+            floor: loaded.floor,
+        };
+        let (host, disk, limits) =
+            (self.host.clone(), self.disk.clone(), self.config.limits.clone());
+        let ring = replayed.ring.clone();
+        let mut store = Store::new(host, disk, (identity, limits), known, manifest, ring);
+        store.journal_inode = replayed.journal.inode();
+        store.orders_generation = hard_state.generation.into();
+        store.metrics.segments.set(segments.len() as i64);
+        store.metrics.torn_tails.inc_by(replayed.torn.into());
+        *store.segments.lock() =
+            Arc::new(segments.iter().map(|it| (it.group, it.clone())).collect());
+
+        // What was read may have been only in the kernel's cache, and is about to be reported.
+        replayed.journal.secure_last_frame(&store).await?;
+        hard_state_files.secure(&self.host, hard_state.generation).await?;
+        files::synced(&self.host, self.disk.sync_names().await).await;
+        let interrupted = copy::find_interrupted(&store).await?;
+        store.remove_stray_files(&Vec::from_iter(interrupted.iter().map(|it| it.number))).await?;
+        Ok((Arc::new(store), interrupted))
+    }
+
+    /// Repeats a call until the metadata store answers it.
+    async fn ask<T, Call>(&self, call: impl Fn() -> Call) -> Result<T, meta::Error>
+    where
+        Call: Future<Output = Result<T, meta::Error>>,
+    {
+        const TRIES_BEFORE_WARNING: u32 = 4;
+        let mut backoff = METADATA_RETRY;
+        for tries in 1.. {
+            match call().await {
+                Err(meta::Error::Unavailable(error)) if tries == TRIES_BEFORE_WARNING => {
+                    tracing::warn!("waiting to start: {error}");
+                }
+                Err(meta::Error::Unavailable(_)) => {}
+                answer => return answer,
+            }
+            self.host.sleep(backoff.pause(self.host.random())).await;
+        }
+        unreachable!("the tries are unbounded")
+    }
+}
+
+/// A node outside the volume's three zones would never be given a segment.
+fn check_zone(zone: &str, volume: Option<&VolumeState>) -> Result<(), StartError> {
+    let nodes = volume.iter().flat_map(|volume| volume.layout.nodes.values());
+    let zones = BTreeSet::from_iter(nodes.map(|node| node.zone.as_str()));
+    if zones.is_empty() || zones.contains(zone) {
+        return Ok(());
+    }
+    Err(StartError::OtherZone { zone: zone.to_owned(), zones: Vec::from_iter(zones).join(", ") })
+}
+
+fn spawn_tasks(
+    store: &Arc<Store>,
+    queues: &Queues,
+    meta: &Arc<dyn meta::Store>,
+    interrupted: Vec<copy::Interrupted>,
+) {
+    let remembered = Arc::<read::Remembered>::default();
+    for _ in 0..store.limits.readers {
+        let reader = read::serve(store.clone(), queues.queries.clone(), remembered.clone());
+        store.spawn("reader", Priority::Foreground, reader);
+    }
+    // Commits wait for a flush when the journal is full, and for a copy when a group is short.
+    store.spawn("flusher", Priority::Foreground, flush::run(store.clone()));
+    let copier = copy::run(store.clone(), queues.copy_jobs.clone(), interrupted);
+    store.spawn("copier", Priority::Foreground, copier);
+    let pins = Arc::<donor::Pins>::default();
+    for _ in 0..store.host.runtime.cores().clamp(2, donor::MOST_THREADS) {
+        let donor = donor::run(store.clone(), queues.donations.clone(), pins.clone());
+        store.spawn("donor", Priority::Foreground, donor);
+    }
+    store.spawn("merger", Priority::Background, merge::run(store.clone()));
+    store.spawn("filters", Priority::Background, filters::run(store.clone()));
+    store.spawn("preloader", Priority::Background, preload::run(store.clone()));
+    store.spawn("sweeper", Priority::Background, predecessors::run(store.clone(), meta.clone()));
+    store.spawn("room", Priority::Foreground, room::run(store.clone()));
+    store.spawn("scrubber", Priority::Background, scrub::run(store.clone()));
+    store.spawn("damage-record", Priority::Background, damage::record(store.clone()));
+    store.spawn("damage-review", Priority::Background, damage::review(store.clone()));
+}

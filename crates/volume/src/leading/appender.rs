@@ -1,0 +1,70 @@
+//! Where a batch enters the volume. This runs on the engine's thread: it encodes the batch's slices
+//! once, and queues them for the leader's task.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::{Log, Room, Tails};
+use ledgerline_log::{Lsn, ReadPoint, Record};
+use ledgerline_protocol::Geometry;
+use ledgerline_protocol::batching::Batch;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::room::SharedRoom;
+use crate::node::VolumeNode;
+
+/// A batch that is not yet durable.
+pub(super) struct InFlight {
+    pub point: ReadPoint,
+    pub appended: Instant,
+    /// When the leader first had the chance to send it, and had done so unless its window was full.
+    pub sent: Option<Instant>,
+}
+
+/// The engine's end of the log. It cuts a batch into slices on the applier's thread, and queues it
+/// for the leader's.
+pub(super) struct Appender {
+    pub node: Arc<VolumeNode>,
+    pub geometry: Geometry,
+    pub tails: Mutex<Tails>,
+    /// The queue to the leader's task. The engine bounds it (R3).
+    pub batches: mpsc::UnboundedSender<(Batch, InFlight)>,
+    pub pace: Arc<Mutex<Duration>>,
+    pub batch_bytes: Arc<AtomicUsize>,
+    pub room: Arc<SharedRoom>,
+    pub cannot_grow: Arc<AtomicBool>,
+}
+
+impl Log for Appender {
+    fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint {
+        let appended = self.node.host.now();
+        let mut tails = self.tails.lock();
+        let batch = Batch::new(self.geometry, &mut tails, lsn, records);
+        let point = self.node.points.issue(tails.clone());
+        let _ = self.batches.send((batch, InFlight { point: point.clone(), appended, sent: None }));
+        point
+    }
+
+    fn pace(&self) -> Duration {
+        *self.pace.lock()
+    }
+
+    fn batch_bytes(&self) -> usize {
+        self.batch_bytes.load(Relaxed)
+    }
+
+    fn hasten_confirmation(&self, read_at: Instant) {
+        self.node.reader.demand().raise(read_at);
+    }
+
+    fn room(&self) -> Room {
+        self.room.get()
+    }
+
+    fn has_outgrown_groups(&self) -> bool {
+        self.cannot_grow.load(Relaxed)
+    }
+}
