@@ -29,9 +29,7 @@ pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, Rivals, RowLock, Wait};
-pub use transaction::{
-    Counter, Cursor, Followed, Increments, Isolation, LockMark, Savepoint, Transaction,
-};
+pub use transaction::{Counter, Cursor, Followed, Increments, Isolation, Savepoint, Transaction};
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,
     TreeId, TreeSize,

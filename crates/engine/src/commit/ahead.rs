@@ -111,6 +111,13 @@ impl Steps {
         self.handle.shares().check_commit(pages.0.lock().len())?;
         self.bytes += records.bytes();
         let need = self.need.for_bytes(records.bytes());
+        // Nobody knows yet how many steps there will be. So a deletion that cannot finish leaves others
+        // at least as much of the reserve as it has taken.
+        if !self.handle.has_room_for(Need::Growth(records.bytes() as u64))
+            && !self.handle.has_room_for(self.need.for_bytes(self.bytes))
+        {
+            return Err(Error::DiskFull);
+        }
         let (pages, keep_cached) = (pages.clone(), self.keeps_cached);
         self.take(Task::LogAhead { records, pages, keep_cached }, need).await
     }

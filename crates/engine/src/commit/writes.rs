@@ -328,7 +328,7 @@ impl Writes {
         }
     }
 
-    /// Takes out the writes of one tree, which has none on disk. The others keep their stamps.
+    /// Takes out the writes of one tree that are in memory. The others keep their stamps.
     pub fn extract(&mut self, tree: TreeId) -> Self {
         let (mut taken, next_stamp) = (Self::default(), self.next_stamp);
         let spilled = self.spilled.take();
@@ -367,15 +367,24 @@ impl Writes {
         tail
     }
 
-    /// Moves all writes to disk, but for those of the built-in trees. Every commit may write to those,
-    /// so their rows are left to the applier. If it fails or is dropped, nothing has changed.
-    pub async fn spill(&mut self, client: &Client) -> Result<()> {
+    /// Forgets the writes of these trees. Those in a file that has other trees' too stay.
+    pub fn discard(&mut self, trees: &[TreeId]) {
+        trees.iter().for_each(|&tree| drop(self.extract(tree)));
+        if let Some(spill) = &mut self.spilled {
+            spill.discard(trees);
+            self.spilled.take_if(|spill| spill.is_empty());
+        }
+    }
+
+    /// Moves all writes to disk, but for those of the trees that `stay`, which must have none there.
+    /// If it fails or is dropped, nothing has changed.
+    pub async fn spill(&mut self, client: &Client, stay: impl Fn(TreeId) -> bool) -> Result<()> {
         let mut spill = self.spilled().cloned().unwrap_or_default();
         let mut rest = &self.writes[..];
         while let Some(first) = rest.first() {
             let within_bytes = rest.partition_point(|it| it.offset - first.offset < BYTES_PER_FILE);
             let (writes, later) = rest.split_at(within_bytes.min(WRITES_PER_FILE));
-            let mut sorted: Vec<_> = writes.iter().filter(|it| !it.tree.is_built_in()).collect();
+            let mut sorted: Vec<_> = writes.iter().filter(|it| !stay(it.tree)).collect();
             sorted.sort_by(|left, right| {
                 self.compare(left, right).then(right.stamp.cmp(&left.stamp))
             });
@@ -398,7 +407,7 @@ impl Writes {
             rest = later;
         }
         let spilled = (!spill.is_empty()).then(|| Box::new(spill));
-        *self = Self { spilled, ..self.copy_where(TreeId::is_built_in) };
+        *self = Self { spilled, ..self.copy_where(stay) };
         Ok(())
     }
 

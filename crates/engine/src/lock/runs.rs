@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, fence};
 use ledgerline_log::page::compare_keys;
 use parking_lot::{Mutex, RwLock};
 
-use super::{HeldRow, Locks, Owner, RowLock};
+use super::{HeldRow, Locks, Owner, RowLock, Wait};
 use crate::spill::{FileWriter, Record};
 use crate::{Key, Result, TreeId};
 
@@ -215,6 +215,7 @@ impl Locks {
         space: Keyspace,
         key: &[u8],
         row: HeldRow,
+        wait: Wait,
     ) -> Result<bool> {
         // With the fence in `start_run`: either this sees a run's count, or that run sees the entry.
         fence(SeqCst);
@@ -224,7 +225,8 @@ impl Locks {
         if !self.may_be_spilled(space) {
             return Ok(true);
         }
-        let is_free = self.reveal_spilled(owner.id, space, key, row).map(|is_taken| !is_taken);
+        let is_free =
+            self.reveal_spilled(owner.id, space, key, row, wait).map(|is_taken| !is_taken);
         if is_free != Ok(true) {
             self.unlock_row(owner, row);
         }

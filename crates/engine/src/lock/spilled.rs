@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::{Mutex, RwLock};
 
 use super::runs::Keyspace;
-use super::{HeldRow, Locks, Owner, RUN_LOCK, RowLock};
+use super::{HeldRow, Locks, Owner, RUN_LOCK, RowLock, Wait};
 use crate::commit::RowKey;
 use crate::spill::{FileWriter, Record, Spill, Value};
 use crate::{Result, TreeId};
@@ -143,6 +143,11 @@ impl SpilledLocks {
         self.state.lock().files.clone()
     }
 
+    #[cfg(test)]
+    pub fn count_revealed(&self) -> usize {
+        self.state.lock().explicit.len()
+    }
+
     /// Whether its owner has no need of `wanted`.
     pub fn covers(&self, tree: TreeId, key: &[u8], wanted: HeldRow) -> Result<bool> {
         let covers = |held: RowLock| held.covers(wanted.lock);
@@ -197,37 +202,46 @@ impl Locks {
         TreeMask(self.spillers.trees.load(SeqCst)).may_have(tree)
     }
 
-    /// If another owner has spilled a lock that conflicts with `wanted`, enters that in the table.
+    /// Says whether another owner has spilled a lock that conflicts with `wanted`, and enters that in the
+    /// table for one who will wait. A scan that skips locked rows would bring them all back into memory.
     pub(super) fn reveal_spilled(
         &self,
         owner: u32,
         (term, tree): Keyspace,
         key: &[u8],
         wanted: HeldRow,
+        wait: Wait,
     ) -> Result<bool> {
         let conflicts = |held| conflict(held, wanted.lock);
-        self.reveal((owner, term), wanted, |files| files.find((tree, key, wanted.key), conflicts))
+        self.reveal((owner, term), wanted, wait, |files| {
+            files.find((tree, key, wanted.key), conflicts)
+        })
     }
 
     /// Does what `reveal_spilled` does for a reservation, which knows only its row's hash and so
     /// cannot see the keys of runs.
     pub(super) fn reveal_listed(&self, owner: u32, term: u64, wanted: HeldRow) -> Result<bool> {
         let conflicts = |held| conflict(held, wanted.lock);
-        self.reveal((owner, term), wanted, |files| files.find_listed(wanted.key, conflicts))
+        self.reveal((owner, term), wanted, Wait::Block, |files| {
+            files.find_listed(wanted.key, conflicts)
+        })
     }
 
     fn reveal(
         &self,
         (owner, term): (u32, u64),
         wanted: HeldRow,
+        wait: Wait,
         find: impl Fn(&LockFiles) -> Result<Option<(Origin, RowLock)>>,
     ) -> Result<bool> {
         let all = self.spillers.all.read();
         for other in all.iter().filter(|other| other.owner != owner && other.term == term) {
             let mut state = other.state.lock();
             if let Some((origin, lock)) = find(&state.files)? {
-                state.explicit.push((origin, HeldRow { key: wanted.key, lock }));
-                self.table.adopt(other.owner, wanted.key, lock.mode());
+                if wait != Wait::No {
+                    state.explicit.push((origin, HeldRow { key: wanted.key, lock }));
+                    self.table.adopt(other.owner, wanted.key, lock.mode());
+                }
                 return Ok(true);
             }
         }

@@ -21,6 +21,11 @@ use crate::tree::External;
 use crate::{Error, Key, Result, TreeId};
 
 const BLOCK_BYTES: usize = 16 << 10;
+/// The size of a block in a file of hashes. Even a scan in key order looks those up at random, so
+/// no block is wanted twice in a row, and each must be cheap to read.
+const SCATTERED_BLOCK_BYTES: usize = 1 << 10;
+/// Blocks are written once they come to this much.
+const WRITE_BYTES: usize = 64 << 10;
 /// The longest value that is stored in its block. For a longer one, the block has only a reference:
 /// the value's offset and its checksum.
 const MAX_SHORT_VALUE_BYTES: usize = BLOCK_BYTES;
@@ -154,13 +159,15 @@ pub(super) struct SortedFile {
     host: Host,
     /// `None` only while it is being dropped.
     file: Option<File>,
-    bytes: u64,
+    pub bytes: u64,
+    block_bytes: usize,
     blocks: Vec<BlockEntry>,
     filter: Vec<u64>,
     /// The range of keys that the file has of each tree, in the order of the trees.
     pub spans: Vec<Span>,
     pub records: usize,
     pub lowest_stamp: u32,
+    pub highest_stamp: u32,
     /// The bytes of the rows that its keys' newest versions put.
     pub added_bytes: u64,
     /// Whether any version has a value.
@@ -204,6 +211,8 @@ impl Block {
 pub(crate) struct FileWriter {
     file: SortedFile,
     block: Vec<u8>,
+    /// The blocks at the file's end that are not written yet.
+    unwritten: Vec<u8>,
 }
 
 impl FileWriter {
@@ -214,6 +223,7 @@ impl FileWriter {
             host: host.clone(),
             file: Some(tempfile::tempfile().map_err(failure)?),
             bytes: 0,
+            block_bytes: BLOCK_BYTES,
             blocks: Vec::new(),
             memory: size_of_val(&filter[..]),
             filter,
@@ -222,16 +232,32 @@ impl FileWriter {
             added_bytes: 0,
             has_puts: false,
             lowest_stamp: u32::MAX,
+            highest_stamp: 0,
             recent: Mutex::default(),
         };
-        Ok(Self { file, block: Vec::new() })
+        Ok(Self { file, block: Vec::new(), unwritten: Vec::new() })
+    }
+
+    /// Starts a file whose keys are hashes.
+    pub fn for_hashes(host: &Host, records: usize) -> Result<Self> {
+        let mut writer = Self::new(host, records)?;
+        writer.file.block_bytes = SCATTERED_BLOCK_BYTES;
+        Ok(writer)
+    }
+
+    /// Starts a file that is to take the place of `model` and others like it.
+    pub(super) fn like(model: &SortedFile, records: usize) -> Result<Self> {
+        let mut writer = Self::new(&model.host, records)?;
+        writer.file.block_bytes = model.block_bytes;
+        Ok(writer)
     }
 
     pub fn push(&mut self, record: Record<'_>) -> Result<()> {
-        let (Record { tree, key, stamp, value, .. }, file) = (record, &mut self.file);
+        let Record { tree, key, stamp, value, .. } = record;
         let value = value.map(Value::read).transpose()?;
         let long_value = value.as_deref().filter(|value| value.len() > MAX_SHORT_VALUE_BYTES);
-        let piece = long_value.map(|value| file.append(value)).transpose()?;
+        let piece = long_value.map(|value| self.write_long_value(value)).transpose()?;
+        let file = &mut self.file;
         if self.block.is_empty() {
             let key = Key::from_slice(key);
             file.memory += size_of::<BlockEntry>() + key.len();
@@ -255,8 +281,9 @@ impl FileWriter {
         file.filter[word] |= bits;
         file.records += 1;
         file.lowest_stamp = file.lowest_stamp.min(stamp);
+        file.highest_stamp = file.highest_stamp.max(stamp);
         record.encode(piece, &mut self.block);
-        if self.block.len() >= BLOCK_BYTES { self.write_block() } else { Ok(()) }
+        if self.block.len() >= file.block_bytes { self.end_block() } else { Ok(()) }
     }
 
     /// Returns how many bytes have gone to the file.
@@ -266,15 +293,30 @@ impl FileWriter {
 
     pub(super) fn finish(mut self) -> Result<SortedFile> {
         if !self.block.is_empty() {
-            self.write_block()?;
+            self.end_block()?;
         }
+        self.flush()?;
         Ok(self.file)
     }
 
-    fn write_block(&mut self) -> Result<()> {
-        let piece = self.file.append(&self.block)?;
+    fn end_block(&mut self) -> Result<()> {
+        let piece = self.file.add_piece(&self.block);
         self.file.blocks.last_mut().expect("a block has an entry").piece = piece;
-        self.block.clear();
+        self.unwritten.append(&mut self.block);
+        if self.unwritten.len() >= WRITE_BYTES { self.flush() } else { Ok(()) }
+    }
+
+    fn write_long_value(&mut self, value: &[u8]) -> Result<Piece> {
+        self.flush()?;
+        let piece = self.file.add_piece(value);
+        self.file.write_end(value).map(|()| piece)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        if !self.unwritten.is_empty() {
+            self.file.write_end(&self.unwritten)?;
+            self.unwritten.clear();
+        }
         Ok(())
     }
 }
@@ -329,11 +371,17 @@ impl SortedFile {
         Ok(Some(block))
     }
 
-    fn append(&mut self, bytes: &[u8]) -> Result<Piece> {
+    /// Gives `bytes` the next place in the file, and does not write them.
+    fn add_piece(&mut self, bytes: &[u8]) -> Piece {
         let offset = self.bytes;
-        ledgerline_host::write_temporary(self.handle(), bytes, offset).map_err(failure)?;
         self.bytes += bytes.len() as u64;
-        Ok(Piece { offset, bytes: bytes.len() as u32, checksum: xxh3_64(bytes) })
+        Piece { offset, bytes: bytes.len() as u32, checksum: xxh3_64(bytes) }
+    }
+
+    /// Writes the pieces that were added last.
+    fn write_end(&self, bytes: &[u8]) -> Result<()> {
+        let offset = self.bytes - bytes.len() as u64;
+        ledgerline_host::write_temporary(self.handle(), bytes, offset).map_err(failure)
     }
 
     fn read(&self, piece: Piece) -> Result<Vec<u8>> {

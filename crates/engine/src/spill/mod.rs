@@ -57,6 +57,27 @@ impl Spill {
         self.parts.iter().map(|part| part.file.added_bytes).sum()
     }
 
+    /// What its files take on disk.
+    pub fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.file.bytes).sum()
+    }
+
+    /// The files that may have a record which counts, and whose stamp is at least `stamp`.
+    pub fn since(&self, stamp: u32) -> Self {
+        let is_late = |part: &&Part| part.file.highest_stamp >= stamp && part.cutoff > stamp;
+        Self { parts: self.parts.iter().filter(is_late).cloned().collect() }
+    }
+
+    /// Counts the records in its files, with those that have been rolled back.
+    pub fn records(&self) -> usize {
+        self.parts.iter().map(|part| part.file.records).sum()
+    }
+
+    /// Drops the files that have no records of other trees than these.
+    pub fn discard(&mut self, trees: &[TreeId]) {
+        self.parts.retain(|part| part.file.spans.iter().any(|span| !trees.contains(&span.tree)));
+    }
+
     /// False if it has nothing but deletes.
     pub fn has_puts(&self) -> bool {
         self.parts.iter().any(|part| part.file.has_puts)
@@ -96,8 +117,8 @@ impl Spill {
     /// Merges the files from the one at `first` on.
     async fn merge_from(&mut self, first: usize, client: &Client) -> Result<()> {
         let inputs = Self { parts: self.parts[first..].to_vec() };
-        let records = inputs.parts.iter().map(|part| part.file.records).sum();
-        let mut writer = FileWriter::new(client.engine().host(), records)?;
+        let records = inputs.records();
+        let mut writer = FileWriter::like(&inputs.parts[0].file, records)?;
         let (mut merged, mut next_yield) = (Merged::new(&inputs)?, BYTES_BETWEEN_YIELDS);
         while let Some(record) = merged.record() {
             writer.push(record)?;

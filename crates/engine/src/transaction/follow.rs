@@ -6,7 +6,6 @@
 use super::rows::{Newest, Source};
 use super::{Isolation, Transaction};
 use crate::commit::{Fate, RowKey};
-use crate::lock::HeldRow;
 use crate::{Blob, Error, Result, RowLock, Snapshot, TreeId, Wait};
 
 /// What a statement finds when it comes to lock a row of its snapshot.
@@ -20,47 +19,20 @@ pub enum Followed {
 
 /// How far a transaction's row locks had got just before it locked a row.
 #[derive(Clone, Copy)]
-pub struct LockMark {
+pub(super) struct LockMark {
     row_locks: usize,
     stamp: u32,
 }
 
 impl Transaction {
     #[inline]
-    pub fn lock_mark(&self) -> LockMark {
+    pub(super) fn lock_mark(&self) -> LockMark {
         LockMark { row_locks: self.count_row_locks(), stamp: self.writes.stamp() }
     }
 
     /// Releases the row locks that were taken since `mark`.
     pub(super) fn unlock_since(&mut self, mark: LockMark) {
         self.unlock_rows_since(mark.row_locks, mark.stamp);
-    }
-
-    /// Strengthens the `NoKeyUpdate` on a row to `Update`, if that needs no wait. Otherwise it frees
-    /// the weaker lock, unless that is older than `mark`, so that the holders of `KeyShare` can update
-    /// the row while the caller waits for them. The caller must not have written the row since `mark`.
-    pub async fn upgrade_or_unlock(
-        &mut self,
-        mark: LockMark,
-        tree: TreeId,
-        key: &[u8],
-    ) -> Result<bool> {
-        let row = RowKey::new(tree, key);
-        match self.take_lock(row, RowLock::Update, Wait::No, None).await {
-            Err(Error::LockNotAvailable) => {}
-            other => return other,
-        }
-        let weaker = HeldRow { key: row.hash ^ self.term(), lock: RowLock::NoKeyUpdate };
-        // A lock that has moved to disk meanwhile stays.
-        let position = mark.row_locks.checked_sub(self.count_row_locks() - self.row_locks.len());
-        if let Some(position) = position.filter(|&at| self.row_locks.get(at) == Some(&weaker)) {
-            self.row_locks.remove(position);
-            self.update_locks.close_gap(mark.row_locks);
-            self.client.engine().locks.unlock_row(self.client.owner(), weaker);
-        } else if self.newest_in_run == Some(row.hash) && self.writes.stamp() == mark.stamp + 1 {
-            self.truncate_runs(mark.stamp);
-        }
-        Ok(false)
     }
 
     /// Locks the newest version of the row that `snapshot` has at `key`, and leaves that version's

@@ -5,9 +5,10 @@
 //! lock, but the client keeps the answer, so from then on it counts.
 
 use super::Transaction;
-use crate::TreeId;
 use crate::commit::RowKey;
+use crate::spill::{Merged, Spill};
 use crate::tree::KeyRange;
+use crate::{Result, TreeId};
 
 /// Bounds their memory. Further ones count as reads at once.
 const MAX_GUARDED_READS: usize = 1 << 16;
@@ -53,6 +54,25 @@ impl Transaction {
             let write = &self.writes.all()[at];
             self.note_read_of(write.tree, write.hash);
         }
+        if let Some(undone) = self.writes.spilled().map(|spill| spill.since(stamp))
+            && (undone.records() > MAX_GUARDED_READS
+                || self.count_writes_on_disk(&undone, stamp).is_err())
+        {
+            for tree in undone.trees() {
+                self.note_range(tree, KeyRange::ALL, &mut None);
+            }
+        }
+    }
+
+    fn count_writes_on_disk(&mut self, spill: &Spill, since: u32) -> Result<()> {
+        let mut records = Merged::new(spill)?;
+        while let Some(record) = records.record() {
+            if record.stamp >= since {
+                self.note_read(RowKey::new(record.tree, record.key));
+            }
+            records.advance()?;
+        }
+        Ok(())
     }
 
     fn count_as_read(&mut self, read: GuardedRead) {

@@ -46,12 +46,6 @@ impl UpdateLocks {
             self.0.pop();
         }
     }
-
-    /// Notes that the weaker lock at `position` has been released, so that the later ones move up.
-    pub fn close_gap(&mut self, position: usize) {
-        let later = self.0.iter_mut().rev().take_while(|lock| lock.position as usize > position);
-        later.for_each(|lock| lock.position -= 1);
-    }
 }
 
 impl Transaction {

@@ -38,7 +38,7 @@ use crate::{
 pub use counters::Counter;
 pub(crate) use counters::Sequences;
 pub use cursor::Cursor;
-pub use follow::{Followed, LockMark};
+pub use follow::Followed;
 pub use increments::Increments;
 pub(crate) use rows::Source;
 pub(crate) use seniority::Seniority;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use ledgerline_log::page::Cell;
 use ledgerline_log::{Lsn, PageId};
 
+use super::trees::is_left_to_applier;
 use super::{Isolation, Transaction};
 use crate::cache::Base;
 use crate::commit::{CommitNumber, Departure, RowKey, Writes};
@@ -507,7 +508,7 @@ impl Transaction {
         self.view.chunks.iter().for_each(|chunk| chunk.prefetch(row.hash));
         if !self.owns(row.tree) {
             match self.client.engine().locks.try_lock_row(self.client.owner(), wanted, wait) {
-                Some(true) if self.keep_granted(row, wanted)? => {}
+                Some(true) if self.keep_granted(row, wanted, wait)? => {}
                 Some(false) => {}
                 Some(true) | None => {
                     return Box::pin(self.wait_for_lock(row, wanted, wait, snapshot)).await;
@@ -547,8 +548,13 @@ impl Transaction {
         loop {
             let locks = &self.client.engine().locks;
             let owner = self.client.owner();
-            if !locks.wait_for_row(owner, wanted, wait).await? || self.keep_granted(row, wanted)? {
+            if !locks.wait_for_row(owner, wanted, wait).await?
+                || self.keep_granted(row, wanted, wait)?
+            {
                 return Ok(true);
+            }
+            if wait == Wait::No {
+                return Err(Error::LockNotAvailable);
             }
         }
     }
@@ -556,10 +562,10 @@ impl Transaction {
     /// Takes note of a lock that the table has just granted. Returns false if it was taken back,
     /// because another transaction holds the key in a run or on disk.
     #[inline]
-    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow) -> Result<bool> {
+    fn keep_granted(&mut self, row: RowKey<'_>, granted: HeldRow, wait: Wait) -> Result<bool> {
         let locks = &self.client.engine().locks;
         let owner = self.client.owner();
-        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted)?;
+        let is_kept = locks.confirm_row(owner, (self.term(), row.tree), row.key, granted, wait)?;
         if is_kept {
             self.hold_row(granted);
             self.locked_trees.add(row.tree);
@@ -645,7 +651,7 @@ impl Transaction {
     #[inline]
     async fn hint_for(&mut self, row: RowKey<'_>, value: Option<&[u8]>) -> Result<Hint> {
         // The applier will never see this row.
-        if self.writes.spilled().is_some() && !row.tree.is_built_in() {
+        if self.writes.spilled().is_some() && !is_left_to_applier(self.trees.as_deref(), row.tree) {
             return Ok(Hint::default());
         }
         if self.last_read.tree != Some(row.tree) || self.last_read.key[..] != *row.key {

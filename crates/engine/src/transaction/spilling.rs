@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use super::Transaction;
+use super::trees::is_left_to_applier;
 use crate::commit::{Commit, CommitNumber, Gate, Need, PageSupply};
 use crate::lock::{LockFiles, SpilledLocks};
 use crate::spill::{FileWriter, Spill};
@@ -43,8 +44,7 @@ pub(super) struct Spilling {
 impl Transaction {
     /// Charges for `bytes` of buffered writes and row locks, and notes whether it is time to spill.
     pub(super) fn charge_for_many_rows(&mut self, bytes: usize) -> Result<()> {
-        let engine = self.client.engine();
-        let threshold = engine.spill_bytes().min(engine.memory().limit() / BUDGET_SHARE);
+        let threshold = self.first_spill_bytes();
         let (threshold, new_bytes, index_bytes) = match &self.spilling {
             Some(Spilling { kept_bytes, index_bytes, .. }) => {
                 // Each spill copies what stays, so it must be worth that.
@@ -61,6 +61,11 @@ impl Transaction {
         self.row_memory.cover(charged).map_err(Error::OutOfMemory)
     }
 
+    fn first_spill_bytes(&self) -> usize {
+        let engine = self.client.engine();
+        engine.spill_bytes().min(engine.memory().limit() / BUDGET_SHARE)
+    }
+
     #[cold]
     pub(super) async fn spill_to_disk(&mut self) -> Result<()> {
         let (term, locks) = (self.writer()?.term, &self.client.engine().locks);
@@ -71,7 +76,7 @@ impl Transaction {
             kept_bytes: 0,
             index_bytes: 0,
         });
-        self.spill_writes().await?;
+        self.spill_writes(self.first_spill_bytes() / 2).await?;
         self.spill_runs().await?;
         self.spill_listed_locks().await?;
 
@@ -85,12 +90,15 @@ impl Transaction {
         self.charge_for_many_rows(kept_bytes)
     }
 
-    async fn spill_writes(&mut self) -> Result<()> {
-        // A row on disk would hide a later one that went straight to the pages of a new tree.
-        if let Some(trees) = &mut self.trees {
+    /// Moves the writes to disk. Those of trees that are being loaded stay, if they take less than
+    /// `load_bytes`: they are on their way to the trees' pages, where no limit applies.
+    async fn spill_writes(&mut self, load_bytes: usize) -> Result<()> {
+        // A row on disk would hide a later one that went straight to the pages.
+        if let Some(trees) = self.trees.as_mut().filter(|it| it.loaded_bytes() >= load_bytes) {
             trees.stop_spilling();
         }
-        self.writes.spill(&self.client).await
+        let trees = self.trees.as_deref();
+        self.writes.spill(&self.client, |tree| is_left_to_applier(trees, tree)).await
     }
 
     async fn spill_runs(&mut self) -> Result<()> {
@@ -124,7 +132,7 @@ impl Transaction {
                 let what = "the number of this transaction's row locks";
                 return Err(Error::TooLarge { what, limit: u32::MAX as usize });
             }
-            let file = FileWriter::new(self.client.engine().host(), count)?;
+            let file = FileWriter::for_hashes(self.client.engine().host(), count)?;
             files.add_listed(file, first as u32, &self.row_locks[..count])?;
             files.listed.compact(&self.client).await?;
             self.publish_lock_files(files);
@@ -184,7 +192,7 @@ impl Transaction {
 
     /// Orders a commit that has rows on disk, and returns once it is in the pages.
     pub(super) async fn order_spilled(&mut self) -> Result<CommitNumber> {
-        self.spill_writes().await?;
+        self.spill_writes(0).await?;
         let spill = self.writes.spilled().expect("it has rows on disk").clone();
         let (handle, for_rows) = (self.writer()?.clone(), Need::of_rows_on_disk(&spill));
         if !handle.has_room_for(for_rows) {
@@ -280,6 +288,16 @@ mod tests {
         let mut other = begin(&engine);
         assert_eq!(other.insert(tree, b"a", b"3").await, Ok(None));
         other.commit().await.unwrap().wait().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn one_who_does_not_wait_brings_no_lock_back_from_disk() {
+        let engine = testing::writer();
+        let (tree, writer) = spilled_write(&engine).await;
+        let mut rival = begin(&engine);
+        let refusal = rival.lock_row(tree, b"a", RowLock::Update, Wait::No).await.err();
+        assert_eq!(refusal, Some(Error::LockNotAvailable));
+        assert_eq!(writer.spilling.as_ref().unwrap().locks.count_revealed(), 0);
     }
 
     #[tokio::test]

@@ -39,6 +39,11 @@ impl Trees {
         self.waiting_to_spill = 0;
     }
 
+    /// What is buffered for the trees that may still spill.
+    pub fn loaded_bytes(&self) -> usize {
+        self.own.values().flatten().sum()
+    }
+
     pub fn last_spill(&self) -> CommitNumber {
         self.spills[1]
     }
@@ -70,6 +75,13 @@ impl Trees {
     }
 }
 
+/// Whether the applier merges the tree's rows even if the transaction has others in temporary files.
+/// Every commit may write to the built-in trees, and a tree that is being loaded takes its rows early.
+#[inline]
+pub(super) fn is_left_to_applier(trees: Option<&Trees>, tree: TreeId) -> bool {
+    tree.is_built_in() || trees.is_some_and(|trees| matches!(trees.own.get(&tree), Some(Some(_))))
+}
+
 impl Transaction {
     /// Creates an empty tree, which nobody else sees until the commit. TRUNCATE is `create_tree`
     /// and `drop_tree`.
@@ -96,14 +108,15 @@ impl Transaction {
         Ok(())
     }
 
-    /// Frees what is buffered in memory for a tree that it has dropped. No savepoint may be open.
-    pub fn discard_writes(&mut self, tree: TreeId) {
-        drop(self.writes.extract(tree));
+    /// Frees what is buffered for trees that it has dropped. No savepoint may be open.
+    pub fn discard_writes(&mut self, trees: &[TreeId]) {
+        self.writes.discard(trees);
     }
 
+    /// What its writes take, in memory and in temporary files.
     #[inline]
     pub fn buffered_bytes(&self) -> usize {
-        self.writes.memory()
+        self.writes.memory() + self.writes.spilled().map_or(0, |spill| spill.bytes() as usize)
     }
 
     /// Moves the buffered rows of `tree` to unpublished pages, where no size limit applies, if the
@@ -161,7 +174,7 @@ impl Transaction {
                 self.client.check_cancelled()?;
                 self.order_spill(tree, Some(self.writes.copy(part))).await?;
             }
-            self.discard_writes(tree);
+            drop(self.writes.extract(tree));
         }
         let trees = self.trees.as_mut().expect("the tree is its own");
         trees.own.insert(tree, Some(0));

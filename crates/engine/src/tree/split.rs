@@ -338,3 +338,21 @@ fn common_bytes(left: &[u8], right: &[u8]) -> usize {
 pub(super) fn separator<'k>(left: &[u8], right: &'k [u8]) -> &'k [u8] {
     &right[..right.len().min(SHORT_KEY_BYTES.max(common_bytes(left, right) + 1))]
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_inner_page_is_left_with_one_cell() {
+        for left in 2..10 {
+            for count in 2..=left {
+                let taken = leave_no_only_child(count, left);
+                assert!(
+                    taken >= 2 && taken <= count.max(3) && left - taken != 1,
+                    "{count} of {left}"
+                );
+            }
+        }
+    }
+}

@@ -14,8 +14,18 @@ fn noise(seed: usize, bytes: usize) -> Vec<u8> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_that_fills_the_roots_of_thousands_of_trees_commits() {
+    fill_the_roots_of_thousands_of_trees(usize::MAX).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_on_disk_that_fills_the_roots_of_thousands_of_trees_commits() {
+    fill_the_roots_of_thousands_of_trees(1 << 20).await;
+}
+
+async fn fill_the_roots_of_thousands_of_trees(spill_bytes: usize) {
     let volume = MemoryVolume::new();
     let writer = volume.writer();
+    writer.set_spill_bytes(spill_bytes);
     let create = async |_| {
         let (mut creator, mut trees) = (begin(&writer), Vec::new());
         for _ in 0..75 {
@@ -90,10 +100,20 @@ fn loads_that_commit_side_by_side_on_a_full_cache_all_commit() {
 
 #[tokio::test]
 async fn on_small_journals_a_commit_is_split_or_else_refused_before_it_is_ordered() {
+    commit_on_small_journals(usize::MAX).await;
+}
+
+#[tokio::test]
+async fn on_small_journals_a_commit_from_disk_is_split_or_else_refused_before_it_is_ordered() {
+    commit_on_small_journals(0).await;
+}
+
+async fn commit_on_small_journals(spill_bytes: usize) {
     const BATCH_BYTES: usize = 128 << 10;
     let volume = MemoryVolume::new();
     volume.set_batch_bytes(BATCH_BYTES);
     let writer = volume.writer();
+    writer.set_spill_bytes(spill_bytes);
     let (tree, mut model) = (tree_with(&writer, &[]).await, std::collections::BTreeMap::new());
     // A load; updates that are staged, and that are too few for that; and long values.
     let rounds = [(8000, 1, 500), (8000, 1, 400), (2400, 1, 500), (1, 1, 1 << 20), (3, 9, 3 << 20)];
@@ -111,6 +131,7 @@ async fn on_small_journals_a_commit_is_split_or_else_refused_before_it_is_ordere
 
     let mut transaction = begin(&writer);
     transaction.put(tree, b"too long", &vec![0; 129 << 20]).await.unwrap();
+    transaction.put(tree, b"short", b"").await.unwrap();
     let refusal = transaction.commit().await.err();
     assert!(matches!(refusal, Some(ledgerline_engine::Error::TooLarge { .. })), "{refusal:?}");
     assert!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().into_iter().eq(model));

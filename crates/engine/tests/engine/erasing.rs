@@ -13,7 +13,7 @@ const FIXED_PAGES: usize = 12;
 /// Only bounds how long a failure takes to show.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-async fn shrinks_to(volume: &MemoryVolume, pages: usize) {
+pub async fn shrinks_to(volume: &MemoryVolume, pages: usize) {
     let shrunk = eventually(|| volume.pages_with_contents() <= pages + FIXED_PAGES);
     let outcome = tokio::time::timeout(PATIENCE, shrunk).await;
     assert!(outcome.is_ok(), "{} pages have contents", volume.pages_with_contents());
@@ -247,13 +247,14 @@ async fn what_a_build_without_marks_left_unerased_is_erased_wherever_the_writer_
 }
 
 /// A commit, a load that spills and a drop run side by side, and the writer is lost after some batch.
-async fn cut_at_random(seed: u64) {
+async fn cut_at_random(seed: u64, spill_bytes: usize) {
     let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(seed));
     volume.set_batch_bytes(*[1 << 20, 48 << 20].choose(&mut rng).unwrap());
     let mut writer = volume.writer();
     let (tree, mut model) = (tree_with(&writer, &[]).await, BTreeMap::new());
     let (mut snapshots, watcher) = (Vec::new(), volume.replica_with(TINY_CACHE));
     for round in 1..=12u8 {
+        writer.set_spill_bytes(spill_bytes);
         let mut dropper = begin(&writer);
         let doomed = dropper.create_tree().await.unwrap();
         for key in 0..40u8 {
@@ -306,6 +307,13 @@ async fn cut_at_random(seed: u64) {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_page_is_lost_or_left_unerased_wherever_commits_spills_and_erasures_are_cut() {
     for seed in 0..3 {
-        cut_at_random(seed).await;
+        cut_at_random(seed, usize::MAX).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_page_is_lost_or_left_unerased_wherever_commits_from_disk_are_cut() {
+    for seed in 0..3 {
+        cut_at_random(seed, 100_000).await;
     }
 }

@@ -17,6 +17,7 @@ mod room;
 mod runs;
 mod seniority;
 mod spilled;
+mod spilled_guards;
 mod spills;
 mod trees;
 

@@ -9,7 +9,7 @@ use crate::*;
 
 const MB: u64 = 1 << 20;
 
-fn above_reserve(bytes: u64) -> Room {
+pub fn above_reserve(bytes: u64) -> Room {
     Room { for_growth: bytes, for_upkeep: bytes + 4 * MB }
 }
 

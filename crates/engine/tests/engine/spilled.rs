@@ -11,7 +11,7 @@ use crate::*;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
-fn key(number: u32) -> Vec<u8> {
+pub fn key(number: u32) -> Vec<u8> {
     number.to_be_bytes().to_vec()
 }
 
@@ -21,13 +21,18 @@ fn noise(rng: &mut StdRng, bytes: usize) -> Vec<u8> {
     value
 }
 
-fn spilling_writer(volume: &Arc<MemoryVolume>, spill_bytes: usize) -> Arc<Engine> {
+pub fn spilling_writer(volume: &Arc<MemoryVolume>, spill_bytes: usize) -> Arc<Engine> {
     let writer = tiny_writer(volume);
     writer.set_spill_bytes(spill_bytes);
     writer
 }
 
-async fn fill(writer: &Arc<Engine>, tree: TreeId, keys: impl Iterator<Item = u32>, bytes: usize) {
+pub async fn fill(
+    writer: &Arc<Engine>,
+    tree: TreeId,
+    keys: impl Iterator<Item = u32>,
+    bytes: usize,
+) {
     let mut loader = begin(writer);
     for number in keys {
         loader.put(tree, &key(number), &vec![b'x'; bytes]).await.unwrap();
@@ -245,33 +250,17 @@ async fn a_transaction_many_times_the_budget_commits() {
 }
 
 #[tokio::test]
-async fn long_values_that_fit_in_memory_are_still_not_left_to_the_applier() {
+async fn long_values_on_disk_are_logged_in_steps() {
     let volume = MemoryVolume::new();
-    let writer = spilling_writer(&volume, 1 << 30);
+    let writer = spilling_writer(&volume, 1 << 20);
     let tree = tree_with(&writer, &[]).await;
-    fill(&writer, tree, 0..10, 100_000).await;
-    assert_eq!(writer.stats().spilled_commits, 0);
-    fill(&writer, tree, 5..205, 100_000).await;
+    fill(&writer, tree, 0..10, 10_000).await;
+    fill(&writer, tree, 5..25, 3 << 20).await;
     assert_eq!(writer.stats().spilled_commits, 1);
+    assert!(volume.largest_batch_bytes() <= 2 << 20);
     let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
-    assert!(rows.into_iter().eq((0..205).map(|number| (key(number), vec![b'x'; 100_000]))));
-}
-
-#[tokio::test]
-async fn a_very_long_value_in_a_new_tree_is_not_left_to_the_applier_either() {
-    let volume = MemoryVolume::new();
-    let writer = spilling_writer(&volume, 1 << 30);
-    let mut loader = begin(&writer);
-    let tree = loader.create_tree().await.unwrap();
-    let lengths = [300_000, 10 << 20, 300_000];
-    for (number, bytes) in (0..).zip(lengths) {
-        loader.put(tree, &key(number), &vec![b'x'; bytes]).await.unwrap();
-        loader.spill(tree).await.unwrap();
-    }
-    commit(loader).await;
-    assert_eq!(writer.stats().spilled_commits, 1);
-    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
-    assert!(rows.iter().map(|(_, value)| value.len()).eq(lengths));
+    let row = |number| (key(number), vec![b'x'; if number < 5 { 10_000 } else { 3 << 20 }]);
+    assert!(rows.into_iter().eq((0..25).map(row)));
 }
 
 #[tokio::test]

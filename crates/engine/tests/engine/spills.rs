@@ -50,16 +50,18 @@ async fn a_run_of_locks_is_not_charged_for_the_rows_that_spill_after_it() {
         }
         commit(filler).await;
     }
-    let (mut locker, mut outcome) = (begin(&writer), Ok(None));
-    let snapshot = locker.statement().unwrap();
-    for key in (0..30_000).map(key) {
-        let mode = RowLock::NoKeyUpdate;
-        outcome = locker.lock_row_of(Some(&snapshot), shared, &key, mode, Wait::No).await;
-        if outcome.is_err() {
-            break;
+    for limit in [usize::MAX / 2, 8 << 20] {
+        writer.memory().set_limit(limit);
+        let mut locker = begin(&writer);
+        let snapshot = locker.statement().unwrap();
+        for key in (0..30_000).map(key) {
+            let mode = RowLock::NoKeyUpdate;
+            locker.lock_row_of(Some(&snapshot), shared, &key, mode, Wait::No).await.unwrap();
         }
+        // Where they do not fit, the charge has sent them to disk.
+        let keys = 29_000 * 500;
+        assert_eq!(writer.memory().used() > keys, limit > keys, "{} bytes", writer.memory().used());
     }
-    assert!(matches!(outcome, Err(Error::OutOfMemory(_))), "{outcome:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -376,23 +376,3 @@ async fn asking_for_the_size_of_a_tree_that_was_freed_since_the_snapshot_is_no_e
     assert_eq!(reader.tree_size(tree).await.map(|size| size.rows), Ok(0));
     assert_eq!(all_rows(&mut reader, tree).await.unwrap().len(), 2);
 }
-
-#[tokio::test]
-async fn a_temporary_tree_lasts_until_the_next_writer() {
-    let volume = MemoryVolume::new();
-    let writer = volume.writer();
-    let mut loader = begin(&writer);
-    let tree = fill(&mut loader).await;
-    loader.make_temporary(tree).await.unwrap();
-    commit(loader).await;
-
-    // Trees are freed in order, so this shows that the first has been passed over.
-    let mut dropper = begin(&writer);
-    dropper.drop_tree(tree).await.unwrap();
-    let undone = fill(&mut dropper).await;
-    drop(dropper);
-    freed(&writer, undone).await;
-    assert_eq!(all_rows(&mut begin(&writer), tree).await.unwrap().len(), 10_000);
-
-    freed(&volume.writer(), tree).await;
-}
