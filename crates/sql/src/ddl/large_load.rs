@@ -89,7 +89,7 @@ pub(crate) async fn move_table(cx: &mut Context, table: Arc<Relation>) -> Result
         return Ok(table);
     }
     attempt::run(cx, &table.oid, |cx, &oid| Box::pin(rewrite_table(cx, oid))).await?;
-    rewrite::trees(&table).into_iter().for_each(|tree| cx.txn.discard_writes(tree));
+    cx.txn.discard_writes(&rewrite::trees(&table));
     cx.draft(table.oid).map(Arc::new)
 }
 
