@@ -10,7 +10,6 @@
 
 mod archiver;
 mod background;
-mod claims;
 mod condemn_guard;
 mod config;
 mod format;
@@ -25,6 +24,7 @@ mod peer;
 mod queue;
 mod read;
 mod relay;
+mod room;
 mod segment;
 mod startup;
 mod store;

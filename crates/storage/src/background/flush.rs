@@ -47,7 +47,7 @@ async fn flush(store: &Store, outline: &mut Outline) -> io::Result<()> {
     let crowded = || store.ring.lock().used() > store.identity.journal_bytes / 2;
     let mut output = store
         .new_output(&store.metrics.flush_written, crowded)
-        .metered(|| store.metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE);
+        .metered(|| store.room.journaled() * BYTES_PER_RECORD_BYTE);
     let drafts = write_layers(store, &mut output, known.durable).await;
     let additions = finish_file(output, drafts).await?;
     let changes_manifest = frees_journal || !additions.is_empty();

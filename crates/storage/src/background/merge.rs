@@ -22,9 +22,9 @@ use super::fold::PageFolder;
 use super::plan::{Merge, Planner};
 use super::repack::{Worth, repack_one};
 use crate::Limits;
-use crate::claims::Claim;
 use crate::layer::{ALL_PAGES, BadBlock, Cursor, Draft, Output, PageInput};
 use crate::queue::Queue;
+use crate::room::{Purpose, Reservation, USABLE_SHARE_FOR_MERGES};
 use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
 
@@ -42,8 +42,6 @@ struct Class {
 const DEAD_SHARE_OF_SPARE: u64 = 4;
 /// With less than this fraction of a journal usable, deletions are about to be refused, and no dead layer is left.
 const PRESSED_SHARE: u64 = 2;
-/// With none spare, small merges must still keep the stacks low. Each may use this fraction of what is left.
-const USABLE_SHARE_FOR_MERGES: u64 = 8;
 /// Records that deletions have left unfolded may take this fraction of the journal's worth that is kept for them.
 const UNFOLDED_SHARE: u64 = 4;
 /// A file takes more merges only while it is within this fraction of the journal. What they leave of it
@@ -98,7 +96,7 @@ pub async fn run(store: Arc<Store>) {
     let mut installed_ids = segment_ids(&store);
     let (mut journaled, mut journaled_at) = (0, store.host.now());
     while !store.is_stopped() {
-        let (count, now) = (store.metrics.record_bytes.get(), store.host.now());
+        let (count, now) = (store.room.journaled(), store.host.now());
         if count != journaled {
             (journaled, journaled_at) = (count, now);
         }
@@ -151,9 +149,8 @@ async fn merge_some(
 ) -> io::Result<bool> {
     let limits = &store.limits;
     // First, since it may be what lets a merge fit.
-    let (metrics, spare_bytes) = (&store.metrics, store.spare_bytes());
-    let dead_bytes = metrics.layer_file_bytes.get() - metrics.live_bytes.get();
-    if spare_bytes / DEAD_SHARE_OF_SPARE <= dead_bytes.max(0) as u64
+    let (layers, spare_bytes) = (store.room.layers(), store.room.spare_bytes());
+    if spare_bytes / DEAD_SHARE_OF_SPARE <= layers.file_bytes.saturating_sub(layers.live_bytes)
         && repack_one(store, worth_repacking(store, workers)).await?
     {
         return Ok(true);
@@ -173,12 +170,12 @@ async fn merge_some(
         (segment.merge_refused.lock().filter(|_| is_full), Reverse(stack.layers().len()))
     });
     // A merge that drops little is not worth trying unless it fits.
-    let is_on_reserve = spare_bytes == 0 && store.fits_longest_merge();
+    let is_on_reserve = spare_bytes == 0 && store.room.fits_longest_merge();
     let unfolded_bytes = store.identity.journal_bytes / UNFOLDED_SHARE / stacks.len().max(1) as u64;
     let planner =
         Planner::new(&stacks, store.known().floor, store.identity.id.0, limits, spare_bytes)
             .folding_above(is_on_reserve.then_some(unfolded_bytes))
-            .at_leisure(is_quiet && store.fits_longest_merge());
+            .at_leisure(is_quiet && store.room.fits_longest_merge());
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {
@@ -210,14 +207,14 @@ async fn merge_some(
 
 /// A long merge keeps the files of its inputs open, so rewriting those meanwhile would only take room.
 fn worth_repacking(store: &Store, workers: &[Arc<MergeWorker>]) -> Worth {
-    let is_pressed = store.usable_bytes() < store.identity.journal_bytes / PRESSED_SHARE;
+    let is_pressed = store.room.usable_bytes() < store.identity.journal_bytes / PRESSED_SHARE;
     let are_idle = workers.iter().all(|worker| worker.claim.lock().is_none());
     if is_pressed && are_idle { Worth::AnyDead } else { Worth::MuchDead }
 }
 
 /// What a merge that gives no room back may leave dead on the disk.
 fn affordable_bytes(store: &Store) -> u64 {
-    store.spare_bytes().max(store.usable_bytes() / USABLE_SHARE_FOR_MERGES)
+    store.room.spare_bytes().max(store.room.usable_bytes() / USABLE_SHARE_FOR_MERGES)
 }
 
 fn is_affordable(store: &Store, merge: &Merge) -> bool {
@@ -228,18 +225,19 @@ fn is_affordable(store: &Store, merge: &Merge) -> bool {
 async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Result<u64> {
     let mut merges = merges.into_iter();
     let Some(first) = merges.next() else { return Ok(0) };
-    let (claim, most_bytes) = wait_for_room(store, &first).await?;
+    let room = wait_for_room(store, &first).await?;
     let (metrics, deepest) = (&store.metrics, first.segment.clone());
     // One merge may last for many flushes.
     let behind = || deepest.stack().layers().len() > 2 * store.limits.layers;
-    let earned = || {
-        metrics.record_bytes.get() * class.bytes_per_record_byte + store.read_credit.load(Relaxed)
-    };
+    let earned =
+        || store.room.journaled() * class.bytes_per_record_byte + store.read_credit.load(Relaxed);
     let output = store.new_output(&metrics.merge_written, behind).metered(earned);
-    let mut output = output.replacing(store.merge_output.open(), most_bytes);
-    let drafts = write_layers(store, &mut output, (first, claim), merges).await;
+    let mut output = output.replacing(&room);
+    let drafts = write_layers(store, &mut output, &room, first, merges).await;
     let note_refusal = |_: &io::Error| *deepest.merge_refused.lock() = Some(store.host.now());
     let additions = finish_file(output, drafts).await.inspect_err(note_refusal)?;
+    // Once the inputs have gone, the output would be counted as free a second time.
+    drop(room);
     let made = additions.len() as u64;
     if made > 0 {
         store.install(additions, None).await?;
@@ -247,41 +245,10 @@ async fn fill_file(store: &Store, merges: Vec<Merge>, class: Class) -> io::Resul
     Ok(made)
 }
 
-/// What a merge may take of the free room. Inputs that share their files stay on the disk until the
-/// other layers have been moved out, so it must leave room for that, or nothing would be given back.
-fn left_for(store: &Store, merge: &Merge, free_bytes: u64) -> u64 {
-    let others = merge.inputs().iter().map(|it| it.file.bytes.saturating_sub(it.info.bytes));
-    let to_move = store.identity.stripe.with_parity(others.max().unwrap_or(0));
-    let given_back = merge.input_bytes() - merge.lingering_bytes();
-    // At most half, so that the small merges which follow a drop fit a disk that is fuller than this.
-    let for_repack = to_move.saturating_sub(given_back).min(free_bytes / 2);
-    free_bytes.saturating_sub(store.owed_to_journal() + for_repack)
-}
-
-/// Room for a merge, beside that of other merges, of copies and of the journal.
-async fn claim_room(store: &Store, merge: &Merge) -> io::Result<Option<Claim>> {
-    let free_bytes = store.disk.free_bytes().await?;
-    let left = left_for(store, merge, free_bytes).saturating_sub(store.claims.bytes());
-    Ok(store.merge_claims.claim(store.identity.stripe.with_parity(merge.input_bytes()), left))
-}
-
-/// A merge that does not fit even alone is tried alone, since it may write far less than it reads.
-/// It then gets a bound on its file as well, which leaves room for the flush that a drop would need.
-async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<(Claim, u64)> {
+async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<Reservation> {
     loop {
-        if let Some(claim) = claim_room(store, merge).await? {
-            return Ok((claim, u64::MAX));
-        }
-        // Commits may be waiting for a copy, and none waits for a merge.
-        let free_bytes = store.disk.free_bytes().await?;
-        if store.claims.leave_room_for(merge.input_bytes(), free_bytes)
-            && let Some(claim) = store.merge_claims.claim(u64::MAX, u64::MAX)
-        {
-            let left = left_for(store, merge, free_bytes);
-            let share = free_bytes / USABLE_SHARE_FOR_MERGES;
-            // Its parity is on top of the bound.
-            let parity = store.identity.stripe.with_parity(left) - left;
-            return Ok((claim, left.saturating_sub(parity).max(share)));
+        if let Ok(room) = store.room.reserve(Purpose::Merge(merge.sizes()), store.space().await?) {
+            return Ok(room);
         }
         store.host.sleep(WRITE_RETRY).await;
     }
@@ -290,26 +257,26 @@ async fn wait_for_room(store: &Store, merge: &Merge) -> io::Result<(Claim, u64)>
 async fn write_layers(
     store: &Store,
     output: &mut Output<'_>,
-    first: (Merge, Claim),
+    room: &Reservation,
+    first: Merge,
     mut others: impl Iterator<Item = Merge>,
 ) -> io::Result<Vec<(Arc<Segment>, Draft)>> {
     let (mut drafts, mut next) = (Vec::new(), Some(first));
     let shared_bytes =
         store.limits.merge_bytes.min(store.identity.journal_bytes / SHARED_FILE_SHARE);
-    while let Some((merge, claim)) = next.take().filter(|_| !store.is_stopped()) {
+    while let Some(merge) = next.take().filter(|_| !store.is_stopped()) {
         let start = output.position();
         let draft = write_layer(store, output, &merge).await?;
         let merged = &store.metrics.merged_bytes[merge.reason as usize];
         merged[usize::from(merge.from == 0)].inc_by(output.position() - start);
         store.check_for_damage(&merge.segment);
         drafts.extend(draft.map(|draft| (merge.segment, draft)));
-        // What it wrote is no longer free, and so needs no claim.
-        drop(claim);
+        room.fulfil();
         if let Some(merge) = others
             .find(|merge| is_affordable(store, merge))
             .filter(|_| output.position() < shared_bytes)
         {
-            next = claim_room(store, &merge).await?.map(|claim| (merge, claim));
+            next = room.renew(merge.sizes(), store.space().await?).then_some(merge);
         }
     }
     Ok(drafts)
@@ -335,7 +302,7 @@ async fn write_layer(
     let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
     let is_needless = || store.is_stopped() || !is_held();
     let mut folder = PageFolder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);
-    if store.spare_bytes() < merge.input_bytes() {
+    if store.room.spare_bytes() < merge.input_bytes() {
         folder.forbid_growth();
     }
     folder.count_new_pages().await;

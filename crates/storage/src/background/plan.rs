@@ -8,6 +8,7 @@ use ledgerline_log::{Lsn, PAGE_SIZE};
 use super::fold::FOLD_IF_SMALLER;
 use crate::Limits;
 use crate::layer::Layer;
+use crate::room::MergeSizes;
 use crate::segment::Segment;
 use crate::segment::stack::Stack;
 
@@ -83,6 +84,15 @@ impl Merge {
     pub fn lingering_bytes(&self) -> u64 {
         let shared = self.inputs().iter().filter(|layer| layer.info.bytes < layer.file.bytes);
         shared.map(|layer| layer.info.bytes).sum()
+    }
+
+    pub fn sizes(&self) -> MergeSizes {
+        let others = self.inputs().iter().map(|it| it.file.bytes.saturating_sub(it.info.bytes));
+        MergeSizes {
+            input_bytes: self.input_bytes(),
+            given_back: self.input_bytes() - self.lingering_bytes(),
+            to_move: others.max().unwrap_or(0),
+        }
     }
 }
 

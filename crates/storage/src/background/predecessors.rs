@@ -111,7 +111,7 @@ impl Predecessor<'_> {
                 if names.is_empty() {
                     return;
                 }
-                while store.spare_bytes() > bytes && !store.disk_full() {
+                while store.room.spare_bytes() > bytes && !store.disk_full() {
                     store.host.sleep(LOOK_EVERY).await;
                 }
                 if !self.is_elsewhere(&holdings.durable).await {

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::layer::{Layer, Output};
+use crate::room::{Purpose, Reservation, Space};
 use crate::segment::Segment;
 use crate::store::{Additions, Store};
 
@@ -28,9 +29,10 @@ type Tenants = Vec<(Arc<Segment>, Arc<Layer>)>;
 
 /// Rewrites one file without its dead layers. False if there is none that is worth it, and fits.
 pub async fn repack_one(store: &Store, worth: Worth) -> io::Result<bool> {
-    let free_bytes = store.disk.free_bytes().await?;
-    let Some(tenants) = choose(store, worth, free_bytes) else { return Ok(false) };
-    rewrite(store, tenants, async { true }).await
+    let space = store.space().await?;
+    let Some(tenants) = choose(store, worth, space) else { return Ok(false) };
+    let Ok(room) = store.room.reserve(moving(&tenants), space) else { return Ok(false) };
+    rewrite(store, tenants, room, async { true }).await
 }
 
 /// Moves layers to a new file as they are. False if one of them has a bad block, or if
@@ -38,10 +40,11 @@ pub async fn repack_one(store: &Store, worth: Worth) -> io::Result<bool> {
 pub async fn rewrite(
     store: &Store,
     tenants: Tenants,
+    room: Reservation,
     may_install: impl Future<Output = bool>,
 ) -> io::Result<bool> {
     let output = store.new_output(&store.metrics.merge_written, || true);
-    let mut output = output.replacing(store.merge_output.open(), u64::MAX);
+    let mut output = output.replacing(&room);
     match write(store, &mut output, &tenants).await {
         Ok(Some(additions)) if may_install.await => {
             store.install(additions, None).await.map(|()| true)
@@ -55,7 +58,7 @@ pub async fn rewrite(
 }
 
 /// The layers of the file that has the most dead bytes.
-fn choose(store: &Store, worth: Worth, free_bytes: u64) -> Option<Tenants> {
+fn choose(store: &Store, worth: Worth, space: Space) -> Option<Tenants> {
     let with_gain = |tenants: Tenants| {
         let all = tenants[0].1.file.bytes;
         let dead = all.saturating_sub(live_bytes(&tenants));
@@ -63,7 +66,7 @@ fn choose(store: &Store, worth: Worth, free_bytes: u64) -> Option<Tenants> {
             Worth::MuchDead => all / DEAD_SHARE,
             Worth::AnyDead => 0,
         };
-        let fits = fit(store, &tenants, free_bytes.saturating_sub(store.manifest_bytes()));
+        let fits = store.room.fits(moving(&tenants), space);
         let is_sound = tenants.iter().all(|(_, layer)| !layer.is_damaged());
         (dead > tolerated && fits && is_sound).then_some((dead, tenants))
     };
@@ -75,10 +78,8 @@ fn live_bytes(tenants: &Tenants) -> u64 {
     tenants.iter().map(|(_, layer)| layer.info.bytes).sum()
 }
 
-/// Whether there is room to write them again.
-pub fn fit(store: &Store, tenants: &Tenants, free_bytes: u64) -> bool {
-    let needed = store.identity.stripe.with_parity(live_bytes(tenants));
-    needed <= free_bytes && store.claims.leave_room_for(needed, free_bytes)
+pub fn moving(tenants: &Tenants) -> Purpose {
+    Purpose::Move { bytes: live_bytes(tenants) }
 }
 
 pub fn tenants_by_file(store: &Store) -> BTreeMap<u64, Tenants> {

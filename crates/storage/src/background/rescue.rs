@@ -59,15 +59,16 @@ async fn rescue_layers(store: &Store, number: u64) -> io::Result<()> {
     }
     let name = store.identity.layer_file(number);
     // A try would only take the last room from the journal, again and again.
-    if !repack::fit(store, &tenants, store.disk.free_bytes().await?) {
+    let Ok(room) = store.room.reserve(repack::moving(&tenants), store.space().await?) else {
         tracing::error!(
             "{name} has been removed from the data folder, and there is no room to write it again; \
              make room before this node restarts"
         );
         return Ok(());
-    }
+    };
     tracing::error!("{name} has been removed from the data folder; writing it again");
-    let outcome = repack::rewrite(store, tenants, async { !is_journal_gone(store).await }).await;
+    let outcome =
+        repack::rewrite(store, tenants, room, async { !is_journal_gone(store).await }).await;
     halt_without_journal(store).await;
     outcome.map(drop)
 }

@@ -18,13 +18,12 @@ pub use replay::{Replayed, replay};
 pub use salvage::salvage;
 
 use crate::format::files::synced;
+use crate::room::Room;
 use crate::store::{Store, WRITE_RETRY};
 
 /// On the first lap a small frame is followed by this many blocks of zeros, so that the next ones
 /// are overwrites already.
 const BLOCKS_AHEAD: u64 = 256;
-/// The file does not grow into the last blocks of the disk, which needs them in order to free itself.
-const BLOCKS_LEFT_FREE: u64 = 16;
 const SMALL_FRAME_BLOCKS: u64 = 16;
 
 pub struct Journal {
@@ -92,11 +91,8 @@ impl Journal {
             end = (end + BLOCKS_AHEAD * block).min(store.identity.journal_bytes);
         }
         let growth = end.saturating_sub(self.file_bytes);
-        if growth > 0 {
-            let free = store.disk.free_bytes().await.unwrap_or(u64::MAX);
-            if free < growth + BLOCKS_LEFT_FREE * block {
-                return Err(NotSaved::Refused(io::ErrorKind::StorageFull.into()));
-            }
+        if growth > 0 && !Room::lets_journal_grow(store.space_or_plenty().await, growth, block) {
+            return Err(NotSaved::Refused(io::ErrorKind::StorageFull.into()));
         }
         bytes.resize((end - place.offset) as usize, 0);
         let written = self.file.write_at(place.offset, bytes).await;

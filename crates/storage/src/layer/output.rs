@@ -10,9 +10,9 @@ use ledgerline_host::{Counter, Disk, File, Host, Instant};
 use super::LayerFile;
 use super::write_behind::WriteBehind;
 use crate::Limits;
-use crate::claims::Claim;
 use crate::format::files::{Identity, synced};
 use crate::format::parity::{Encoder, Stripe};
+use crate::room::Reservation;
 use crate::tasks::Tasks;
 use crate::throughput::Throughput;
 
@@ -52,10 +52,8 @@ pub struct Output<'s> {
     written_metric: &'s Counter,
     hurried: Box<dyn Fn() -> bool + Send + Sync + 's>,
     allowance: Option<Allowance<'s>>,
-    /// Grows by all that is written.
-    tally: Option<Claim>,
-    /// Beyond this it fails with `FileTooLarge`.
-    most_bytes: u64,
+    /// The room of a file that will replace others.
+    replacing: Option<&'s Reservation>,
     number: u64,
     /// Made by the first write.
     files: Option<Files>,
@@ -88,8 +86,7 @@ impl<'s> Output<'s> {
             written_metric,
             hurried: Box::new(hurried),
             allowance: None,
-            tally: None,
-            most_bytes: u64::MAX,
+            replacing: None,
             number,
             files: None,
             behind: None,
@@ -111,10 +108,9 @@ impl<'s> Output<'s> {
         }
     }
 
-    /// For a file that will replace others: what it takes meanwhile is not lost to the disk, and
-    /// is added to `tally`.
-    pub fn replacing(self, tally: Claim, most_bytes: u64) -> Self {
-        Self { tally: Some(tally), most_bytes, ..self }
+    /// For a file that will replace others: what it takes meanwhile is not lost to the disk.
+    pub fn replacing(self, room: &'s Reservation) -> Self {
+        Self { replacing: Some(room), ..self }
     }
 
     /// For a large copy: has another thread do the writing, and keeps what is synced in a state
@@ -234,8 +230,8 @@ impl<'s> Output<'s> {
     }
 
     async fn write(&mut self, length: usize) -> io::Result<Files> {
-        if self.written + length as u64 > self.most_bytes {
-            return Err(io::ErrorKind::FileTooLarge.into());
+        if let Some(room) = self.replacing {
+            room.check_size(self.written + length as u64)?;
         }
         let files = match self.files.clone() {
             Some(files) => files,
@@ -254,8 +250,8 @@ impl<'s> Output<'s> {
         }
         self.time_disk(length, started);
         self.written += length as u64;
-        if let Some(tally) = &mut self.tally {
-            tally.grow(length as u64);
+        if let Some(room) = self.replacing {
+            room.note_rewritten(self.written);
         }
         self.written_metric.inc_by(length as u64);
         Ok(files)

@@ -291,7 +291,9 @@ impl Intake {
             self.headers.pop_first();
         }
         self.store.metrics.slices.inc_by(std::mem::take(&mut self.slices));
-        self.store.metrics.record_bytes.inc_by(std::mem::take(&mut self.record_bytes));
+        let record_bytes = std::mem::take(&mut self.record_bytes);
+        self.store.metrics.record_bytes.inc_by(record_bytes);
+        self.store.room.note_journal(record_bytes, self.journal.file_bytes());
         if std::mem::take(&mut self.tail_too_long) {
             self.store.flush_wanted.notify_one();
         }

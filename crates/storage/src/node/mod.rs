@@ -313,20 +313,19 @@ impl StorageNode {
         let store = &self.store;
         let disk_full = store.disk_full();
         store.metrics.disk_full.set(disk_full.into());
-        store.journal_file_bytes.store(self.intake.journal.file_bytes(), Relaxed);
+        let layers = store.room.layers();
         Health {
             fsync_micros: self.fsync.as_micros().try_into().unwrap_or(u32::MAX),
             disk_full,
             journal_bytes: store.identity.journal_bytes,
-            stored_bytes: store.metrics.layer_file_bytes.get() as u64
-                + self.intake.journal.file_bytes(),
+            stored_bytes: layers.file_bytes + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),
-            live_bytes: store.metrics.live_bytes.get() as u64,
+            live_bytes: layers.live_bytes,
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
                 .or(store.layer_writes.bytes_per_second())
                 .unwrap_or(0),
-            short_of_room: store.is_short_of_room(),
-            usable_bytes: store.usable_bytes(),
+            short_of_room: store.room.is_short(),
+            usable_bytes: store.room.usable_bytes(),
         }
     }
 }

@@ -518,6 +518,7 @@ impl Process {
         let ring = replayed.ring.clone();
         let mut store = Store::new(host, disk, (identity, limits), known, manifest, ring);
         store.journal_inode = replayed.journal.inode();
+        store.room.note_journal(0, replayed.journal.file_bytes());
         store.orders_generation = hard_state.generation.into();
         store.metrics.segments.set(segments.len() as i64);
         store.metrics.torn_tails.inc_by(replayed.torn.into());

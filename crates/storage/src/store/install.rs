@@ -11,6 +11,7 @@ use super::{Known, Store};
 use crate::format::files::{replace_small, synced};
 use crate::format::manifest::{FramePlace, Manifest, StoredLayer};
 use crate::layer::Layer;
+use crate::room::LayerSizes;
 use crate::segment::Segment;
 use crate::segment::stack::Stack;
 
@@ -96,7 +97,7 @@ impl Store {
         files.append(&mut installed.files);
         if let Ok(&bytes) = outcome.as_ref() {
             *installed = Installed::of(&manifest);
-            self.manifest_bytes.store(bytes, SeqCst);
+            self.room.note_manifest(bytes);
             self.metrics.manifest_written.inc_by(bytes);
             self.adopt(&manifest, changed);
         } else {
@@ -183,10 +184,12 @@ impl Store {
             layers += stack.layers().len();
             files.extend(stack.layers().iter().map(|layer| (layer.file.number, layer.file.bytes)));
         }
-        let live: u64 = self.segments().values().map(|segment| segment.stack().bytes()).sum();
-        self.metrics.live_bytes.set(live as i64);
+        let live_bytes = self.segments().values().map(|segment| segment.stack().bytes()).sum();
+        let file_bytes = files.values().sum();
+        self.room.note_layers(LayerSizes { count: layers as u64, live_bytes, file_bytes });
+        self.metrics.live_bytes.set(live_bytes as i64);
         self.metrics.layers.set(layers as i64);
-        self.metrics.layer_file_bytes.set(files.values().sum::<u64>() as i64);
+        self.metrics.layer_file_bytes.set(file_bytes as i64);
         self.metrics.journal_used_bytes.set(self.ring.lock().used() as i64);
     }
 }

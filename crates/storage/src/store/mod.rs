@@ -26,13 +26,12 @@ use tokio::sync::Notify;
 use unfiltered::Unfiltered;
 
 use crate::Limits;
-use crate::background::room::Look;
-use crate::claims::Claims;
 use crate::format::files::Identity;
 use crate::format::manifest::Manifest;
 use crate::layer::{Access, Cache, Destination, Layer, Output, remove_layer_file};
 use crate::metrics::Metrics;
 use crate::queue::Queue;
+use crate::room::{Room, Space};
 use crate::segment::Segment;
 use crate::segment::key_filter::FilterRoom;
 use crate::tasks::Tasks;
@@ -103,7 +102,6 @@ pub struct Store {
     /// Held while the manifest is replaced.
     installed: tokio::sync::Mutex<Installed>,
     manifest_generation: AtomicU64,
-    manifest_bytes: AtomicU64,
     /// Raised once the orders are on disk, and before `segments` follows them.
     pub orders_generation: AtomicU64,
     next_file: AtomicU64,
@@ -121,16 +119,9 @@ pub struct Store {
     pub is_admitted: AtomicBool,
     /// Set by every request that arrives, for whichever disk.
     pub was_called: AtomicBool,
-    /// `None` until the disk's free space is known.
-    pub room: Mutex<Option<Look>>,
-    pub journal_file_bytes: AtomicU64,
+    pub room: Room,
     /// That of the journal which this boot has open.
     pub journal_inode: Option<u64>,
-    /// Of copies. Merges wait for these, and have their own, since no copy waits for a merge.
-    pub claims: Claims,
-    pub merge_claims: Claims,
-    /// What the merges under way have written.
-    pub merge_output: Claims,
     /// The journal or some tail has grown past its share.
     pub flush_wanted: Notify,
     pub journal_freed: Notify,
@@ -163,6 +154,7 @@ impl Store {
             cache,
             read_credit: AtomicU64::new(0),
             preloads: Queue::default(),
+            room: Room::new(identity.journal_bytes, identity.stripe),
             host,
             disk,
             identity,
@@ -171,7 +163,6 @@ impl Store {
             segments: Mutex::default(),
             ring: Mutex::new(ring),
             manifest_generation: AtomicU64::new(manifest.generation),
-            manifest_bytes: AtomicU64::new(0),
             orders_generation: AtomicU64::new(manifest.hard_state),
             next_file: AtomicU64::new(installed.first_unused_file()),
             installed: installed.into(),
@@ -183,12 +174,7 @@ impl Store {
             layer_writes: Throughput::default(),
             is_admitted: AtomicBool::new(false),
             was_called: AtomicBool::new(false),
-            room: Mutex::default(),
-            journal_file_bytes: AtomicU64::new(0),
             journal_inode: None,
-            merge_claims: Claims::default(),
-            merge_output: Claims::default(),
-            claims: Claims::default(),
             flush_wanted: Notify::new(),
             journal_freed: Notify::new(),
             stacks_changed: Notify::new(),
@@ -269,9 +255,17 @@ impl Store {
         self.manifest_generation.load(SeqCst)
     }
 
-    /// The size of the last manifest that this boot wrote. The next is written before that one goes.
-    pub fn manifest_bytes(&self) -> u64 {
-        self.manifest_bytes.load(SeqCst)
+    /// Asks the file system what is free, for a decision of [`Self::room`].
+    pub async fn space(&self) -> io::Result<Space> {
+        let unflushed = self.ring.lock().used();
+        let look = self.room.look(unflushed);
+        Ok(look.found(self.disk.free_bytes().await?))
+    }
+
+    /// Like [`Self::space`], for work that commits may be waiting for. If the file system cannot say,
+    /// the write itself will show.
+    pub async fn space_or_plenty(&self) -> Space {
+        self.space().await.unwrap_or_else(|_| self.room.look(0).found(u64::MAX))
     }
 
     /// Begins a layer file with a new number. Its bytes are counted in `written_metric`, and it is

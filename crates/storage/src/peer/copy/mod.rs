@@ -26,9 +26,9 @@ use sources::{Drawing, Load, Offer};
 use transfer::Transfer;
 
 use super::{CopyStep, Offered, Peer};
-use crate::claims::Claim;
 use crate::layer::{Layer, Output};
 use crate::queue::Queue;
+use crate::room::{Purpose, Reservation, Shortage};
 use crate::segment::Segment;
 use crate::store::{CopyError, Event, Known, Store};
 
@@ -43,8 +43,6 @@ const SWEEP_EVERY: Duration = Duration::from_secs(10);
 const RESUMED_PATIENCE: Duration = Duration::from_secs(5);
 /// How soon a copy that does not fit beside the others looks again.
 const ROOM_RETRY: Duration = Duration::from_millis(20);
-/// More than the manifest takes for a layer, or a copy's plan for one.
-const MANIFEST_BYTES_PER_LAYER: u64 = 192;
 
 pub struct CopyJob {
     pub segment: Arc<Segment>,
@@ -88,7 +86,7 @@ struct Finished {
 struct Holdings {
     /// The number of the file, if it has a saved plan.
     saved: Option<u64>,
-    room: Option<Claim>,
+    room: Option<Reservation>,
 }
 
 /// Runs the copier's task. It takes up the `interrupted` copies of an earlier boot as their holes
@@ -186,20 +184,22 @@ impl Copier {
         holdings: &mut Holdings,
     ) -> Result<Vec<Arc<Layer>>, CopyError> {
         let bytes = transfer.plan.bytes().saturating_sub(transfer.output.position());
-        let bytes = self.store.identity.stripe.with_parity(bytes);
+        // The other copies may be installed with this one.
+        let new_layers = (transfer.plan.layers.len() + self.store.limits.copies) as u64;
         let layers = loop {
-            let is_alone = self.store.claims.is_empty();
-            let free_bytes = self.store.disk.free_bytes().await.unwrap_or(u64::MAX);
-            let left = free_bytes.saturating_sub(self.manifest_bytes(&transfer.plan));
-            holdings.room = self.store.claims.claim(bytes, left);
-            if holdings.room.is_some() {
-                if self.is_large(&transfer.plan.layers) {
-                    transfer.output.make_resumable();
+            let space = self.store.space_or_plenty().await;
+            match self.store.room.reserve(Purpose::Copy { bytes, new_layers }, space) {
+                Ok(reservation) => {
+                    holdings.room = Some(reservation);
+                    if self.is_large(&transfer.plan.layers) {
+                        transfer.output.make_resumable();
+                    }
+                    break transfer.run(source, pinned).await;
                 }
-                break transfer.run(source, pinned).await;
-            }
-            if is_alone && self.store.claims.is_empty() {
-                break Err(self.refused(transfer.job, &std::io::ErrorKind::StorageFull.into()));
+                Err(Shortage::Full) => {
+                    break Err(self.refused(transfer.job, &std::io::ErrorKind::StorageFull.into()));
+                }
+                Err(Shortage::Reserved) => {}
             }
             // The source may forget the copy meanwhile.
             pinned = false;
@@ -212,12 +212,6 @@ impl Copier {
             transfer.output.discard().await;
         }
         layers
-    }
-
-    /// A copy that is whole is still thrown away if the manifest that would name it does not fit.
-    fn manifest_bytes(&self, plan: &CopyPlan) -> u64 {
-        let layers = self.store.metrics.layers.get() as usize + plan.layers.len();
-        (layers + self.store.limits.copies) as u64 * MANIFEST_BYTES_PER_LAYER
     }
 
     async fn choose_offer(
