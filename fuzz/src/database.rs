@@ -114,6 +114,7 @@ impl Output for Nobody {
     fn describe(&mut self, _: &[ResultColumn], _: &Formats) {}
     fn complete(&mut self, _: &Tag) {}
     fn notice(&mut self, _: &Notice) {}
+    fn notification(&mut self, _: i32, _: &str, _: &str) {}
     fn start_copy(&mut self, _: bool, _: bool, _: usize) {}
     fn copy_out(&mut self, _: &[u8]) -> Result<()> {
         Ok(())

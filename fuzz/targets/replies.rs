@@ -23,7 +23,8 @@ use libfuzzer_sys::fuzz_target;
 const NODES: u64 = 8;
 const EPOCH: Epoch = Epoch(2);
 const GEOMETRY: Geometry = Geometry { stripe_groups: 2, group_pages: 16 };
-const BOOT: Boot = Boot { number: BootNumber(1), position: JournalPosition(0), author: 0 };
+const BOOT: Boot =
+    Boot { number: BootNumber(1), position: JournalPosition(0), author: BootNumber::ZERO };
 
 struct Writer {
     now: Instant,
@@ -82,6 +83,7 @@ impl Writer {
             old_metadata: Default::default(),
             accepted_tear: None,
             accepted_digest: 0,
+            archive: None,
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();

@@ -110,6 +110,7 @@ pub struct Leader {
     floor: Lsn,
     /// This is present while any storage node has an archive.
     archiving: Option<Archiving>,
+    is_withholding: bool,
     /// The wall clock at the last tick, in microseconds since 1970.
     wall_micros: i64,
     /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
@@ -180,6 +181,7 @@ impl Leader {
             working_until: now,
             yields_at: None,
             archiving: None,
+            is_withholding: false,
             wall_micros: 0,
             due: Due { last_tick: now, ..Due::default() },
             fences: Repeats::new(sending::FENCES),
@@ -263,7 +265,12 @@ impl Leader {
         self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
     }
 
-    /// Takes note that [`crate::status::FleetStatus::short_of_room`] has writes refused.
+    /// While durable batches are withheld from their clients, the archive does not get them either.
+    pub fn set_withholding(&mut self, is_withholding: bool) {
+        self.is_withholding = is_withholding;
+    }
+
+    /// Takes note that the disks have so little room that writes may be refused.
     pub fn handle_shortage(&mut self, now: Instant) {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
     }

@@ -245,6 +245,7 @@ impl LeaderDriver<'_> {
                 timer = host.runtime.sleep_until(next_tick);
                 self.act()?;
                 self.leader.set_wall_clock(wall_micros);
+                self.leader.set_withholding(!self.withheld.is_empty());
                 self.tick(now)?;
             }
             if now >= next_report {
@@ -520,8 +521,10 @@ impl LeaderDriver<'_> {
     fn report(&mut self, now: Instant) {
         let mut fleet = self.leader.status(now);
         fleet.is_withholding = !self.withheld.is_empty();
-        self.room.set(self.leader.room(now));
-        if fleet.short_of_room {
+        let room = self.leader.room(now);
+        self.room.set(room);
+        // A commit is refused before it would take the last of the room, so that may never be zero.
+        if room.for_growth < self.leader.batch_bytes() as u64 {
             self.leader.handle_shortage(now);
         }
         let epoch = self.leader.state().epoch;

@@ -41,8 +41,8 @@ pub struct Moment<'a> {
     pub wall_micros: i64,
     pub epoch: Epoch,
     pub durable: &'a Tails,
-    /// No successor can have acknowledged a commit yet (R11).
-    pub is_leased: bool,
+    /// All of `durable` may be acknowledged, and no successor can have acknowledged more yet (R11).
+    pub may_archive: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -141,7 +141,7 @@ impl Archiving {
         }
         let period = if is_idle { IDLE_ROUND } else { ROUND };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
-        if matches!(self.step, Step::Resting) && is_due && moment.is_leased {
+        if matches!(self.step, Step::Resting) && is_due && moment.may_archive {
             self.begin_round(moment, facts.history);
         }
         self.calls.pass_over_late(now, self.lag(now), |node| facts.roster.answers(now, node));

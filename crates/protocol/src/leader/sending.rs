@@ -206,7 +206,7 @@ impl Leader {
             wall_micros: self.wall_micros,
             epoch: self.state.epoch,
             durable: shipping.durable(),
-            is_leased: now < self.working_until,
+            may_archive: now < self.working_until && !self.is_withholding,
         };
         let (layout, history) = (&self.state.layout, &self.state.history);
         let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
