@@ -85,3 +85,12 @@ One failure was the check's own. It measured the retention from when batches wer
 Three more came from reading. A search for a time went past an object that it could not read, and if that object then read well,
 it ended at a batch after the time. A fixed patience of 1.5 s made every call to a slow store late, so that each round was written
 twice. And a node read every manifest that had not been collected, without bound.
+
+## A timeline ends at an accepted tear
+An operator may let recovery go on from a durable point that lacks some slices (R17). The cut keeps its LSN, so the archive's end is not annulled, and the
+archive would have gone on with slices that the volume no longer has. Restores would then have given pages that never existed.
+
+The first idea was to compare the cut's digest with that of the newest manifest. That works only if both are at the same LSN. An archive that is a round
+behind can hold the lost slices too, and the writer that accepted the tear may die before it archives anything. So the cut itself records that it is torn, in
+a field that is absent otherwise, and any such cut after the newest manifest begins a new timeline. If the archive had none of the lost slices, that costs
+one needless set of bases.

@@ -1,6 +1,10 @@
 # One segment is copied from all its sources
 
-**Decision.** A large copy asks each source for ranges of pages, all as of one LSN, and joins the pieces into one
+**Not in the product.** This design is in commit 75bfca7, with the trial copies that measured it. It reserved no room
+([D6](bugs/D6-copies-filled-the-disk.md), [W279](bugs/W279-whole-copy-thrown-away-for-its-manifest.md)), and missed its target in four runs of four. So a
+layer still comes from [one source](copies.md). To try it again, reserve each copy's bytes in [the ledger](room-ledger.md).
+
+**Decision, at the time.** A large copy asks each source for ranges of pages, all as of one LSN, and joins the pieces into one
 layer (ae1314c). Small copies, repairs and copies with a single source still take [one source's bytes](copies.md).
 P2 is unchanged.
 

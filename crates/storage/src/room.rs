@@ -428,6 +428,15 @@ mod tests {
     }
 
     #[test]
+    fn a_move_leaves_room_for_the_manifest_that_would_name_it() {
+        let room = room();
+        let (moving, space) = (Purpose::Move { bytes: 10 * MB }, room.look(0).found(11 * MB));
+        assert!(room.fits(moving, space));
+        room.note_manifest(MB);
+        assert!(!room.fits(moving, space));
+    }
+
+    #[test]
     fn a_merge_that_may_not_fit_runs_alone_and_leaves_room_for_the_flush() {
         let room = room();
         let space = room.look(8 * MB).found(50 * MB);

@@ -43,8 +43,8 @@ struct PageIndex {
 /// There is one for each record, and many records are not much larger, so it leaves out the LSN.
 #[derive(Clone, Copy)]
 struct RecordPlace {
-    /// Of the encoded record. Only the journal bounds a tail, and that may have over 4 GiB.
-    offset: usize,
+    /// Of the encoded record. A tail is in the journal too, which has 2 GiB at most.
+    offset: u32,
     /// The place of the page's record before this one; out of range if there is none.
     previous: u32,
 }
@@ -193,7 +193,7 @@ impl Tail {
         let wanted = self.start(self.count_upto(after))..self.start(self.count_upto(upto));
         let PageIndex { places, found, .. } = &mut self.index;
         let at = |place: u32| places.get(place as usize).copied();
-        let offsets = successors(at(last), |place| at(place.previous)).map(|it| it.offset);
+        let offsets = successors(at(last), |place| at(place.previous)).map(|it| it.offset as usize);
         found.clear();
         for offset in offsets.take_while(|&it| it >= wanted.start).filter(|&it| it < wanted.end) {
             prefetch::for_reading(&self.bytes[offset]);
@@ -218,7 +218,8 @@ impl Tail {
                 let previous = newest.insert(record.page.0 as u32, places.len() as u32);
                 let previous = previous.unwrap_or(u32::MAX);
                 make_room(places, 1);
-                places.push(RecordPlace { offset, previous });
+                let start = u32::try_from(offset).expect("a tail is no larger than the journal");
+                places.push(RecordPlace { offset: start, previous });
                 offset = end - rest.0.len();
             }
             self.index.slices += 1;
