@@ -6,9 +6,8 @@ use std::process::Stdio;
 
 use crate::node::{Node, psql};
 
-async fn prints_what_postgresql_prints(name: &str) {
-    let (node, folder) =
-        (Node::writer(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../sql/tests/scripts"));
+async fn prints_what_postgresql_prints(node: Node, name: &str) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../sql/tests/scripts");
     let output = tempfile::NamedTempFile::new().unwrap();
     let status = psql(&node.dsn())
         .args(["--echo-all", "--tuples-only", "--set=VERBOSITY=sqlstate"])
@@ -32,11 +31,20 @@ async fn prints_what_postgresql_prints(name: &str) {
     assert!(diff.status.success(), "{}", String::from_utf8_lossy(&diff.stdout));
 }
 
+#[tokio::test]
+async fn checks_and_triggers_that_are_queued_on_disk_keep_their_order() {
+    for name in ["deferred_order", "deferred_batches", "removed_parents", "triggers"] {
+        let node = Node::writer();
+        node.engine.set_spill_bytes(0);
+        prints_what_postgresql_prints(node, name).await;
+    }
+}
+
 macro_rules! scripts {
     ($($name:ident)*) => {$(
         #[tokio::test]
         async fn $name() {
-            prints_what_postgresql_prints(stringify!($name)).await;
+            prints_what_postgresql_prints(Node::writer(), stringify!($name)).await;
         }
     )*};
 }
