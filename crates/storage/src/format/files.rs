@@ -32,9 +32,9 @@ pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Surroundings {
-    /// The last that the folder showed. Unlike [`ORIGIN`], it outlasts an operator's word for a move.
+    /// The last that the folder showed. Unlike the file `origin`, it outlasts an operator's word for a move.
     pub fingerprint: Option<u64>,
-    /// That of the file [`IDENTITY`].
+    /// That of the file `identity`.
     pub serial: Option<u64>,
     /// The address of the metadata store, if that is one of the cluster's own nodes.
     pub own_store: Option<String>,
