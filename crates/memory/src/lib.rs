@@ -106,6 +106,12 @@ impl Charge {
         bytes <= self.bytes || self.grow(bytes, self.account.budget.limit() / 2).is_ok()
     }
 
+    /// Like [`Charge::cover`], for memory that a commit needs before it can give back its transaction's.
+    /// It may take the budget a little past its limit.
+    pub fn cover_with_overdraft(&mut self, bytes: usize) -> Result<(), Exhausted> {
+        self.cover(bytes).or_else(|_| self.set_with_overdraft(bytes))
+    }
+
     pub fn add(&mut self, bytes: usize) -> Result<(), Exhausted> {
         self.set(self.bytes + bytes)
     }

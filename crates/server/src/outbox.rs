@@ -22,11 +22,9 @@ use crate::stages::StageTimes;
 const MAX_HELD_BYTES: usize = 128 << 10;
 /// An empty buffer that is larger is freed.
 const MAX_IDLE_BYTES: usize = 16 << 10;
-/// A cancel or a timeout that finds a reply held lets it come if it soon will, since giving up costs
-/// the connection. Either is promised to take effect within 100 ms.
-const CANCEL_GRACE: Duration = Duration::from_millis(75);
-/// A session that is being ended loses its connection in any case, but should learn its commit's outcome.
-const TERMINATION_GRACE: Duration = Duration::from_millis(500);
+/// A cancel that finds a reply held lets it come if it soon will. Giving up costs the connection.
+/// A shorter timeout gives a read this long too, since every read is held for a round trip (R11).
+const CANCEL_GRACE: Duration = Duration::from_millis(500);
 
 /// One connection's encoded replies, in order, from when they are written until the socket has
 /// taken them.
@@ -188,8 +186,7 @@ impl Outbox {
             });
         }
         if self.backend.check_interrupt().is_err() {
-            let grace = if self.backend.is_terminated() { TERMINATION_GRACE } else { CANCEL_GRACE };
-            let soon = Instant::now() + grace;
+            let soon = Instant::now() + CANCEL_GRACE;
             first.give_up = Some(first.give_up.map_or(soon, |at| at.min(soon)));
         }
         let Some(at) = first.give_up else { return Poll::Pending };

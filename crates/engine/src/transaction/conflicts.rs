@@ -358,6 +358,27 @@ impl Transaction {
         }
     }
 
+    /// Fails if an insert has found its key free, and the snapshot still has a row there. The new row
+    /// would hide that one in this tree and not in the table's others, so reads would mix the two.
+    pub(super) async fn check_free_in_snapshot(
+        &mut self,
+        row: RowKey<'_>,
+        source: Source,
+    ) -> Result<()> {
+        let fixed = self.fixed.as_ref().expect("only called with a fixed snapshot");
+        if row.tree.is_built_in()
+            || self.owns(row.tree)
+            || fixed.was_written(row, source) == Some(false)
+        {
+            return Ok(());
+        }
+        let snapshot = fixed.snapshot.clone();
+        match self.read_committed(&snapshot, row).await? {
+            Some(_) => Err(Error::ConcurrentUpdate),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the value that a locked row has above READ COMMITTED, or fails if another
     /// transaction has changed the row since the snapshot. `found_in` is the snapshot in which the
     /// caller looks.

@@ -304,7 +304,8 @@ impl Transaction {
     }
 
     /// Inserts a row and returns `None`. If the key is taken, it returns the value that is there,
-    /// and keeps no new lock on it. It waits for other writers of the key.
+    /// and keeps no new lock on it. It waits for other writers of the key. Above READ COMMITTED, it
+    /// fails if the snapshot has a row there that has been deleted since.
     pub async fn insert(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<Option<Blob>> {
         if self.is_spill_due {
             Box::pin(self.spill_to_disk()).await?;
@@ -324,6 +325,9 @@ impl Transaction {
             }
             self.note_duplicate(row, newest.source)?;
             return self.with_own_increments(row, newest.value, u32::MAX);
+        }
+        if self.fixed.is_some() {
+            Box::pin(self.check_free_in_snapshot(row, newest.source)).await?;
         }
         if self.last_read.lacks_room(key, Some(value)) {
             Box::pin(self.read_newest(row, Need::Leaf)).await?;

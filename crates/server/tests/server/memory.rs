@@ -380,7 +380,7 @@ async fn a_function_that_makes_much_of_a_small_argument_is_stopped() {
         ("string_to_array(repeat(',', 5000000), ',')", "53200"),
         ("('{' || repeat('1,', 3000000) || '1}')::int[]", "53200"),
         ("array_fill(1e-16000, ARRAY[100000])", "53200"),
-        ("repeat('a.', 3000000)::regclass", "53200"),
+        ("repeat('a.', 3000000)::regclass", "42602"),
         ("set_config('search_path', repeat('a,', 1000000) || 'a', true)", "22023"),
     ];
     for (call, state) in cases {

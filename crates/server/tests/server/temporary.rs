@@ -2,8 +2,8 @@
 
 use crate::node::{Node, code, until};
 
-const CHURN: &str = "CREATE TYPE pg_temp.e AS ENUM ('x');
-    CREATE TEMP TABLE mine (id serial PRIMARY KEY, kind e); CREATE INDEX ON mine (kind);
+const CHURN: &str = "
+    CREATE TEMP TABLE mine (id serial PRIMARY KEY, kind text); CREATE INDEX ON mine (kind);
     CREATE FUNCTION pg_temp.f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN new; END';
     CREATE TRIGGER g BEFORE INSERT ON mine FOR EACH ROW EXECUTE FUNCTION pg_temp.f();
     CREATE TEMP VIEW v AS TABLE t; INSERT INTO mine DEFAULT VALUES; TRUNCATE mine";

@@ -202,7 +202,7 @@ impl Shadower {
         self.count_linked_page()?;
         output.pages.push(page);
         self.supply.records.format(id, output.tree.0, 0, &cells);
-        self.memory.cover(self.bytes).map_err(Error::OutOfMemory)?;
+        self.memory.cover_with_overdraft(self.bytes).map_err(Error::OutOfMemory)?;
         self.supply.log_if_full().await
     }
 }
