@@ -76,8 +76,10 @@ pin-formats: ## Add the missing samples of messages and stored data (docs/format
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline --test cluster formats::
 	PIN_FORMATS=1 cargo test --locked --profile quick -p ledgerline-archive --test archive formats::
 
-lint: ## Formatting, clippy, rustdoc, and the documents' links. Installs what the tests need
+lint: ## Formatting, clippy, rustdoc, ruff, mypy, and the documents' links. Installs what the tests need
 	@scripts/setup.sh test
+	$(PYTHON) -m ruff check
+	$(PYTHON) -m mypy $$($(PYTHON) -m ruff check --show-files | grep '\.py$$')
 	@$(MAKE) --no-print-directory static-checks
 
 static-checks: doc

@@ -12,18 +12,25 @@ import subprocess
 import sys
 import threading
 import time
+from argparse import Namespace
+from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
 
-from benchmark_rig import ROOT, LocalCluster, metrics, output, process_counters
+from benchmark_rig import ROOT, Ledgerline, LocalCluster, metrics, output, process_counters
 
 LAG_EVERY = 0.1
 
+Measured = TypeVar("Measured")
 
-def archive_url(args, target):
+
+def archive_url(args: Namespace, target: Ledgerline) -> str:
     return args.archive or f"file://{target.folder.with_name('archive')}"
 
 
-def restart(args, target, archived):
+def restart(args: Namespace, target: Ledgerline, archived: bool) -> None:
     """Restarts the cluster with or without its archive, so that both kinds of run begin alike."""
     target.stop()
     file = target.folder / "cluster.toml"
@@ -33,14 +40,14 @@ def restart(args, target, archived):
     target.run_with(args.cache_mb, args.cold)
 
 
-def volume(args, target):
+def volume(args: Namespace, target: Ledgerline) -> dict[str, Any]:
     listed = subprocess.run([args.binary, "backups", "--json", "--from", archive_url(args, target)], capture_output=True, text=True)
     return json.loads(listed.stdout)["volumes"][0] if listed.returncode == 0 else dict(windows=[])
 
 
-def until_archived(args, target):
+def until_archived(args: Namespace, target: Ledgerline) -> float:
     """Waits until all that has been committed can be restored, and returns how long that took."""
-    def numbers(lsn):
+    def numbers(lsn: str) -> list[int]:
         return [int(part) for part in lsn.split("/")]
 
     began, wanted = time.time(), numbers(output("psql", target.dsn, "-XAtc", "SHOW ledgerline.lsn"))
@@ -49,7 +56,7 @@ def until_archived(args, target):
     return time.time() - began
 
 
-def run_archive(args, target, name, steady):
+def run_archive(args: Namespace, target: Ledgerline, name: str, steady: Callable[[str], float]) -> str:
     """archive@RATE: `steady` without an archive, with one, and without again, since a ledger ages as it runs.
 
     `steady` runs the load, prints its line, and returns its p99."""
@@ -61,14 +68,15 @@ def run_archive(args, target, name, steady):
     restart(args, target, archived=True)
     until_archived(args, target)
 
-    def stored(counter):
+    def stored(counter: str) -> float:
         return sum(metrics(node)[counter] for node in target.nodes() if node["role"] == "storage")
 
-    def watch():
+    def watch() -> None:
         while not done.wait(LAG_EVERY):
             lags.append(metrics(writer)["archive_lag_milliseconds"] / 1000)
 
-    writer, lags, done, began = target.writer(), [], threading.Event(), time.time()
+    lags: list[float] = []
+    writer, done, began = target.writer(), threading.Event(), time.time()
     with ThreadPoolExecutor() as pool:
         watching = pool.submit(watch)
         try:
@@ -86,9 +94,9 @@ def run_archive(args, target, name, steady):
             f"the first backup, of {first_bytes / 1e9:.2f} GB, took {first_seconds:.0f} s")
 
 
-def disk_writes_per_second(folder, writers=8, megabytes=256):
+def disk_writes_per_second(folder: Path, writers: int = 8, megabytes: int = 256) -> float:
     """The disk's own rate of large synced writes, around the kernel's cache."""
-    def write(number):
+    def write(number: int) -> Path:
         path, buffer = folder / f"scratch-{number}", mmap.mmap(-1, 1 << 20)
         buffer.write(os.urandom(1 << 20))
         file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
@@ -107,7 +115,7 @@ def disk_writes_per_second(folder, writers=8, megabytes=256):
     return (writers * megabytes << 20) / seconds
 
 
-def run_restore(args, target):
+def run_restore(args: Namespace, target: Ledgerline) -> str:
     """Stops the cluster, and times a read-only node, `backups --verify` and a whole restore, each from a cold archive."""
     if not volume(args, target)["windows"]:
         restart(args, target, archived=True)
@@ -119,14 +127,14 @@ def run_restore(args, target):
     target.cache_mb = None
     copy = LocalCluster(args, target.folder.with_name("restored"))
 
-    def timed(*command):
+    def timed(*command: object) -> float:
         os.sync()
         target.evict_files(path for path in target.folder.with_name("archive").rglob("*") if path.is_file())
         began = time.time()
         output(*command)
         return time.time() - began
 
-    def restored(options, measure):
+    def restored(options: list[object], measure: Callable[[dict[str, Any]], Measured]) -> tuple[float, Measured]:
         try:
             seconds = timed(args.binary, "restore", "--from", url, "--dir", copy.folder, "--port", args.port, *options)
             return seconds, measure(copy.status())
@@ -134,12 +142,12 @@ def run_restore(args, target):
             copy.stop()
             shutil.rmtree(copy.folder, ignore_errors=True)
 
-    def look_up(status):
+    def look_up(status: dict[str, Any]) -> tuple[float, str]:
         began = time.time()
         newest = output("psql", status["dsn"], "-XAtc", "SELECT id FROM payments ORDER BY id DESC LIMIT 1")
         return time.time() - began, newest
 
-    def weigh(status):
+    def weigh(status: dict[str, Any]) -> tuple[Counter[str], int]:
         used = process_counters(node["pid"] for node in status["nodes"] if node["role"] == "storage")
         layers = sum(path.stat().st_size for kind in ("layers", "parity") for path in copy.folder.glob(f"data/*/*-{kind}-*"))
         script = "check-recent.sql" if args.rides and not args.full_check else "check.sql"

@@ -12,12 +12,15 @@ import signal
 import subprocess
 import threading
 import time
+from argparse import Namespace
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from math import ceil, floor
 from pathlib import Path
+from typing import Any
 
-from benchmark_rig import STAGES, Meter, process_counters
+from benchmark_rig import STAGES, Ledgerline, Meter, process_counters
 
 PAD_BYTES = 1500
 LOAD_ROWS_AT_ONCE = 100_000
@@ -30,6 +33,11 @@ QUERY_CANCELED = "57014"
 # Each row of the table of stages covers this long.
 PERIOD_SECONDS = 4
 
+# The payments' figures for each second, from the report of `ledgerline bench`.
+Timeline = list[dict[str, Any]]
+# What each role used, as `Meter.stop` gives it.
+Costs = dict[str, Counter[str]]
+
 
 class Failed(Exception):
     """The neighbour's own work did not succeed."""
@@ -38,16 +46,16 @@ class Failed(Exception):
 class Neighbour:
     """`prepare` and `finish` run while there are no payments. `work` and `finish` raise Failed."""
 
-    def __init__(self, args, target):
+    def __init__(self, args: Namespace, target: Ledgerline) -> None:
         self.target, self.percent = target, args.neighbour_percent
 
-    def scaled(self, amount):
+    def scaled(self, amount: int) -> int:
         return max(1, amount * self.percent // 100)
 
-    def psql(self, *options):
-        return ["psql", self.target.dsn, "-XAtq", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", *options]
+    def psql(self, *options: str) -> list[str]:
+        return ["psql", str(self.target.dsn), "-XAtq", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", *options]
 
-    def run(self, command, script=""):
+    def run(self, command: Sequence[object], script: str = "") -> str:
         try:
             done = subprocess.run([str(word) for word in command], input=script, text=True, capture_output=True, timeout=LONGEST_WORK_SECONDS)
         except subprocess.TimeoutExpired:
@@ -56,15 +64,15 @@ class Neighbour:
             raise Failed((done.stderr.strip() or f"exit code {done.returncode}").splitlines()[0][:160])
         return done.stdout.strip()
 
-    def sql(self, *statements):
+    def sql(self, *statements: str) -> str:
         """Runs each statement as a transaction of its own, and returns the rows."""
         return self.run(self.psql(), ";\n".join(["SET client_min_messages = warning", *statements]))
 
-    def expect(self, query, wanted):
+    def expect(self, query: str, wanted: int) -> None:
         if (found := self.sql(query)) != str(wanted):
             raise Failed(f"{query} gave {found}, not {wanted}")
 
-    def fill(self, rows, pad_bytes):
+    def fill(self, rows: int, pad_bytes: int) -> None:
         """Makes the table `neighbour`, with even keys."""
         inserts = (f"""INSERT INTO neighbour SELECT 2 * g, g * 7919 % 1000003, repeat('x', {pad_bytes})
                        FROM generate_series({first}::bigint, {min(rows, first + LOAD_ROWS_AT_ONCE - 1)}) g"""
@@ -72,17 +80,21 @@ class Neighbour:
         self.sql("DROP TABLE IF EXISTS neighbour", "CREATE TABLE neighbour (id bigint PRIMARY KEY, v bigint, pad text)", *inserts)
         self.rows = rows
 
-    def prepare(self):
+    def prepare(self) -> None:
         pass
 
-    def finish(self):
+    def work(self) -> str:
+        """Returns what it did, for the report."""
+        raise NotImplementedError
+
+    def finish(self) -> None:
         pass
 
 
 class Idle(Neighbour):
     """The control, which does nothing for a minute."""
 
-    def work(self):
+    def work(self) -> str:
         time.sleep(self.scaled(60))
         return "did nothing"
 
@@ -90,60 +102,62 @@ class Idle(Neighbour):
 class LargeInsert(Neighbour):
     """One statement inserts 1 GB, each row between two that are there. Give it a far smaller --cache-mb."""
 
-    def prepare(self):
+    def prepare(self) -> None:
         self.fill(self.scaled((1 << 30) // PAD_BYTES), PAD_BYTES)
 
-    def work(self):
+    def work(self) -> str:
         self.sql(f"INSERT INTO neighbour SELECT 2 * g + 1, 0, repeat('z', {PAD_BYTES}) FROM generate_series(1, {self.rows}) g")
         return f"inserted {self.rows * PAD_BYTES >> 20} MB"
 
-    def finish(self):
+    def finish(self) -> None:
         self.expect("SELECT count(*) FROM neighbour", 2 * self.rows)
 
 
 class LargeUpdate(Neighbour):
     """One statement changes an indexed column in each of four million rows."""
 
-    def prepare(self):
+    def prepare(self) -> None:
         self.fill(self.scaled(4_000_000), 80)
         self.sql("CREATE INDEX ON neighbour (v)")
 
-    def work(self):
+    def work(self) -> str:
         self.sql("UPDATE neighbour SET v = -1 - v")
         return f"updated {self.rows} rows"
 
-    def finish(self):
+    def finish(self) -> None:
         self.expect("SELECT count(*) FROM neighbour WHERE v < 0", self.rows)
 
 
 class IndexBuild(Neighbour):
-    def prepare(self):
+    def prepare(self) -> None:
         self.fill(self.scaled(10_000_000), 20)
 
-    def work(self):
+    def work(self) -> str:
         self.sql("CREATE INDEX ON neighbour (v)")
         return f"indexed {self.rows} rows"
 
 
 class DropSchema(Neighbour):
-    def prepare(self):
+    def prepare(self) -> None:
         self.tables = self.scaled(3000)
         creates = [f"CREATE TABLE neighbours.t{number} (id serial PRIMARY KEY, name text UNIQUE)" for number in range(self.tables)]
         transactions = (";".join(["BEGIN", *creates[first:first + TABLES_AT_ONCE], "COMMIT"]) for first in range(0, self.tables, TABLES_AT_ONCE))
         self.sql("DROP SCHEMA IF EXISTS neighbours CASCADE", "CREATE SCHEMA neighbours", *transactions)
 
-    def work(self):
+    def work(self) -> str:
         self.sql("DROP SCHEMA neighbours CASCADE")
         return f"dropped {self.tables} tables"
 
-    def finish(self):
+    def finish(self) -> None:
         self.expect("SELECT count(*) FROM pg_tables WHERE schemaname = 'neighbours'", 0)
 
 
 class LongStatement(Neighbour):
     """Keeps `STATEMENT` running for a minute. It starts again if it ends sooner, and a timeout ends the last."""
 
-    def work(self):
+    STATEMENT: str
+
+    def work(self) -> str:
         deadline, statements = time.time() + self.scaled(60), 0
         while (left := deadline - time.time()) > 0:
             statements += 1
@@ -168,7 +182,7 @@ class Planning(LongStatement):
 class NeverReads(Neighbour):
     """Asks for far more than the sockets hold, from a table that the payments change, and reads nothing for a minute."""
 
-    def work(self):
+    def work(self) -> str:
         query = "COPY (SELECT *, repeat('x', 10000) AS never_read FROM accounts) TO STDOUT"
         # psql stops reading its socket once the pipe is full.
         with subprocess.Popen(self.psql("-c", query), stdout=subprocess.PIPE) as client:
@@ -192,14 +206,14 @@ class Temporaries(Neighbour):
                 \\sleep :pause ms
              """
 
-    def work(self):
+    def work(self) -> str:
         script, sessions = Path(self.target.folder, "temporaries.pgbench"), self.scaled(1000)
         script.write_text(self.SCRIPT)
-        text = self.run(["pgbench", "-n", "-c", sessions, "-j", max(1, os.cpu_count() // 8), "-T", self.scaled(60), "-f", script, self.target.dsn])
+        text = self.run(["pgbench", "-n", "-c", sessions, "-j", max(1, (os.cpu_count() or 1) // 8), "-T", self.scaled(60), "-f", script, self.target.dsn])
         return f"made {text.partition('actually processed: ')[2].split()[0]} of each in {sessions} sessions"
 
 
-NEIGHBOURS = {
+NEIGHBOURS: dict[str, type[Neighbour]] = {
     "neighbour-idle": Idle,
     "neighbour-insert": LargeInsert,
     "neighbour-update": LargeUpdate,
@@ -212,9 +226,9 @@ NEIGHBOURS = {
 }
 
 
-def p99_ms(seconds):
+def p99_ms(seconds: Timeline) -> float:
     """Over these seconds of a timeline together."""
-    waits = Counter()
+    waits: Counter[int] = Counter()
     for second in seconds:
         waits.update(dict(second.get("histogram", [])))
     beyond = sum(waits.values()) / 100
@@ -225,7 +239,7 @@ def p99_ms(seconds):
     return float("inf")
 
 
-def watch_work(neighbour, writer_pid):
+def watch_work(neighbour: Neighbour, writer_pid: int) -> tuple[str, int]:
     """Does the work, and returns how it ended and the most memory that the writer had meanwhile."""
     began, peak_mb = time.time(), 0
     with ThreadPoolExecutor() as pool:
@@ -239,9 +253,10 @@ def watch_work(neighbour, writer_pid):
         return f"FAILED after {time.time() - began:.1f} s: {failure}", peak_mb
 
 
-def meter_periods(target, start, is_over):
+def meter_periods(target: Ledgerline, start: float, is_over: threading.Event) -> list[Costs]:
     """Returns what the cluster used in each period from `start`, until the event `is_over`."""
-    nodes, periods = target.nodes(), []
+    nodes = target.nodes()
+    periods: list[Costs] = []
     time.sleep(max(0, start - time.time()))
     while not is_over.is_set():
         meter = Meter(target, nodes)
@@ -250,22 +265,22 @@ def meter_periods(target, start, is_over):
     return periods
 
 
-def describe_periods(periods, timeline, work):
+def describe_periods(periods: list[Costs], timeline: Timeline, work: range) -> str:
     """A row for each period, with a star if it overlaps the seconds of `work`."""
     lines = ["  second; p99 ms; the writer's misses/s, unpacks/s, log MB/s and cores; storage's MB/s written; cores stolen; "
              "the mean ms of " + ", ".join(STAGES)]
-    for first, costs in zip(range(0, len(timeline), PERIOD_SECONDS), periods):
+    for first, costs in zip(range(0, len(timeline), PERIOD_SECONDS), periods, strict=False):
         writer, storage = costs["writer"], costs["storage"]
         counts = writer + storage
         sums, totals = ([counts[f'commit_stage_seconds_{part}{{stage="{stage}"}}'] for stage in STAGES] for part in ("sum", "count"))
-        means = " ".join(f"{1e3 * seconds / total if total else 0:4.1f}" for seconds, total in zip(sums, totals))
+        means = " ".join(f"{1e3 * seconds / total if total else 0:4.1f}" for seconds, total in zip(sums, totals, strict=True))
         star = "*" if first < work.stop and work.start < first + PERIOD_SECONDS else " "
         lines.append(f"  {first:3}{star}{p99_ms(timeline[first:first + PERIOD_SECONDS]):6.0f} {writer['misses']:6.0f} {writer['unpacks']:6.0f} "
                      f"{writer['log_bytes'] / 1e6:3.0f} {writer['cpu']:4.1f} {storage['written'] / 1e6:4.0f} {costs['machine']['stolen']:4.1f} | {means}")
     return "\n".join(lines)
 
 
-def run_neighbour(args, target, dsn, name):
+def run_neighbour(args: Namespace, target: Ledgerline, dsn: str, name: str) -> tuple[str, float, Costs]:
     scenario, _, rate = name.partition("@")
     neighbour = NEIGHBOURS[scenario](args, target)
     neighbour.prepare()

@@ -4,13 +4,14 @@ They are in workloads/aged. A script's name begins with that of its schema, whic
 """
 
 import os
-import re
 import sys
 import tempfile
 import time
+from argparse import Namespace
+from collections import Counter
 from pathlib import Path
 
-from benchmark_rig import ROOT, measure, output
+from benchmark_rig import ROOT, Ledgerline, Peer, measure, output
 
 FOLDER = ROOT / "workloads/aged"
 SCRIPTS = sorted(path.stem for path in FOLDER.glob("*.pgbench"))
@@ -18,16 +19,16 @@ SCRIPTS = sorted(path.stem for path in FOLDER.glob("*.pgbench"))
 ADDED = {"charges-batch": 50, **dict.fromkeys(["charges-fetch", "orders-join", "orders-list", "orders-ship"], 0)}
 
 
-def run_aged(args, target, dsn, name):
+def run_aged(args: Namespace, target: Ledgerline | Peer, dsn: str, name: str) -> tuple[str, float, dict[str, Counter[str]]]:
     """aged@SCRIPT[@CLIENTS[@RATE]]: flat out, or at that rate. Afterwards the table must have what was acknowledged."""
     script, *numbers = name.split("@")[1:]
     clients, rate = numbers[0] if numbers else args.clients, numbers[1:]
     schema = script.partition("-")[0]
 
-    def sql(*options):
+    def sql(*options: object) -> str:
         return output("psql", target.dsn, "-XAtq", "-v", "ON_ERROR_STOP=1", "-v", f"rows={args.aged_rows}", *options).strip()
 
-    def done():
+    def done() -> int:
         return int(sql("-c", f"SELECT * FROM {schema}_done")) if not args.skip_check else 0
 
     if not sql("-c", f"SELECT to_regclass('{schema}_done')"):
@@ -39,7 +40,7 @@ def run_aged(args, target, dsn, name):
     target.run_with(args.cache_mb, cold=not args.warm_storage)
     before = done()
     with tempfile.TemporaryDirectory() as logs:
-        command = ["pgbench", "-n", "-M", args.protocol, "-c", clients, "-j", max(1, os.cpu_count() // 4), *(f"--rate={it}" for it in rate),
+        command = ["pgbench", "-n", "-M", args.protocol, "-c", clients, "-j", max(1, (os.cpu_count() or 1) // 4), *(f"--rate={it}" for it in rate),
                    "-T", args.warmup + args.seconds + 1, "-D", f"rows={args.aged_rows}", "--log", "--log-prefix", f"{logs}/log",
                    "-f", FOLDER / f"{script}.pgbench", target.dsn]
         begins = time.time() + args.warmup
@@ -47,7 +48,7 @@ def run_aged(args, target, dsn, name):
         # A line's third field is its microseconds, and the fifth and sixth say when it ended.
         requests = (line.split() for log in Path(logs).iterdir() for line in log.open())
         waits = sorted(int(it[2]) / 1000 for it in requests if 0 <= int(it[4]) + int(it[5]) / 1e6 - begins < args.seconds)
-    acknowledged = int(re.search(r"actually processed: (\d+)", text)[1]) * ADDED.get(script, 1)
+    acknowledged = int(text.partition("actually processed: ")[2].split()[0]) * ADDED.get(script, 1)
     if not args.skip_check and (added := done() - before) != acknowledged:
         sys.exit(f"{script}: {acknowledged} changes were acknowledged, and {added} were made")
     per_second = len(waits) / args.seconds

@@ -88,7 +88,7 @@ STATEMENTS = [f"SELECT ({it}) IS NULL" for it in EXPRESSIONS] + [
 ]
 
 
-def run(conninfo, statement, timeout_ms):
+def run(conninfo: str, statement: str, timeout_ms: int) -> tuple[float, str]:
     """Returns how long the statement took, in ms, and its error, if any."""
     script = f"SET statement_timeout = {timeout_ms};\n\\timing on\n{statement};\n"
     command = ["psql", conninfo, "-Xq", "-At", "-o", "/dev/null"]
@@ -96,7 +96,7 @@ def run(conninfo, statement, timeout_ms):
     return float(re.findall(r"Time: ([\d.]+) ms", done.stdout)[-1]), done.stderr.strip()
 
 
-def main():
+def main() -> None:
     conninfo, wanted = sys.argv[1], "".join(sys.argv[2:3])
     print("  late ms  whole ms  statement")
     for statement in (it for it in STATEMENTS if wanted in it):

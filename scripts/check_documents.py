@@ -11,6 +11,7 @@ import os
 import re
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -27,13 +28,13 @@ FILE_AND_FUNCTIONS = re.compile(r"\]\(([^)\s]+\.rs)\)((?:, `[\w:]+`)+) \|")
 MADE_AT_RUN_TIME = {"secrets/"}
 
 
-def repository_files():
+def repository_files() -> list[str]:
     command = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     listed = subprocess.run(command, cwd=ROOT, check=True, capture_output=True, text=True)
     return [name for name in listed.stdout.splitlines() if (ROOT / name).exists()]
 
 
-def path_endings(files):
+def path_endings(files: list[str]) -> set[str]:
     """Every way to abbreviate a file or folder: `commit/writer.rs` for `crates/engine/src/commit/writer.rs`."""
     endings = set()
     for name in files:
@@ -44,18 +45,18 @@ def path_endings(files):
     return endings
 
 
-def prose(path):
+def prose(path: Path) -> str:
     """The file's text, with fenced blocks blanked so that line numbers stay true."""
     return FENCED_BLOCK.sub(lambda block: "\n" * block[0].count("\n"), path.read_text())
 
 
 @functools.cache
-def anchors(path):
+def anchors(path: Path) -> set[str]:
     headings = re.findall(r"^#+ (.*)", prose(path), re.MULTILINE)
     return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-def broken_links(document, line):
+def broken_links(document: Path, line: str) -> Iterator[str]:
     for link in LINK.findall(CODE.sub("", line)):
         if re.match(r"[a-z]+:", link):
             continue
@@ -67,7 +68,7 @@ def broken_links(document, line):
             yield f"{target.name} has no heading #{anchor}"
 
 
-def missing_paths(document, line, endings):
+def missing_paths(document: Path, line: str, endings: set[str]) -> Iterator[str]:
     for code in CODE.findall(line):
         # Not everything with a slash is a path, so one without an extension must start at the root or end in a slash.
         is_folder = PATH.fullmatch(code) and (code.endswith("/") or code.split("/")[0] in ("crates", "docs", "deploy", "scripts"))
@@ -77,7 +78,7 @@ def missing_paths(document, line, endings):
             yield f"there is no {code}"
 
 
-def missing_functions(document, line):
+def missing_functions(document: Path, line: str) -> Iterator[str]:
     for link, names in FILE_AND_FUNCTIONS.findall(line):
         source = document.parent / link
         for name in CODE.findall(names) if source.exists() else []:
@@ -85,7 +86,7 @@ def missing_functions(document, line):
                 yield f"{source.name} has no function {name}"
 
 
-def main():
+def main() -> int:
     files = repository_files()
     endings = path_endings(files)
     documents = [name for name in files if name.endswith(".md")]

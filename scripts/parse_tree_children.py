@@ -15,24 +15,25 @@ TARGET = ROOT / "crates/catalog/src/parse/children.rs"
 TABLE_START = "\nnode_children! {\n"
 
 
-def library_source():
+def library_source() -> Path:
     metadata = subprocess.check_output(["cargo", "metadata", "--format-version=1", "--offline", "--filter-platform=host-tuple"], cwd=ROOT)
     package = next(it for it in json.loads(metadata)["packages"] if it["name"] == "pg_query")
     return Path(package["manifest_path"]).parent / "src"
 
 
-def macro_call(name, entries):
+def macro_call(name: str, entries: list[str]) -> str:
     lines = [textwrap.fill(it, 100, initial_indent=" " * 4, subsequent_indent=" " * 8) for it in entries]
     return f"\n{name}! {{\n" + "\n".join(lines) + "\n}\n"
 
 
-def main():
+def main() -> None:
     source = library_source()
     messages = (source / "protobuf.rs").read_text()
     variants = re.findall(r"^    (\w+)\(&'a protobuf::(\w+)", (source / "node_ref.rs").read_text(), re.M)
-    entries, field_types = [], set()
+    entries: list[str] = []
+    field_types: set[str] = set()
     for variant, message in sorted(variants):
-        body = re.search(rf"^pub struct {message} \{{(\}}|.*?^\}})", messages, re.S | re.M)[1]
+        body = re.findall(rf"^pub struct {message} \{{(\}}|.*?^\}})", messages, re.S | re.M)[0]
         fields = re.findall(r"#\[prost\(message.*\n\s*pub ([\w#]+):((?:[^#}]|\n)*)", body)
         entries.append(f"{variant}({', '.join(name for name, _ in fields)})")
         field_types.update(word for _, ty in fields for word in re.findall(r"\w+", ty))

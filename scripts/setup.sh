@@ -77,7 +77,7 @@ if [[ ${1:-run} == test && ! -x $root/target/s3/versitygw ]]; then
     GOBIN=$root/target/s3 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 fi
 
-# Django, SQLAlchemy, Alembic and psycopg, at versions that Debian's own are too old for.
+# Django, SQLAlchemy, Alembic and psycopg, at versions that Debian's own are too old for, and ruff and mypy.
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
     echo "Installing with pip, into target/python: $(paste -sd' ' "$wanted")"

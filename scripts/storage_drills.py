@@ -13,17 +13,22 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 from rebuild import LOADERS, Cluster, donated, fill, total
+from testbed import Node
 
 PATIENCE_SECONDS = 180
 KEPT_TABLES = LOADERS // 2
 COPIED = 'storage_written_bytes_total{by="copy"}'
 DIGEST = " UNION ALL ".join(f"SELECT count(*), sum(get_byte(weight, 500)) FROM ballast_{it}" for it in range(LOADERS))
 
+Found = TypeVar("Found")
 
-def until(what, check):
+
+def until(what: str, check: Callable[[], Found | None]) -> Found:
     deadline = time.time() + PATIENCE_SECONDS
     while not (found := check()):
         if time.time() > deadline:
@@ -32,7 +37,7 @@ def until(what, check):
     return found
 
 
-def restart(cluster, node):
+def restart(cluster: Cluster, node: Node) -> Node:
     """Kills the node, and gives its entry once it is back."""
     cluster.kill([node])
     until("the node ends", lambda: not any(it["name"] == node["name"] and it["pid"] for it in cluster.status()["nodes"]))
@@ -40,13 +45,18 @@ def restart(cluster, node):
     return until("the node is back", lambda: next((it for it in cluster.storage("ab") if it["name"] == node["name"]), None))
 
 
-def merge_beside_a_long_merge(cluster):
+def merge_beside_a_long_merge(cluster: Cluster) -> None:
     """Drops some tables, which makes every segment due for a rewrite, and meanwhile keeps flushes coming."""
     node = max(cluster.storage("b"), key=lambda node: node["segments"])
-    made = lambda size: total([node], f'storage_merges_total{{size="{size}"}}')
+
+    def made(size: str) -> float:
+        return total([node], f'storage_merges_total{{size="{size}"}}')
+
+    def churn() -> str:
+        return cluster.sql("UPDATE churn SET hash = md5(hash)")
+
     cluster.sql("CREATE TABLE churn AS SELECT g AS id, md5(g::text) AS hash FROM generate_series(1, 20000) g")
     cluster.sql("DROP TABLE " + ", ".join(f"ballast_{it}" for it in range(KEPT_TABLES, LOADERS)))
-    churn = lambda: cluster.sql("UPDATE churn SET hash = md5(hash)")
     until("a long merge begins", lambda: churn() or total([node], "storage_long_merges"))
     began, short, long, depth = time.time(), made("short"), made("long"), 0
     while made("long") == long:
@@ -56,7 +66,7 @@ def merge_beside_a_long_merge(cluster):
           f"and had at most {depth:.0f} layers a segment", flush=True)
 
 
-def copy_through(cluster, name, fault):
+def copy_through(cluster: Cluster, name: str, fault: Callable[[Node], tuple[str, str]]) -> None:
     """Loses a node, calls `fault` once a third of its bytes have been copied, and waits for a commit."""
     victim, *heirs = sorted(cluster.storage("a"), key=lambda node: -node["segments"])
     others = [node for node in cluster.storage("ab") if node["name"] != victim["name"]]
@@ -69,7 +79,7 @@ def copy_through(cluster, name, fault):
     cluster.sql("INSERT INTO probe VALUES (now())")
     cluster.wait_until_quiet()
     # A node that was restarted counts from zero again.
-    shares = [now - then * (node["name"] != restarted) for node, now, then in zip(others, donated(others), given)]
+    shares = [now - then * (node["name"] != restarted) for node, now, then in zip(others, donated(others), given, strict=True)]
     gained = (total(heirs, "storage_live_bytes") - held) / 1e6
     print(f"{name}: {remark}; the sources sent {' + '.join(f'{it:.0f}' for it in shares)} MB "
           f"for {gained:.0f} MB of {victim['segments']} segments", flush=True)
@@ -78,8 +88,8 @@ def copy_through(cluster, name, fault):
     cluster.wait_until_quiet()
 
 
-def lose_a_source(cluster):
-    def fault(heir):
+def lose_a_source(cluster: Cluster) -> None:
+    def fault(heir: Node) -> tuple[str, str]:
         source = max(cluster.storage("b"), key=lambda node: node["segments"])
         sent = donated([source])[0]
         restart(cluster, source)
@@ -88,8 +98,8 @@ def lose_a_source(cluster):
     copy_through(cluster, "a source dies", fault)
 
 
-def lose_the_learner(cluster):
-    def fault(heir):
+def lose_the_learner(cluster: Cluster) -> None:
+    def fault(heir: Node) -> tuple[str, str]:
         heir = restart(cluster, heir)
         resumed = until("a copy resumes", lambda: total([heir], "storage_copies_resumed_total"))
         return heir["name"], f"{heir['name']} was killed and took up {resumed:.0f} of its copies"
@@ -97,12 +107,15 @@ def lose_the_learner(cluster):
     copy_through(cluster, "the learner dies", fault)
 
 
-def mend_a_bad_block(cluster):
+def mend_a_bad_block(cluster: Cluster) -> Node:
     """Overwrites 64 KiB of a node's oldest large file, which its scrubber reaches first."""
     node = max(cluster.storage("b"), key=lambda node: node["segments"])
     files = sorted(Path(node["data_dir"]).glob("*-layers-*"))
     with open(files[0], "rb", buffering=0) as file:
-        digest = lambda: hashlib.sha256(os.pread(file.fileno(), 1 << 20, 0)).digest()
+
+        def digest() -> bytes:
+            return hashlib.sha256(os.pread(file.fileno(), 1 << 20, 0)).digest()
+
         before = digest()
         for place in Path(node["data_dir"]).glob("*-scrub"):
             place.unlink()
@@ -114,7 +127,7 @@ def mend_a_bad_block(cluster):
     return node
 
 
-def keep_the_scrubbers_place(cluster, node):
+def keep_the_scrubbers_place(cluster: Cluster, node: Node) -> None:
     """The pass began at the restart in the last drill. It saves its place once a minute."""
     place = until("the place is saved", lambda: next(Path(node["data_dir"]).glob("*-scrub"), None))
     done, first = total([node], "storage_scrubbed_bytes_total") / 1e6, sorted(place.parent.glob("*-layers-*"))[0]
@@ -127,15 +140,21 @@ def keep_the_scrubbers_place(cluster, node):
     print(f"the scrubber: restarted after {done:.0f} MB, it {'went on' if went_on else 'BEGAN AGAIN'}", flush=True)
 
 
-def drop_the_tables(cluster):
-    used = lambda: sum(path.stat().st_size for node in cluster.storage("ab") for path in Path(node["data_dir"]).glob("*-layers-*") if path.exists())
+def drop_the_tables(cluster: Cluster) -> None:
+    def used() -> int:
+        return sum(path.stat().st_size for node in cluster.storage("ab") for path in Path(node["data_dir"]).glob("*-layers-*") if path.exists())
+
+    def is_freed() -> bool:
+        time.sleep(1)
+        return used() < before / 10
+
     before, began = used(), time.time()
     cluster.sql("DROP TABLE " + ", ".join(f"ballast_{it}" for it in range(KEPT_TABLES)))
-    until("the disk is freed", lambda: time.sleep(1) or used() < before / 10)
+    until("the disk is freed", is_freed)
     print(f"dropped data: {before / 1e6:.0f} MB of files fell to {used() / 1e6:.0f} in {time.time() - began:.0f} s", flush=True)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="target/release/ledgerline")
     parser.add_argument("--mb", type=int, default=4000, help="the volume's size; the disk needs about eight times this")

@@ -3,14 +3,19 @@
 import json
 import subprocess
 import sys
+from collections.abc import Iterable
 from pathlib import Path
+from typing import Any, Self
 
 from benchmark_rig import ROOT, output
 
 PROGRAM = "ledgerline-testbed"
 
+# An entry of `nodes` in `ledgerline status --json`.
+Node = dict[str, Any]
 
-def program(binary):
+
+def program(binary: str | Path) -> Path:
     """The testbed that was built along with the binary under test, or else one that is built now."""
     beside = Path(binary).absolute().with_name(PROGRAM)
     if beside.exists():
@@ -22,47 +27,47 @@ def program(binary):
 class Testbed:
     """Runs for as long as its `with` block. `options` are the testbed's, and `up` those of `ledgerline up`."""
 
-    def __init__(self, binary, folder, port, up, options=()):
+    def __init__(self, binary: str | Path, folder: str | Path, port: int, up: Iterable[object], options: Iterable[object] = ()) -> None:
         self.binary, self.folder = binary, Path(folder)
         command = [program(binary), "cluster", "--binary", binary, "--dir", folder, "--port", port, *options, "--", *up]
         # In a session of its own, Ctrl-C does not reach it. It stops the cluster when this script ends.
-        self.process = subprocess.Popen(map(str, command), text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+        self.process = subprocess.Popen([str(word) for word in command], text=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
         self.await_reply()
         self.dsn = self.status()["dsn"]
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self.process.communicate()
 
-    def await_reply(self):
-        if not self.process.stdout.readline():
+    def await_reply(self) -> None:
+        if not (self.process.stdout and self.process.stdout.readline()):
             sys.exit("the testbed failed")
 
-    def do(self, *words, nodes=()):
+    def do(self, *words: object, nodes: Iterable[Node] = ()) -> None:
         """One of the actions in crates/testbed/src/scripted.rs. `nodes` are entries of `status`."""
         print(json.dumps([*map(str, words), *(node["name"] for node in nodes)]), file=self.process.stdin, flush=True)
         self.await_reply()
 
-    def kill(self, nodes):
+    def kill(self, nodes: Iterable[Node]) -> None:
         self.do("signal", "kill", nodes=nodes)
 
-    def pause(self, nodes):
+    def pause(self, nodes: Iterable[Node]) -> None:
         self.do("signal", "pause", nodes=nodes)
 
-    def resume(self, nodes):
+    def resume(self, nodes: Iterable[Node]) -> None:
         self.do("signal", "resume", nodes=nodes)
 
-    def start(self, nodes):
+    def start(self, nodes: Iterable[Node]) -> None:
         self.do("start", nodes=nodes)
 
-    def wipe(self, nodes):
+    def wipe(self, nodes: Iterable[Node]) -> None:
         self.do("wipe", nodes=nodes)
 
-    def run(self, *words):
+    def run(self, *words: object) -> str:
         """An operator's command."""
         return output(self.binary, *words, "--dir", self.folder)
 
-    def status(self):
+    def status(self) -> dict[str, Any]:
         return json.loads(self.run("status", "--json"))
