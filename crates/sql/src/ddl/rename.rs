@@ -165,7 +165,6 @@ pub(super) async fn set_schema(cx: &mut Context, statement: &AlterObjectSchemaSt
     if let Item::Relation(oid) = item {
         let owned = cx.draft(oid)?.sequence().is_some_and(|sequence| sequence.owned_by.is_some());
         refuse(owned, "moving an owned sequence into another schema")?;
-        refuse(before.is_temporary(cx.draft(oid)?.schema), "moving a temporary object")?;
         for sequence in before.sequences_of(oid) {
             relocate(cx, Item::Relation(sequence.oid), Some(schema), None).await?;
         }
@@ -185,6 +184,7 @@ async fn relocate(
     // This checks the right to create in the destination, and gives the new schema and name, or
     // `None` if the object stays where it is.
     let place = |old_schema: Oid, old_name: &str| -> Result<Option<(Oid, String)>> {
+        refuse(schema.is_some() && catalog.is_temporary(old_schema), "moving a temporary object")?;
         let schema = schema.unwrap_or(old_schema);
         catalog.require(
             cx.path.role,

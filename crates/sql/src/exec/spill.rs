@@ -161,3 +161,13 @@ impl RecordReader {
         self.current.payload(&self.block)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_would_take_the_disks_reserve_is_reported_as_a_full_disk() {
+        assert_eq!(io_error(io::ErrorKind::StorageFull.into()).state, state::DISK_FULL);
+    }
+}
