@@ -24,6 +24,10 @@ counter would give a client that reached another node some other snapshot, and n
 
 The importer may have seen newer rows than the snapshot has. That is the one way in which a connection moves backwards, and it asks for it.
 
+It may have seen newer DDL too. We expected that to need checks of its own, and it needed none: a session chooses its catalog by the
+snapshot at every statement, and compares that with the newest. So swapped names, DDL that would pass over a newer object, and revoked
+rights are treated as in any old snapshot. `crates/server/tests/server/imported_snapshots.rs` tests each.
+
 ## A mistake beside it
 The views of `information_schema` were completed at the same time, and at first built their rows outside the memory budget, as the
 catalogs do. A catalog has about one row for each thing in it, but `column_privileges` has one for each column, grantee and privilege.

@@ -37,6 +37,15 @@ On a machine that had become much busier, the same load then gave 397–570 with
 **A listener in a transaction was ended with `40001`.** Its last message waited for the transaction's ticket, which
 had failed with the term. The outbox now prefers the reason why the session is being ended.
 
+**A look once a second was not enough for a node that became the writer again.** The queue belongs to the node, and outlives a term.
+If the node lost its role and got it back between two looks, a listener was sent the new term's notifications, and had not been told
+that it had missed the other writer's. Its statements ran as well. The term is now also tested whenever a batch is put in an inbox, and
+whenever the session begins a transaction, beside the tests for a lost commit and lost temporary tables.
+
+**Waiting for all earlier commits covers only one term.** A pipeline could keep a row of a commit that was not yet durable in a
+setting, and notify of it two failovers later, before its connection had looked at the held reply. A commit that notifies now fails if
+any earlier reply of its session can no longer be sent. Both tests are in `crates/server/tests/server/starved.rs`, and each fails without its mend.
+
 ## Figures
 
 These are transactions a second from `pgbench` with 16 clients and nobody listening, in two runs of 3 s. Ledgerline had six storage
