@@ -19,7 +19,7 @@ use super::splits::SMALL_ROUND_ROWS;
 use super::threads::{Share, Threads};
 use super::worker::{Planned, Round};
 use super::writer::{Closed, Pending};
-use super::{Chunk, RowKey, Task, Writer, Writes};
+use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
@@ -36,7 +36,7 @@ const EARLY_BATCHES_IN_FLIGHT: usize = 8;
 /// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
 /// splits. So its LSN is known before it is planned.
 const SMALL_ROUND_BYTES: usize = 1 << 20;
-/// What a small round's few splits ahead may log, with the splits above them.
+/// What a round's few splits ahead may log, with the splits above them.
 const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 /// A message has this much for records. The rest is for the headers of the batch and of its slices.
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
@@ -240,6 +240,7 @@ impl Applier {
             notes: self.notes.clone(),
             last_batch,
             shares: limits,
+            may_split_ahead: self.writer.has_room_for(Need::Growth(SPLITS_AHEAD_BYTES as u64)),
             chunks: closed.chunks.clone(),
             own,
             ranges,
@@ -253,7 +254,7 @@ impl Applier {
         let mut chores = merger.merge_upper_levels(chores, &lifts).await?;
 
         let mut space = self.space.lock().await;
-        // The lanes have freed the pages of whichever staged leaves and logged values they discarded.
+        // The workers have freed the pages of whichever staged leaves and logged values they discarded.
         for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
             for pages in commit.reservations() {
                 space.claim(pages).await?;

@@ -30,6 +30,8 @@ pub(super) struct Round {
     /// The batch before this round's.
     pub last_batch: Lsn,
     pub shares: Shares,
+    /// No commit has counted a split ahead in its need, so none is made while storage is short of room.
+    pub may_split_ahead: bool,
     pub chunks: Vec<Arc<Chunk>>,
     /// The applier's own rows.
     pub own: Writes,
@@ -86,7 +88,8 @@ impl Round {
             }
             work.prebuilt_runs.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
             work.full_leaves = self.notes.full_leaves.take(self.last_batch, |tree, key| {
-                self.ranges.worker_of(tree, || key) == worker
+                self.may_split_ahead
+                    && self.ranges.worker_of(tree, || key) == worker
                     && work.rows.binary_search_by_key(&tree, Sortable::tree).is_ok()
             });
             let samples = self.grain.sample(&work.rows);
@@ -114,7 +117,7 @@ impl Round {
         for prebuilt_run in &large.prebuilt_runs {
             let ends = [write(prebuilt_run.rows.start - 1), write(prebuilt_run.rows.end)];
             let tree = ends[0].tree;
-            assert_eq!(ends[1].tree, tree, "a graft lies in one tree");
+            assert_eq!(ends[1].tree, tree, "a prebuilt run lies in one tree");
             let is_spoiled =
                 spoiled.prebuilt_runs.iter().any(|it| std::ptr::eq(it.prebuilt_run, prebuilt_run));
             if self.worker_of(writes, ends[0]) == worker && !is_spoiled {

@@ -347,7 +347,7 @@ fn long_writes<'w>(
 /// out of room in the batch, and read and move their leaves after all. Also says how many are left out.
 fn needed_leaves(writes: &Writes, shares: Shares) -> (Vec<PageId>, usize) {
     let spares_blind =
-        writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_lane();
+        writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_worker();
     let (mut leaves, mut demands) = (Vec::new(), FxHashMap::<PageId, Demand>::default());
     for write in writes.all() {
         let Some(leaf) = write.hint.leaf().filter(|leaf| leaves.last() != Some(leaf)) else {

@@ -305,7 +305,7 @@ impl<'a> Merger<'a> {
     /// Whether the worker may log more changes to existing pages.
     #[inline]
     pub(super) fn has_room_in_batch(&self) -> bool {
-        self.plan.changes.bytes() + self.plan.unheld.bytes() < self.shares.changes_of_lane()
+        self.plan.changes.bytes() + self.plan.unheld.bytes() < self.shares.changes_of_worker()
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {
@@ -415,8 +415,9 @@ impl<'a> Merger<'a> {
         }
         let Open { place, key, is_checked } = open;
         let is_root = place.id == place.tree.root();
-        let (has_grafts, has_room) = (!self.prebuilt_runs.is_empty(), self.has_room_in_batch());
-        let mut in_place = !has_grafts && has_room;
+        let (has_prebuilt_runs, has_room) =
+            (!self.prebuilt_runs.is_empty(), self.has_room_in_batch());
+        let mut in_place = !has_prebuilt_runs && has_room;
         let cache = self.cache;
         let plan = |frame @ Frame { page, .. }: &Frame| -> Result<Next> {
             if edits.is_empty() {
@@ -425,7 +426,7 @@ impl<'a> Merger<'a> {
             // Any page that is in the tree passes for its root here.
             place.tree.check(page, None).map_err(|_| BAD_EDIT)?;
             check_edits(page, edits)?;
-            in_place |= !has_grafts && is_root && is_small_change_to_root(page, edits);
+            in_place |= !has_prebuilt_runs && is_root && is_small_change_to_root(page, edits);
             // Work out the edits' effect, and log them in place if the result fits and is not
             // empty.
             let has_parent_cell = page.level() == 0 && !is_root;

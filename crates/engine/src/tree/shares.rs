@@ -17,10 +17,10 @@ impl Shares {
         (self.0 / 4).clamp(2 * PAGE_SIZE, 2 << 20)
     }
 
-    /// Past this many bytes of changes in place in one lane, pages are moved instead, since new pages
+    /// Past this many bytes of changes in place by one worker, pages are moved instead, since new pages
     /// can go in earlier batches.
     #[inline]
-    pub fn changes_of_lane(self) -> usize {
+    pub fn changes_of_worker(self) -> usize {
         self.0 / 10
     }
 

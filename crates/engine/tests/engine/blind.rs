@@ -130,6 +130,16 @@ async fn leaves_are_read_and_split_ahead_and_not_all_at_the_same_time() {
 }
 
 #[tokio::test]
+async fn no_leaf_is_split_ahead_while_storage_is_short_of_room() {
+    let mut ledger = Ledger::load(11).await;
+    ledger.volume.set_short_of_room(true);
+    ledger.reads_for(1000..8000, 1).await;
+    let stats = ledger.writer.stats();
+    assert!(stats.pages_taken > 50 && stats.splits_ahead == 0, "{stats:?}");
+    ledger.check().await;
+}
+
+#[tokio::test]
 async fn loaded_leaves_of_random_keys_split_at_an_even_rate() {
     const LOADED: usize = 300_000;
     let (volume, mut rng) = (MemoryVolume::new(), StdRng::seed_from_u64(13));

@@ -125,7 +125,7 @@ async fn blind_writes_that_are_too_many_for_one_batch_stop_at_the_reserve() {
 }
 
 /// With 1 MB of room above the reserve, commits blind writes to 3,000 leaves at once, `rows` to a commit.
-/// Each commit alone fits a lane's share of a batch.
+/// Each commit alone fits a worker's share of a batch.
 async fn commit_a_blind_crowd(volume: &Arc<MemoryVolume>, rows: u32) {
     let loader = volume.writer();
     let tree = tree_with(&loader, &[]).await;
