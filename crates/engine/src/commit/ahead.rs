@@ -10,6 +10,9 @@
 //! - **Marks.** The page is in a reservation. It counts as free in the log and is under a mark there, so
 //!   after a crash or a rollback it is erased (`tree/unerased.rs`).
 //! - **Pace.** Few steps are in flight, and fewer while other commits would wait behind them.
+//!
+//! A load into a new tree sends rows and not pages, by [`Steps::merge`]. It passes the same test of room,
+//! and the applier checks, shares out and marks its pages as it does those of any commit.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,7 +22,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::PageId;
 
-use super::{CommitNumber, Handle, Need, Task, Writes};
+use super::{Commit, CommitNumber, Handle, Need, Task, Writer, Writes};
 use crate::tree::{Extent, External, PAGES_PER_STEP, Records, Reservation, check_new_page};
 use crate::{Client, Error, Result};
 
@@ -54,7 +57,8 @@ struct Step {
 pub(crate) struct Steps {
     pub handle: Arc<Handle>,
     pub client: Client,
-    /// Whether the pages grow the volume, or only take the place of leaves that lose rows.
+    /// Its kind says whether the pages grow the volume, or only take the place of leaves that lose rows.
+    /// Its size counts only for [`Steps::merge`].
     need: Need,
     /// Whether the pages go into the cache even if that evicts others.
     keeps_cached: bool,
@@ -158,8 +162,29 @@ impl Steps {
         {
             self.finish(oldest).await?;
         }
+        self.handle.admit().await?;
+        let commit = self.order(need, |writer| writer.order_task(task, Writes::default())).await?;
+        let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
+        self.in_flight.push_back(Step { commit, ordered, small_commits });
+        Ok(())
+    }
+
+    /// Orders some rows of a tree that only this transaction can see, which the applier merges as it does
+    /// any commit's. `take_rows` is called only if they are accepted.
+    pub async fn merge(self, take_rows: impl FnOnce() -> Box<Commit>) -> Result<CommitNumber> {
+        // The rows refer to the values that were logged, which must therefore be in earlier batches.
+        self.applied().await?;
+        self.handle.room().await?;
+        self.order(self.need, |writer| writer.order(take_rows())).await
+    }
+
+    /// Calls `order` if storage can take what it will log.
+    async fn order(
+        &self,
+        need: Need,
+        order: impl FnOnce(&Arc<Writer>) -> Result<CommitNumber>,
+    ) -> Result<CommitNumber> {
         let Self { handle, client, .. } = self;
-        handle.admit().await?;
         // A page beyond the groups would hold up every later commit.
         if handle.log.has_outgrown_groups() {
             return Err(Error::CannotGrow);
@@ -168,14 +193,11 @@ impl Steps {
             true => Some(client.unless_cancelled(handle.place_for_step(need)).await??),
             false => None,
         };
-        let commit =
-            handle.within_room(need, || handle.writer.order_task(task, Writes::default()))?;
+        let commit = handle.within_room(need, || order(&handle.writer))?;
         if let Some(place) = place {
             place.fill(commit);
         }
-        let (ordered, small_commits) = (self.handle.host.now(), self.handle.small_commits());
-        self.in_flight.push_back(Step { commit, ordered, small_commits });
-        Ok(())
+        Ok(commit)
     }
 
     /// Waits until a step is durable, and then rests if the writer is busy.

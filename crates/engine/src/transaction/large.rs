@@ -135,6 +135,7 @@ impl Transaction {
         &self,
         writes: &Writes,
         tree: TreeId,
+        steps: &mut Steps,
     ) -> Result<Option<Box<LoggedValues>>> {
         let mut long = long_writes(writes, writes.all().iter().filter(|write| write.tree == tree));
         long.retain(|(write, _)| {
@@ -144,10 +145,7 @@ impl Transaction {
         if long.iter().map(|(_, value)| value.len()).sum::<usize>() < MIN_STAGED_BYTES {
             return Ok(None);
         }
-        let mut steps = self.steps(Need::Growth(0))?;
-        let logged = self.log_values(long, &mut steps).await?;
-        steps.applied().await?;
-        Ok(logged)
+        self.log_values(long, steps).await
     }
 
     /// Logs the pages of long values ahead, so that the commit has only to refer to them.

@@ -191,13 +191,14 @@ impl Transaction {
         handle.wait_for_durable(trees.spills[0]).await?;
         let writes = part.as_ref().unwrap_or(&self.writes);
         let need = Need::of_spill(writes, tree, bytes);
-        let logged = self.prepare_spill(writes, tree).await?;
-        handle.room().await?;
-        let number = handle.within_room(need, || {
+        let mut steps = self.steps(need)?;
+        let logged = self.prepare_spill(writes, tree, &mut steps).await?;
+        let take_rows = || {
             let mut spill = Commit::spill(tree, part.unwrap_or_else(|| self.writes.extract(tree)));
             spill.writes.logged = logged;
-            handle.writer.order(spill)
-        })?;
+            spill
+        };
+        let number = steps.merge(take_rows).await?;
         let trees = self.trees.as_mut().expect("the tree is its own");
         trees.spills = [trees.spills[1], number];
         Ok(())

@@ -76,6 +76,19 @@ async fn a_load_stops_at_the_reserve() {
 }
 
 #[tokio::test]
+async fn a_load_stops_where_the_volume_cannot_grow() {
+    let volume = MemoryVolume::new();
+    let mut loader = begin(&volume.writer());
+    let tree = loader.create_tree().await.unwrap();
+    loader.put(tree, b"a", &[0; 300_000]).await.unwrap();
+    volume.set_outgrown(true);
+    assert_eq!(loader.spill(tree).await, Err(Error::CannotGrow));
+    volume.set_outgrown(false);
+    assert_eq!(loader.spill(tree).await, Ok(()));
+    assert_eq!(all_rows(&mut loader, tree).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
 async fn a_load_of_scattered_keys_stops_at_the_reserve_though_its_rows_would_fit() {
     let volume = MemoryVolume::new();
     let writer = volume.writer();
