@@ -9,6 +9,7 @@
 //! INDEX accounts_open ON accounts (region) WHERE NOT closed
 //! INDEX payments_payer ON payments (payer, created)
 //! INDEX orders_buyer ON orders (shop, till, buyer)
+//! FUNCTION pay() RETURNS int VOLATILE
 //! GRANT SELECT ON regions TO clerk
 //! ```
 
@@ -16,15 +17,15 @@ use std::sync::Arc;
 
 use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, Catalog, Check, Column, ColumnId, Database, FIRST_USER_OID, Grant, Index,
-    IndexKey, KeySource, Oid, PG_CATALOG, PUBLIC_SCHEMA, Privileges, Relation, RelationKind, Role,
-    Schema, StoredSql, Table, TreeId,
+    Advice, BOOTSTRAP_SUPERUSER, Catalog, Check, Column, ColumnId, Database, FIRST_USER_OID,
+    Function, Grant, Index, IndexKey, KeySource, Language, Oid, PG_CATALOG, PUBLIC_SCHEMA,
+    Privileges, Relation, RelationKind, Role, Schema, StoredSql, Table, TreeId,
 };
 use ledgerline_planner::bind::Binder;
 use ledgerline_planner::moment::Moments;
 use ledgerline_planner::plan::{Explain, Step, WritePlan};
 use ledgerline_planner::{Body, PlanEnv, PlannedStatement, plan_statement};
-use ledgerline_value::{self as value, NO_TYPMOD, Result, SqlError, Type};
+use ledgerline_value::{self as value, NO_TYPMOD, Result, SqlError, Type, Volatility};
 
 pub const CLERK: Oid = FIRST_USER_OID;
 const ARCHIVE: Oid = FIRST_USER_OID + 1;
@@ -150,7 +151,33 @@ fn catalog() -> Catalog {
 
     let archived = TableBuilder::new(23_000, "accounts", &[("id", Type::Int4)]);
     catalog.insert(Relation { schema: ARCHIVE, ..archived.relation }.into());
+    catalog.insert(volatile_function(25_000, "pay").into());
     catalog
+}
+
+fn volatile_function(oid: Oid, name: &str) -> Function {
+    Function {
+        oid,
+        schema: PUBLIC_SCHEMA,
+        name: name.into(),
+        owner: BOOTSTRAP_SUPERUSER,
+        acl: None,
+        comment: None,
+        is_procedure: false,
+        parameters: Vec::new(),
+        returns: Type::Int4,
+        returns_set: false,
+        variadic: false,
+        language: Language::Sql,
+        body: "SELECT 1".into(),
+        bound: None,
+        extension: None,
+        volatility: Volatility::Volatile,
+        strict: false,
+        security_definer: false,
+        settings: Vec::new(),
+        advice: Advice::DEFAULT,
+    }
 }
 
 fn stored(sql: &str, column: ColumnId) -> StoredSql {

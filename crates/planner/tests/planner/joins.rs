@@ -92,3 +92,17 @@ fn a_value_that_is_given_for_one_side_narrows_the_other() {
     let outer = sql.replace("JOIN", "LEFT JOIN").replace("AND b.till = $3 AND b.id > $4", "");
     assert_eq!(details(&outer, "Index Cond")[0], "(shop = $1) AND (till = $2)");
 }
+
+#[test]
+fn a_list_of_keys_gets_no_head_start_in_a_join_with_a_call_that_may_write() {
+    let first_input = |paid: &str| {
+        let sql = format!(
+            "SELECT o.code FROM orders o
+             JOIN (SELECT {paid} AS paid, unnest($1::int[]) AS id) k ON o.id = k.id AND paid > 0
+             WHERE o.shop = $2 AND o.till = $3"
+        );
+        operators(&sql).remove(1)
+    };
+    assert_eq!(first_input("1"), "Function Scan");
+    assert_eq!(first_input("pay()"), "Index Scan using orders_pkey on orders o");
+}
