@@ -25,6 +25,7 @@ pub mod row_format;
 mod size;
 mod snapshot;
 mod store;
+mod system_sources;
 mod types;
 
 pub use cache::CatalogCache;

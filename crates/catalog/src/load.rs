@@ -12,6 +12,7 @@ use ledgerline_value::{Result, error};
 use crate::EngineResult;
 use crate::encoding::{decode, plain_bytes};
 use crate::store::{HEADER_KEY, Header};
+use crate::system_sources::follow_system_changes;
 use crate::{Catalog, Column, FIRST_USER_OID, Object, Oid, Relation};
 
 /// The bytes of a committed catalog's objects, in the order of their oids.
@@ -35,7 +36,11 @@ pub(crate) async fn load(
     changed.iter().for_each(|&oid| catalog.remove(oid));
     for &oid in &changed {
         let object = match stored.binary_search_by_key(&oid, |(oid, _)| *oid) {
-            Ok(at) => Some(decode(&stored[at].1)?),
+            Ok(at) => {
+                let mut object = decode(&stored[at].1)?;
+                follow_system_changes(&mut object, system)?;
+                Some(object)
+            }
             Err(_) => system.object(oid).cloned(),
         };
         if let Some(object) = object {

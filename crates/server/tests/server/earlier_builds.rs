@@ -164,3 +164,37 @@ async fn a_nullif_that_would_change_its_type_is_not_stored() {
     let kept = "CREATE VIEW v AS SELECT nullif(at, d) AS a, nullif(d, 'infinity') AS b FROM t";
     assert_eq!(raw.query(kept).await, "CREATE VIEW, ready I");
 }
+
+#[tokio::test]
+async fn a_view_keeps_its_columns_when_a_system_relation_gains_some() {
+    const COLUMNS: [&str; 3] = ["routine_name", "data_type", "routine_definition"];
+    let node = Node::writer();
+    let schema = "CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE TABLE t AS SELECT 'f'::name AS wanted;
+        CREATE VIEW v AS SELECT * FROM information_schema.routines, t WHERE routine_name = wanted";
+    node.client().await.batch_execute(schema).await.unwrap();
+
+    // Store the view as a build would have whose `routines` had only those columns.
+    let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
+    let mut catalog = Arc::<Catalog>::default();
+    let cache = CatalogCache::new(ledgerline_sql::system_catalog());
+    cache.refresh(&mut transaction, &mut catalog).await.unwrap();
+    let mut view = catalog.user_relations().find(|it| it.name == "v").unwrap().as_ref().clone();
+    view.columns.retain(|it| it.name == "wanted" || COLUMNS.contains(&it.name.as_str()));
+    let source = &mut view.definition_mut().unwrap().sources[0];
+    source.columns = COLUMNS.map(String::from).into_iter().enumerate().collect();
+    source.read = (0..COLUMNS.len()).collect();
+    let key = view.oid.to_be_bytes();
+    transaction.put(TreeId::CATALOG, &key, &encode(&Object::from(view))).await.unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+    let Node { engine, volume, server } = node;
+    drop(server);
+
+    let node = Node::start(engine, volume, |_| {});
+    let client = node.client().await;
+    for change in ["", "COMMENT ON VIEW v IS 'saved again'", "ALTER TABLE t RENAME TO u"] {
+        client.batch_execute(change).await.unwrap();
+        let row = client.query_one("SELECT v::text FROM v", &[]).await.unwrap();
+        assert_eq!(row.get::<_, &str>(0), r#"(f,integer,"SELECT 1",f)"#, "{change}");
+    }
+}
