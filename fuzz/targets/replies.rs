@@ -83,6 +83,8 @@ impl Writer {
             old_metadata: Default::default(),
             accepted_tear: None,
             accepted_digest: 0,
+            machine: Default::default(),
+            applicant: None,
             archive: None,
         };
         let fleet: BTreeMap<_, _> =

@@ -27,7 +27,7 @@ const SUPPORT_FUNCTIONS: &[(Oid, &str)] = &[
 
 /// The support functions above, together with the ones of each built-in type, by which some drivers
 /// choose how to decode it. The latter have oids of our own.
-static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
+pub static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
     const FIRST_OID: Oid = 6500;
     let roles = |ty| ["in", "out", "recv", "send"].map(|role| format!("{}{role}", family(ty)));
     let own = (FIRST_OID..).zip(Type::BUILTIN.iter().flat_map(roles));

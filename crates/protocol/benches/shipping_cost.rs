@@ -75,6 +75,8 @@ impl Writer {
             old_metadata: None,
             accepted_tear: None,
             accepted_digest: 0,
+            machine: Default::default(),
+            applicant: None,
             archive: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();

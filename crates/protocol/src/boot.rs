@@ -47,3 +47,9 @@ impl fmt::Display for JournalPosition {
         self.0.fmt(f)
     }
 }
+
+impl fmt::Display for BootNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

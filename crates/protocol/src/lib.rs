@@ -40,6 +40,7 @@ pub mod shipping;
 mod stall;
 pub mod status;
 pub mod succession;
+pub mod trust;
 
 pub use boot::{BootNumber, JournalPosition};
 pub use durable::DurablePoint;

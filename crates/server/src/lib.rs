@@ -31,14 +31,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-pub use config::{Config, Superuser, Tls};
 use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::session::{Interrupt, SharedState};
-pub use ledgerline_value::panics::install_hook as install_panic_hook;
-pub use stats::{Stats, WAIT_BOUNDS_MICROS};
+use ledgerline_sql::session::{Interrupt, Session, SharedState};
 use tokio::task::JoinHandle;
 
+pub use config::{Config, Superuser, Tls};
+pub use ledgerline_value::panics::install_hook as install_panic_hook;
+pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 /// Returns the settings for an engine whose keys are SQL's.
 pub fn engine_config(cache_bytes: usize) -> ledgerline_engine::Config {
     let first_column = ledgerline_value::key::first_column;
@@ -193,5 +193,9 @@ impl Shared {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
         self.has_catalog.store(true, Ordering::Release);
+        // A replica goes on trying, since it may become the writer before any other has done this.
+        while Session::new(&self.node, None).ensure_decoy_key().await.is_err() {
+            tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
     }
 }

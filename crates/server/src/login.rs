@@ -33,6 +33,8 @@ const TLS_HANDSHAKE: u8 = 0x16;
 /// PostgreSQL sends no larger record, and libpq relies on that: it makes room for this much, reads,
 /// and waits on the socket, while the rest of a larger record would lie in OpenSSL's buffer.
 const MAX_TLS_RECORD_BYTES: usize = 8192;
+/// libpq refuses `sslnegotiation=direct` unless the server selects this.
+const ALPN_NAME: &str = "postgresql";
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
@@ -44,7 +46,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Authenticator {
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
-    /// Makes up a steady salt for each name that is no role's, if the volume has no key for that.
+    /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
     /// A role, and the verifier to use in place of its own.
     overridden: Option<(String, ScramVerifier)>,
@@ -79,6 +81,7 @@ impl Authenticator {
         let tls = tls.map(|tls| {
             let mut server = rustls::ServerConfig::clone(&tls.server);
             server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
+            server.alpn_protocols = vec![ALPN_NAME.into()];
             TlsAcceptor::from(Arc::new(server))
         });
         Authenticator {
@@ -156,7 +159,11 @@ pub async fn admit(
         };
         requests += 1;
         match (packet.get_i32(), &shared.authenticator.tls) {
-            (CANCEL_REQUEST, _) => return cancel(shared, Fields(&packet)).and(None),
+            (CANCEL_REQUEST, _) => {
+                cancel(shared, Fields(&packet));
+                // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
+                return handshake.stream.shutdown().await.ok().and(None);
+            }
             (TLS_REQUEST, Some(tls)) if !handshake.is_secure => {
                 handshake.stream.write_all(b"S").await.ok()?;
                 handshake = handshake.secure(tls).await?;

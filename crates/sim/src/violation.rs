@@ -45,6 +45,8 @@ pub enum Check {
     /// R13: no node reports lost commits or old metadata unless a script has brought that about,
     /// or asks for an operator over a store that has not restarted unwatched.
     NoFalseAlarm,
+    /// R16: a name moves to another machine only on an operator's word.
+    OneMachine,
     /// R18, R19: what the archive gives for a batch is exactly what the log up to that batch makes.
     ArchiveIsPrefix,
     /// R20, R21: all that was archived within the retention can be restored, and the rest goes.

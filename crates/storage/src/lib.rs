@@ -42,10 +42,10 @@ pub use startup::{StartError, start};
 /// Exposes what a node stores and says to its peers, for the tests that pin those formats and the
 /// benchmarks that make up a folder.
 pub mod formats {
+    pub use ledgerline_protocol::trust::name::Surroundings;
+
     pub use crate::background::scrub::ScrubPlace;
-    pub use crate::format::files::{
-        DISK_VERSION, Identity, Outline, Surroundings, read_small, seal,
-    };
+    pub use crate::format::files::{DISK_VERSION, Identity, read_small, seal};
     pub use crate::format::hard_state::HardState;
     pub use crate::format::manifest::Manifest;
     pub use crate::peer::copy::CopyPlan;

@@ -465,7 +465,8 @@ impl LeaderDriver<'_> {
         self.gauges.counting.observe(now.since(decided));
         self.room.take(batch.encoded_len() as u64);
         self.node.points.note_durable(&point);
-        self.replica.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
+        let (bytes, loads) = (batch.encoded_len() as u64, self.node.points.loads.take(point.lsn()));
+        self.replica.retention.handle_durable(now, point.lsn(), bytes, &loads);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
         }

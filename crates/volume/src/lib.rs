@@ -17,6 +17,7 @@ mod following;
 mod leading;
 mod links;
 mod listing;
+mod loads;
 mod namesake;
 mod node;
 pub mod origin;

@@ -24,7 +24,7 @@ use ledgerline_log::PageId;
 
 use super::{Commit, CommitNumber, Handle, Need, Task, Writer, Writes};
 use crate::tree::{Extent, External, PAGES_PER_STEP, Records, Reservation, check_new_page};
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Result, TreeId};
 
 /// Steps of new pages that may be on their way to storage. Any other commit waits behind these.
 const STEPS_IN_FLIGHT: usize = 3;
@@ -62,6 +62,7 @@ pub(crate) struct Steps {
     need: Need,
     /// Whether the pages go into the cache even if that evicts others.
     keeps_cached: bool,
+    spilled_tree: Option<TreeId>,
     /// The bytes of all steps so far.
     bytes: usize,
     /// The last few steps, oldest first.
@@ -89,6 +90,7 @@ impl Steps {
             in_flight: VecDeque::new(),
             durable: 0,
             small_commits,
+            spilled_tree: None,
             is_hurried: false,
             commits_beside: 0,
         }
@@ -102,6 +104,11 @@ impl Steps {
     /// applier would otherwise have to wait for.
     pub fn keep_cached(&mut self) {
         self.keeps_cached = true;
+    }
+
+    /// Says that the pages fill a tree which nobody can read yet, so that they end no snapshot (R6).
+    pub fn fill_new_tree(&mut self, tree: TreeId) {
+        self.spilled_tree = Some(tree);
     }
 
     pub fn logged_bytes(&self) -> usize {
@@ -122,8 +129,9 @@ impl Steps {
         {
             return Err(Error::DiskFull);
         }
-        let (pages, keep_cached) = (pages.clone(), self.keeps_cached);
-        self.take(Task::LogAhead { records, pages, keep_cached }, need).await
+        let (keep_cached, spilled_tree) = (self.keeps_cached, self.spilled_tree);
+        self.take(Task::LogAhead { records, pages: pages.clone(), keep_cached, spilled_tree }, need)
+            .await
     }
 
     /// Adds the pages of a long value to `step`, and logs that whenever it is full.

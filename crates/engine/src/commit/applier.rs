@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::frees_page;
-use ledgerline_log::port::Log;
+use ledgerline_log::port::{Load, Log};
 use ledgerline_log::tally::Tally;
 use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, tally};
 use tokio::sync::Mutex;
@@ -84,6 +84,8 @@ pub(super) struct Applier {
     marks_ahead: Option<Records>,
     /// What the spilled commit of this round replaces, if it has one.
     replaced: Option<Arc<Replaced>>,
+    /// The round's, which hold for each of its batches.
+    loads: Vec<Load>,
 }
 
 impl Closed {
@@ -135,6 +137,7 @@ impl Applier {
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
+            loads: Vec::new(),
             threads: Threads::start(host, threads),
             grain: Grain::of(config),
             shadowers: Vec::new(),
@@ -195,6 +198,7 @@ impl Applier {
         self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
+        self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let is_small = closed.is_small(&self.cache, self.writer.shares());
         let mut shares = self.plan(&mut closed, is_small).await?;
@@ -319,14 +323,14 @@ impl Applier {
                 own.push(RowKey::new(TreeId::DOOMED, &tree.key()), Some(&[]), Hint::default());
                 _ = slot.set(tree);
             }
-            Task::Free { root, extents } => {
+            Task::Free { root, extents, .. } => {
                 plan.changes.append(root);
                 for extent in extents {
                     space.free(extent);
                 }
             }
             Task::Erase(pages) => self.to_erase += pages,
-            Task::LogAhead { records, pages, keep_cached } => {
+            Task::LogAhead { records, pages, keep_cached, .. } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let is_cached = keep_cached || self.cache.has_room();
                 let target = if is_cached { &mut plan.fresh } else { &mut plan.prebuilt };
@@ -441,6 +445,9 @@ impl Applier {
         records.push(Record { page: CLOCK_PAGE, change: &time });
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
+        if !self.loads.is_empty() {
+            self.log.note_loads(lsn, &self.loads);
+        }
         let bytes: usize = records.iter().map(|record| record.change.len()).sum();
         let with_headers = bytes + records.len() * RECORD_HEADER_BYTES;
         let tallied = self.tally.add(lsn.epoch(), with_headers as u64);

@@ -7,6 +7,7 @@ mod applier;
 mod departures;
 mod gate;
 mod key_updates;
+mod loads;
 mod number;
 mod overlay;
 mod progress;

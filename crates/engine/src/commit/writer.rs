@@ -142,6 +142,7 @@ pub(crate) enum Task {
     /// Makes an empty tree, doomed until its creator commits.
     CreateTree(Arc<OnceLock<TreeId>>),
     Free {
+        tree: TreeId,
         /// What becomes of the tree's root, if anything.
         root: Records,
         extents: Vec<Extent>,
@@ -157,6 +158,8 @@ pub(crate) enum Task {
         pages: Arc<Reservation>,
         /// Whether they go into the cache even if it is full.
         keep_cached: bool,
+        /// The new tree that they fill, if that commit is a spill.
+        spilled_tree: Option<TreeId>,
     },
     /// From now on, notes the changes to leaves that a transaction is staging.
     Watch(Weak<Watch>),

@@ -192,6 +192,7 @@ impl Transaction {
         let writes = part.as_ref().unwrap_or(&self.writes);
         let need = Need::of_spill(writes, tree, bytes);
         let mut steps = self.steps(need)?;
+        steps.fill_new_tree(tree);
         let logged = self.prepare_spill(writes, tree, &mut steps).await?;
         let take_rows = || {
             let mut spill = Commit::spill(tree, part.unwrap_or_else(|| self.writes.extract(tree)));

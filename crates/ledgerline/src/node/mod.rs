@@ -6,6 +6,7 @@ mod health;
 pub mod http;
 mod log_queue;
 pub mod logging;
+mod machine;
 mod read_only;
 mod traffic;
 
@@ -216,6 +217,7 @@ fn storage_config(
         advertise: node.advertised().to_string(),
         http_address: Some(url),
         own_store: cluster.with_role(Role::Meta).next().map(|it| it.advertised().to_string()),
+        machine: machine::id(cluster),
         limits,
         archive: cluster.archive_settings()?,
         origins: Some(Arc::new(RealOrigins)),

@@ -166,6 +166,25 @@ pub(super) fn namesakes(disks: &[StorageStatus]) -> Option<Problem> {
     Some(problem(format!("Two nodes run under one name: {}.", name_some(pairs.collect())?), remedy))
 }
 
+/// Nodes that wait for their names on other machines (R16). One that was stopped leaves its application
+/// behind, so none is shown while the name's owner is up.
+pub(super) fn applicants(records: &Records, disks: &[StorageStatus]) -> Option<Problem> {
+    let is_up = |name: &str| disks.iter().any(|it| it.name == name && it.state == StorageState::Up);
+    let (names, places): (Vec<_>, Vec<_>) = (records.storage.iter())
+        .filter_map(|(name, entry)| Some((name.as_str(), entry.waiting_applicant()?)))
+        .filter(|(name, _)| !is_up(name))
+        .map(|(name, applicant)| (name, format!("{name} at {}", applicant.address)))
+        .unzip();
+    Some(problem(
+        format!("Started on another machine than its name belongs to: {}.", name_some(places)?),
+        format!(
+            "If that machine replaces the old one for good, run `ledgerline adopt {}`. If it is a \
+             copy, stop it.",
+            names.join(" ")
+        ),
+    ))
+}
+
 /// Such copies still vote, so they count among the six, but they cannot give every page.
 pub(super) fn damaged_layers<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Problem> {
     let nodes = reports.filter(|it| it.damaged_groups > 0);
@@ -194,13 +213,13 @@ pub(super) fn crowded_disks<'a>(
     ))
 }
 
-/// No loss is proven, and a power cut can leave the same files. So this does not count against health.
+/// A power cut can leave the same files as a loss does, and only an operator knows which it was.
 pub(super) fn set_aside_disks<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Problem> {
     let nodes = reports.filter(|it| it.set_aside_disks > 0);
     let names = name_some(nodes.map(|it| it.name.clone()).collect())?;
     Some(problem(
         format!(
-            "A former disk's files are kept, as they may hold commits that the volume lacks: {names}."
+            "COMMITS MAY HAVE BEEN LOST: a former disk's files may hold commits that the volume lacks: {names}."
         ),
         "Look at them if a copy was put back or `vouch` was used, or else delete them. See DiskSetAside in the runbook.",
     ))

@@ -96,7 +96,7 @@ async fn a_wrong_delete_is_undone_with_nothing_left_but_the_archive() {
         cluster.writer().await
     };
     let (client, loader) = (fail_over().await, cluster.writer().await);
-    ask(&client, "UPDATE riders SET note = repeat('long ', 9000) WHERE id % 999 = 0").await;
+    ask(&client, "UPDATE riders SET note = repeat('long ', 500) WHERE id % 999 = 0").await;
     let before = dump(&cluster).await;
     ask(&loader, "CREATE TEMP TABLE scratch AS SELECT g FROM generate_series(1, 9000) g").await;
     ask(&loader, "BEGIN; CREATE TABLE half AS SELECT * FROM riders").await;

@@ -17,6 +17,7 @@ mod formats;
 mod haproxy;
 mod health;
 mod large;
+mod loads;
 mod logs;
 mod main_job;
 mod notify;

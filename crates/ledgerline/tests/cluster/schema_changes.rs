@@ -274,17 +274,16 @@ async fn temporary_tables_are_one_sessions_and_go_with_it_or_with_its_writer() {
     let refusal = state(&second, &format!("TABLE {schema}.t")).await;
     assert_eq!(refusal, Some(SqlState::FEATURE_NOT_SUPPORTED));
 
-    assert_eq!(query(&first, LEFT).await.unwrap(), "1");
-    assert_eq!(query(&other, LEFT).await.unwrap(), "0");
-
     query(&first, "CREATE TEMP VIEW v AS TABLE public.t").await.unwrap();
     let drop_column = "BEGIN; ALTER TABLE t DROP kind; ROLLBACK";
     assert_eq!(state(&other, drop_column).await, Some(SqlState::DEPENDENT_OBJECTS_STILL_EXIST));
     drop(first);
     let is_free = async || query(&other, &format!("ROLLBACK; {drop_column}")).await.ok();
     until("its view is gone", is_free).await;
+    until("its table is dropped", async || query(&other, LEFT).await.ok().filter(|n| n == "1"))
+        .await;
 
-    // No other session sees a temporary table, so only its pages show that it is gone. It has over 200.
+    // The table that is left gets over 200 pages.
     let fill = "INSERT INTO t SELECT md5(g::text) FROM generate_series(1, 60000) g";
     query(&second, fill).await.unwrap();
     cluster.run("switchover").await;

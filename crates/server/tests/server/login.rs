@@ -5,6 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use ledgerline_catalog::encoding::encode;
+use ledgerline_catalog::{Catalog, CatalogCache, Database, Object};
+use ledgerline_engine::{Isolation, TreeId};
 use ledgerline_host::real::crypto_provider;
 use ledgerline_server::Tls;
 use postgres_protocol::message::frontend;
@@ -40,17 +43,18 @@ async fn only_a_login_role_with_its_password_gets_in() {
     assert_eq!(node.server.stats().failed_logins, 3);
 }
 
+async fn salt(node: &Node, user: &str) -> String {
+    let (mut raw, mut out) = (Raw::connect(node.server.local_addr()).await, BytesMut::new());
+    frontend::startup_message([("user", user), ("database", "ledgerline")], &mut out).unwrap();
+    frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut out).unwrap();
+    raw.send(&out).await;
+    raw.next().await.unwrap();
+    let challenge = String::from_utf8(raw.next().await.unwrap().1[4..].to_vec()).unwrap();
+    challenge.split_once(",s=").unwrap().1.to_owned()
+}
+
 #[tokio::test]
 async fn nodes_agree_on_the_salt_of_a_role_that_does_not_exist() {
-    let salt = async |node: &Node, user: &str| {
-        let (mut raw, mut out) = (Raw::connect(node.server.local_addr()).await, BytesMut::new());
-        frontend::startup_message([("user", user), ("database", "ledgerline")], &mut out).unwrap();
-        frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut out).unwrap();
-        raw.send(&out).await;
-        raw.next().await.unwrap();
-        let challenge = String::from_utf8(raw.next().await.unwrap().1[4..].to_vec()).unwrap();
-        challenge.split_once(",s=").unwrap().1.to_owned()
-    };
     let writer = Node::writer();
     writer.client().await;
     let replica = writer.replica();
@@ -60,6 +64,44 @@ async fn nodes_agree_on_the_salt_of_a_role_that_does_not_exist() {
     assert_eq!(absent.len(), salt(&writer, "admin").await.len());
     assert_ne!(absent, salt(&writer, "other").await);
     assert_ne!(absent, salt(&Node::writer(), "absent").await);
+}
+
+#[tokio::test]
+async fn a_volume_without_a_key_for_made_up_salts_is_given_one_by_its_next_writer() {
+    let old = Node::writer();
+    old.client()
+        .await
+        .batch_execute("ALTER DATABASE ledgerline SET timezone = 'EST5'")
+        .await
+        .unwrap();
+    let Node { engine, volume, server } = old;
+    drop(server);
+    let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+    let mut catalog = Arc::<Catalog>::default();
+    CatalogCache::new(ledgerline_sql::system_catalog())
+        .refresh(&mut transaction, &mut catalog)
+        .await
+        .unwrap();
+    let keyless = Object::from(Database { decoy_key: None, ..Database::clone(catalog.database()) });
+    transaction
+        .put(TreeId::CATALOG, &keyless.oid().to_be_bytes(), &encode(&keyless))
+        .await
+        .unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+
+    // Both start as replicas, as all nodes do.
+    let [first, second] = [(); 2].map(|()| Node::start(volume.replica(), volume.clone(), |_| {}));
+    for node in [&first, &second] {
+        until(async || connect(&node.dsn()).await.is_ok()).await;
+    }
+    volume.promote(&first.engine);
+    until(async || salt(&first, "absent").await == salt(&second, "absent").await).await;
+    let agreed = salt(&first, "absent").await;
+
+    let third = first.replica();
+    volume.promote(&third.engine);
+    let zone: String = third.client().await.query_one("SHOW timezone", &[]).await.unwrap().get(0);
+    assert_eq!((salt(&third, "absent").await, &*zone), (agreed, "EST5"));
 }
 
 #[tokio::test]
@@ -100,6 +142,41 @@ async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
             .await,
         "closed"
     );
+}
+
+#[tokio::test]
+async fn direct_tls_selects_the_protocol_and_a_cancel_ends_it_in_good_order() {
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (provider, certificate) = (Arc::new(crypto_provider()), made.cert.der());
+    let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
+    let server = rustls::ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.clone()], key)
+        .unwrap();
+    let tls =
+        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let node = Node::writer_with(|config| config.tls = Some(tls));
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(certificate.clone()).unwrap();
+    let mut client = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    client.alpn_protocols = vec![b"postgresql".into()];
+    let socket = TcpStream::connect(node.server.local_addr()).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
+    let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&b"postgresql"[..]));
+
+    let mut cancel = BytesMut::new();
+    frontend::cancel_request(0, 0, &mut cancel);
+    stream.write_all(&cancel).await.unwrap();
+    // Without `close_notify` this is an error.
+    assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
 }
 
 /// Relays one connection, and returns the length of each TLS record that the server sent.

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{LocalBoxFuture, join, join_all};
 use ledgerline_simhost::{MachineId, Rng};
 use tracing::Level;
 
@@ -87,11 +87,13 @@ const FAULTS: &[(&str, Fault)] = &faults![
     operator::drain,
     operator::add_node,
     operator::move_node,
+    operator::replace_machine,
 ];
 
 /// Each has many steps that must all come off, so some seeds are given over to them.
 const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
     past::put_back_disks,
+    past::put_back_three_disks,
     past::put_back_machine,
     past::run_on_a_copy,
     past::put_back_metadata,
@@ -99,7 +101,8 @@ const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
 const PAST_CHANCE: f64 = 0.25;
 
 /// The faults that came after the first edition, each with the edition that brought it.
-const LATER_FAULTS: &[(&str, u32)] = &[("restart_store_and_claimant", 2)];
+const LATER_FAULTS: &[(&str, u32)] =
+    &[("restart_store_and_claimant", 2), ("put_back_three_disks", 3), ("replace_machine", 3)];
 
 /// What lasts from one fault to the next.
 pub struct Chaos {
@@ -107,6 +110,8 @@ pub struct Chaos {
     pub harm: RefCell<Harm>,
     /// The number of faults that keep each machine down.
     kept_down: RefCell<BTreeMap<MachineId, u32>>,
+    /// The storage nodes that have changed machines, and whether an operator now approves of that.
+    new_machines: RefCell<BTreeMap<MachineId, bool>>,
     /// An old copy of the metadata stands in for the current one.
     store_is_swapped: Cell<bool>,
     over: Cell<bool>,
@@ -134,6 +139,7 @@ impl Chaos {
             world: world.clone(),
             harm: RefCell::default(),
             kept_down: RefCell::default(),
+            new_machines: RefCell::default(),
             store_is_swapped: Cell::new(false),
             over: Cell::new(false),
         }
@@ -146,14 +152,16 @@ impl Chaos {
     pub async fn rage(&self) {
         let sim = &self.world.sim;
         let (mut rng, end) = (sim.rng(), sim.now() + self.world.plan.chaos);
-        let mut faults = [FAULTS, FAULTS_OF_THE_PAST].concat();
+        let (mut faults, mut past) =
+            ([FAULTS, FAULTS_OF_THE_PAST].concat(), FAULTS_OF_THE_PAST.to_vec());
         for &(later, _) in LATER_FAULTS.iter().filter(|it| it.1 > self.world.plan.edition) {
             faults.retain(|&(name, _)| name != later);
+            past.retain(|&(name, _)| name != later);
         }
         rng.shuffle(&mut faults);
         let lanes = if rng.chance(PAST_CHANCE) {
             faults.truncate(rng.below(3));
-            faults.extend([(); 2].map(|()| *rng.pick(FAULTS_OF_THE_PAST)));
+            faults.extend([(); 2].map(|()| *rng.pick(&past)));
             *rng.pick(&[1, 1, 2])
         } else {
             faults.truncate(*rng.pick(&[2, 3, 5, 8, faults.len()]));
@@ -201,8 +209,15 @@ impl Chaos {
         }
     }
 
-    /// Starts the nodes that have stopped by themselves, as an init system would. Never returns.
+    /// Does what an init system and an operator's routine would. Never returns.
     pub async fn supervise(&self) {
+        match self.world.plan.edition {
+            ..3 => self.restart_halted().await,
+            _ => _ = join(self.restart_halted(), operator::adopt_when_asked(self)).await,
+        }
+    }
+
+    async fn restart_halted(&self) {
         loop {
             self.world.sim.sleep(SUPERVISE_EVERY).await;
             for node in self.world.all() {

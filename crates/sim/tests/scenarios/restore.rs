@@ -121,6 +121,7 @@ fn boot(machine: &Machine, location: &Location) {
         return embedded::serve(&host, disk, META).unwrap();
     }
     let config = ledgerline_storage::Config {
+        machine: Default::default(),
         name: name.to_owned(),
         zone: name[..1].to_owned(),
         listen: format!("{name}:1"),

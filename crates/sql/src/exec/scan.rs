@@ -153,7 +153,7 @@ async fn emit_row(
 #[inline]
 fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
     if let Some(filter) = &scan.filter
-        && filter.truth(&run.scope(out.last()))? != Some(true)
+        && !filter.holds(&run.scope(out.last()))?
     {
         out.pop();
     }

@@ -36,7 +36,6 @@ impl Session {
             text: None,
             is_active: false,
             wait_ended_by: None,
-            has_seen_writer: false,
             reported: Reported::default(),
         }
     }
@@ -56,6 +55,18 @@ impl Session {
     pub fn decoy_salt(&self, user: &str) -> Option<[u8; 16]> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.cx.catalog.database().decoy_key?);
         hmac::sign(&key, user.as_bytes()).as_ref().first_chunk().copied()
+    }
+
+    /// Succeeds once the volume durably has the key for [`Session::decoy_salt`]. Only the writer can add it.
+    pub async fn ensure_decoy_key(mut self) -> Result<()> {
+        let cx = &mut self.cx;
+        cx.begin();
+        cx.refresh_catalog().await?;
+        if cx.catalog.database().decoy_key.is_none() {
+            crate::ddl::decoy_key::add(cx).await?;
+        }
+        cx.commit().await?;
+        cx.session.owed.ticket.wait().await.sql()
     }
 
     /// Call once the client has proved that it is `user`.
@@ -85,7 +96,7 @@ impl Session {
         cx.session.node.admit(&cx.session.backend)?;
 
         cx.begin();
-        self.has_seen_writer = !cx.is_standby();
+        cx.session.has_seen_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.backend.activity.lock().role = role.oid;

@@ -288,7 +288,7 @@ impl Session {
             .as_deref()
             .is_some_and(|told| Some(oids(told)) != statement.columns().map(oids))
         {
-            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(super::plan_cache::statement::changed_result_type());
         }
         portal.statement = Some(statement);
         portal.params = params;

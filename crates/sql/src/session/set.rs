@@ -262,6 +262,11 @@ impl Context {
         !self.session.node.engine.is_writer()
     }
 
+    /// Whether the client may take this node for the writer, which it no longer is.
+    pub(super) fn is_on_former_writer(&self) -> bool {
+        self.session.has_seen_writer && self.is_standby()
+    }
+
     /// A setting's value as `SHOW` gives it. Some are not stored, but computed from the session or
     /// the node.
     pub(crate) fn setting(&self, name: &str) -> Result<String> {

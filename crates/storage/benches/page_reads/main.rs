@@ -122,6 +122,7 @@ async fn main() {
         advertise: address.clone(),
         http_address: None,
         own_store: None,
+        machine: Default::default(),
         limits: options.limits(),
         archive: None,
         origins: None,

@@ -6,8 +6,7 @@
 use std::io;
 
 use ledgerline_host::{Disk, File, Host};
-use ledgerline_log::GroupId;
-use ledgerline_protocol::{BootNumber, History, NodeId, SegmentId, codec};
+use ledgerline_protocol::{NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -21,38 +20,12 @@ pub const IDENTITY: &str = "identity";
 /// The fingerprint of the folder that the node last started in. Removing it is an operator's word
 /// that the folder has moved (R16).
 pub const ORIGIN: &str = "origin";
-/// Holds the [`Surroundings`] of the node's last start.
+/// Holds the [`ledgerline_protocol::trust::name::Surroundings`] of the node's last start.
 pub const SURROUNDINGS: &str = "surroundings";
 /// Ends the name of a small file until it has been synced.
 pub const DRAFT_SUFFIX: &str = ".new";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
-
-/// What a copy of the folder's files does not take along, or not always (R9, R16).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Surroundings {
-    /// The last that the folder showed. Unlike the file `origin`, it outlasts an operator's word for a move.
-    pub fingerprint: Option<u64>,
-    /// That of the file `identity`.
-    pub serial: Option<u64>,
-    /// The address of the metadata store, if that is one of the cluster's own nodes.
-    pub own_store: Option<String>,
-    /// The last boot before the fingerprint or the journal's birth changed, if either ever has.
-    pub copied_after: Option<BootNumber>,
-    #[serde(default, skip_serializing_if = "codec::is_default")]
-    pub journal: Option<JournalBirth>,
-}
-
-/// The [`ledgerline_host::Birth`] of a disk's journal. A disk makes that file only once, and writes to
-/// it with every commit, so even a tool that skips unchanged files replaces it in a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct JournalBirth {
-    pub disk: NodeId,
-    pub fingerprint: Option<u64>,
-    pub generation: Option<u64>,
-}
 
 /// Written last when a disk is formatted, and never again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,16 +43,6 @@ pub struct Identity {
     /// alone, so it is recorded here and not in the metadata store (R16).
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub condemned_here: Option<NodeId>,
-}
-
-/// What a condemned disk needs of its orders to report lost commits, as it was at some flush.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Outline {
-    /// That of the orders.
-    pub generation: u64,
-    pub history: History,
-    pub groups: Vec<(SegmentId, GroupId)>,
 }
 
 impl Identity {
@@ -101,17 +64,6 @@ impl Identity {
 
     pub fn manifest_file(&self) -> String {
         format!("{:016x}-manifest", self.id.0)
-    }
-
-    /// A second copy of the manifest's durable point. It may be stale or missing, so it shows only how
-    /// far a condemned disk's log went at least.
-    pub fn durable_file(&self) -> String {
-        format!("{:016x}-manifest-durable", self.id.0)
-    }
-
-    /// Holds the [`Outline`]. It may be stale or missing too.
-    pub fn outline_file(&self) -> String {
-        format!("{:016x}-manifest-outline", self.id.0)
     }
 
     pub fn journal_file(&self) -> String {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::port::{Log, Room, Tails};
+use ledgerline_log::port::{Load, Log, Room, Tails};
 use ledgerline_log::{Lsn, ReadPoint, Record};
 use ledgerline_protocol::Geometry;
 use ledgerline_protocol::batching::Batch;
@@ -46,6 +46,10 @@ impl Log for Appender {
         let point = self.node.points.issue(tails.clone());
         let _ = self.batches.send((batch, InFlight { point: point.clone(), appended, sent: None }));
         point
+    }
+
+    fn note_loads(&self, lsn: Lsn, loads: &[Load]) {
+        self.node.points.loads.note(lsn, loads);
     }
 
     fn pace(&self) -> Duration {

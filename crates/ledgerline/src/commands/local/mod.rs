@@ -274,8 +274,9 @@ pub async fn down_except(dir: &Path, spared: &[Process]) -> anyhow::Result<()> {
     let databases: Vec<_> = databases.collect();
     let processes = processes(dir)?.into_iter().filter(|process| !spared.contains(process));
     // The writer goes first, while storage can still take the positions of its sequences.
-    let (first, rest): (Vec<_>, _) = processes.partition(|process| databases.contains(process));
-    if !first.is_empty()
+    let (first, rest): (Vec<_>, Vec<_>) =
+        processes.partition(|process| databases.contains(process));
+    if !(first.is_empty() && rest.is_empty())
         && spared.is_empty()
         && cluster.archive.is_some()
         && cluster.origin.is_none()

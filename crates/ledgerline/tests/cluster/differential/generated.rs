@@ -126,6 +126,8 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
     let servers = Servers::start().await;
     let (mut pair, _) = Pair::open(&servers, 0).await;
     pair.set_up("CREATE TABLE t (v varchar(9) CHECK (nullif(v, '0') > '5'), w int, x int)").await;
+    pair.set_up("CREATE TABLE k (a text PRIMARY KEY, b text UNIQUE); INSERT INTO k VALUES ('a')")
+        .await;
     for sql in [
         "SELECT date '1999.008'",
         "SELECT date '1999.008-08'",
@@ -149,6 +151,10 @@ async fn what_is_not_done_as_in_postgresql_is_refused() {
         "SELECT timestamp '2020-01-01' AT TIME ZONE interval '200 hours'",
         "SELECT timestamp '1999 008 0405'",
         "SET plpgsql.variable_conflict = use_column",
+        "INSERT INTO k VALUES (repeat('ab', 2000))",
+        "INSERT INTO k VALUES ('b', repeat('ab', 2000))",
+        "UPDATE k SET a = repeat('cd', 2000) WHERE a = 'a'",
+        "CREATE INDEX ON k (repeat(left(a, 1), 4000))",
     ] {
         pair.theirs.batch_execute(sql).await.expect(sql);
         let refusal = run(&pair.ours, sql, Format::Text).await.expect_err(sql);

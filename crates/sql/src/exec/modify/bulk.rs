@@ -205,7 +205,11 @@ impl TableReader {
         let layout = Layout::of(table)?;
         let snapshot = cx.txn.latest().sql()?;
         let all = Bound::Unbounded;
-        let cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
+        let mut cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
+        // `VALIDATE CONSTRAINT` lets writers in, and one could move a row behind a scan that moves on.
+        if cx.txn.keeps_out(LockName::Object(table.oid.into()), LockMode::RowExclusive) {
+            cursor.keep_renewing(&cx.txn);
+        }
         Ok(TableReader {
             row: vec![Value::Null; layout.width],
             key: Vec::new(),
@@ -293,11 +297,10 @@ pub async fn validate_foreign_key(
     key: &ForeignKey,
 ) -> Result<()> {
     let mut reader = TableReader::new(cx, child)?;
-    let snapshot = cx.txn.latest().sql()?;
     while reader.advance(cx).await? {
         let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
         let (tree, bytes) = foreign_key::locate_parent(parent, key, &values)?;
-        if cx.txn.get(&snapshot, tree, &bytes).await.sql()?.is_none() {
+        if cx.txn.get(reader.cursor.snapshot(), tree, &bytes).await.sql()?.is_none() {
             return Err(violation::no_parent(cx, [child, parent], key, &values));
         }
         cx.maybe_yield().await?;

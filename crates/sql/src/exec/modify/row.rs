@@ -435,7 +435,7 @@ async fn trigger_applies(
     let Some(condition) = &rule.condition else { return Ok(true) };
     let nulls = vec![Value::Null; target.layout.width];
     let both = [old.unwrap_or(&nulls), new.unwrap_or(&nulls)].concat();
-    Ok(run.truth(condition, &both).await? == Some(true))
+    run.passes(Some(condition), &both).await
 }
 
 async fn fire_before_row(
@@ -519,9 +519,7 @@ pub async fn index_entry(
     out: &mut Vec<u8>,
 ) -> Result<Entry> {
     out.clear();
-    if let Some(predicate) = &index.predicate
-        && run.truth(predicate, row).await? != Some(true)
-    {
+    if !run.passes(index.predicate.as_ref(), row).await? {
         return Ok(Entry::Absent);
     }
     let mut unique = index.unique;
