@@ -71,7 +71,7 @@ async fn a_deletion_that_cannot_copy_its_leaves_spares_half_the_reserve_and_one_
     shrinks_to(&volume, 0).await;
 }
 
-/// Three of these keys fill an inner page. Pages with one child would make the tree ever deeper.
+/// Three of these keys fill an inner page, so most commits split parents and the pages above them.
 #[tokio::test]
 async fn long_keys_from_disk_take_pages_in_proportion_to_their_number() {
     const ROWS: u32 = 1_500;

@@ -10,7 +10,7 @@
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use ledgerline_log::page::CAPACITY;
+use ledgerline_log::page::{CAPACITY, Cell};
 use ledgerline_log::{PAGE_SIZE, Page, PageId};
 
 use super::{NewLeaf, Replacement};
@@ -184,26 +184,15 @@ impl TreeLinks {
         children(&pages)
     }
 
-    /// Logs parents for `leaves`: one if they fit, and otherwise several that are evenly full.
+    /// Logs parents for `leaves`.
     async fn pack_parents(
         &mut self,
         leaves: &[Child],
         supply: &mut PageSupply,
     ) -> Result<Vec<Child>> {
-        let total = bytes_in_parent(leaves);
-        let pages = if total <= CAPACITY { 1 } else { total.div_ceil(FILL_BYTES) };
         let cells: Vec<_> = leaves.iter().map(|(key, value)| inner_cell(key, value)).collect();
-        let (mut cells, mut parents) = (&cells[..], Vec::new());
-        while !cells.is_empty() {
-            let (mut count, mut bytes) = (0, 0);
-            while bytes < total.div_ceil(pages)
-                && let Some(cell) = cells.get(count).filter(|it| bytes + it.size() <= CAPACITY)
-            {
-                bytes += cell.size();
-                count += 1;
-            }
-            let filling;
-            (filling, cells) = cells.split_at(leave_no_only_child(count, cells.len()));
+        let mut parents = Vec::new();
+        for filling in divide_among_parents(&cells) {
             filling.iter().for_each(|cell| supply.steps.handle.notes.note_child(cell.value));
             let id = supply.take(1).await?;
             supply.records.format(id, self.tree.0, 1, filling);
@@ -249,6 +238,24 @@ impl Merger<'_> {
     }
 }
 
+/// Makes one page of the cells if they fit, and otherwise several that are evenly full.
+fn divide_among_parents<'a, 'c>(mut cells: &'a [Cell<'c>]) -> Vec<&'a [Cell<'c>]> {
+    let total: usize = cells.iter().map(Cell::size).sum();
+    let pages = if total <= CAPACITY { 1 } else { total.div_ceil(FILL_BYTES) };
+    let mut parents = Vec::new();
+    while !cells.is_empty() {
+        let (mut count, mut bytes) = (0, 0);
+        while bytes < total.div_ceil(pages)
+            && let Some(cell) = cells.get(count).filter(|it| bytes + it.size() <= CAPACITY)
+        {
+            bytes += cell.size();
+            count += 1;
+        }
+        parents.extend(cells.split_off(..leave_no_only_child(count, cells.len())));
+    }
+    parents
+}
+
 /// Checks that the leaves follow one another, within the bounds that their parent gives the old one.
 /// The order within each was checked as it was logged.
 fn check_order(pages: &[NewLeaf], [low, high]: [Option<&[u8]>; 2]) -> Result<()> {
@@ -272,4 +279,48 @@ fn children(pages: &[NewLeaf]) -> Vec<Child> {
         (Key::from_slice(key), child_value(page.id, &page.summary))
     };
     pages.iter().enumerate().map(child).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::MAX_KEY_BYTES;
+
+    #[test]
+    fn each_new_parent_fits_a_page_and_has_two_children() {
+        let (key, mut rng) = ([0; MAX_KEY_BYTES], StdRng::seed_from_u64(0));
+        for _ in 0..10_000 {
+            let count = rng.random_range(2..12);
+            let mut length = || *[10, 1_400, MAX_KEY_BYTES].choose(&mut rng).unwrap();
+            let cells: Vec<_> = (0..count).map(|_| inner_cell(&key[..length()], &[0; 4])).collect();
+            let parents = divide_among_parents(&cells);
+            assert_eq!(parents.iter().map(|parent| parent.len()).sum::<usize>(), count);
+            for parent in parents {
+                assert!(parent.len() >= 2);
+                assert!(parent.iter().map(Cell::size).sum::<usize>() <= CAPACITY);
+            }
+        }
+    }
+
+    #[test]
+    fn leaves_that_overlap_or_lie_outside_their_place_in_the_parent_are_refused() {
+        let check = |leaves: &[&[u8; 2]]| {
+            let leaf = |keys: &&[u8; 2]| NewLeaf {
+                id: PageId(0),
+                first_key: Key::from_slice(&keys[..1]),
+                last_key: Key::from_slice(&keys[1..]),
+                summary: Box::default(),
+                externals: Box::default(),
+                has_old_rows: false,
+                serial: 0,
+            };
+            check_order(&Vec::from_iter(leaves.iter().map(leaf)), [Some(b"b"), Some(b"y")])
+        };
+        assert_eq!(check(&[b"bc", b"dx"]), Ok(()));
+        for leaves in [[b"bd", b"dx"], [b"dx", b"bc"], [b"ac", b"dx"], [b"bc", b"dy"]] {
+            assert_eq!(check(&leaves), Err(BAD_EDIT.into()));
+        }
+    }
 }
