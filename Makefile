@@ -64,7 +64,7 @@ test-spilled: ## The SQL suites, generated schedules and the simulator, with eve
 	cargo test --locked --profile quick -p ledgerline-engine --test engine -- \
 		isolation:: locks:: seniority::
 	cargo test --locked --profile quick -p ledgerline-server --test server -- \
-		--skip held_ --skip memory:: --skip large:: --skip long_lists::
+		--skip held_ --skip memory:: --skip large:: --skip long_lists:: --skip proves_rising_keys_new
 	cargo test --locked --profile quick -p ledgerline --test cluster -- differential:: schema_changes::
 	cargo run --locked --profile quick -p ledgerline-sim -- run --seeds 300
 

@@ -73,6 +73,16 @@ impl Spill {
         self.parts.iter().map(|part| part.file.records).sum()
     }
 
+    /// Calls `visit` for each record that counts. It lets no other task run, so they must be few.
+    pub fn for_each(&self, mut visit: impl FnMut(Record<'_>)) -> Result<()> {
+        let mut records = Merged::new(self)?;
+        while let Some(record) = records.record() {
+            visit(record);
+            records.advance()?;
+        }
+        Ok(())
+    }
+
     /// Drops the files that have no records of other trees than these.
     pub fn discard(&mut self, trees: &[TreeId]) {
         self.parts.retain(|part| part.file.spans.iter().any(|span| !trees.contains(&span.tree)));

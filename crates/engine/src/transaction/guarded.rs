@@ -6,7 +6,7 @@
 
 use super::Transaction;
 use crate::commit::RowKey;
-use crate::spill::{Merged, Spill};
+use crate::spill::Spill;
 use crate::tree::KeyRange;
 use crate::{Result, TreeId};
 
@@ -65,14 +65,11 @@ impl Transaction {
     }
 
     fn count_writes_on_disk(&mut self, spill: &Spill, since: u32) -> Result<()> {
-        let mut records = Merged::new(spill)?;
-        while let Some(record) = records.record() {
+        spill.for_each(|record| {
             if record.stamp >= since {
                 self.note_read(RowKey::new(record.tree, record.key));
             }
-            records.advance()?;
-        }
-        Ok(())
+        })
     }
 
     fn count_as_read(&mut self, read: GuardedRead) {

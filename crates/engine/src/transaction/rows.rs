@@ -11,6 +11,7 @@ use crate::cache::Base;
 use crate::commit::{CommitNumber, Departure, RowKey, Writes};
 use crate::escrow::Committed;
 use crate::lock::{HeldRow, RUN_LOCK};
+use crate::spill::{Record, Spill};
 use crate::tree::{External, Gap, HEADROOM, Hint, Need, lookup, lookup_locked, lookup_near};
 use crate::{
     Blob, Error, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Result, RowLock, Snapshot,
@@ -365,10 +366,16 @@ impl Transaction {
     /// Lets others pass the locks of rows whose writes a rollback to a savepoint has undone.
     pub(super) fn forget_undone_writes(&self) {
         let (writes, increments) = (self.writes.all(), self.increments.last_steps());
-        let are_all_at_hand = self.writes.spilled().is_none();
-        if are_all_at_hand && writes.len() + increments.len() <= MAX_REFILTERED_WRITES {
-            let written = writes.iter().map(|write| write.hash);
-            self.client.owner().written.retain(written.chain(increments.map(|(_, hash, _)| hash)));
+        let spill = self.writes.spilled();
+        if writes.len() + increments.len() + spill.map_or(0, Spill::records) > MAX_REFILTERED_WRITES
+        {
+            return;
+        }
+        let mut written: Vec<_> = increments.map(|(_, hash, _)| hash).collect();
+        written.extend(writes.iter().map(|write| write.hash));
+        let add = |record: Record<'_>| written.push(RowKey::new(record.tree, record.key).hash);
+        if spill.is_none_or(|spill| spill.for_each(add).is_ok()) {
+            self.client.owner().written.retain(written.into_iter());
         }
     }
 

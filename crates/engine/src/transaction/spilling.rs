@@ -20,6 +20,9 @@ const BUDGET_SHARE: usize = 16;
 /// After its first spill a transaction spills at this size at the latest, as it gains little from a
 /// large buffer.
 const LATER_SPILL_BYTES: usize = 8 << 20;
+/// However low the configured threshold, a spill waits for this fraction of all the transaction's writes.
+/// So a long transaction does not make a file for each row.
+const GROWTH_SHARE: usize = 64;
 /// Above this, a transaction also spills whenever the node is short of memory.
 const MIN_PRESSED_BYTES: usize = 1 << 20;
 /// Bounds the time for which sorting and writing one file keeps a thread.
@@ -47,8 +50,9 @@ impl Transaction {
         let threshold = self.first_spill_bytes();
         let (threshold, new_bytes, index_bytes) = match &self.spilling {
             Some(Spilling { kept_bytes, index_bytes, .. }) => {
+                let grown = (self.buffered_bytes() / GROWTH_SHARE).min(self.share_of_budget());
                 // Each spill copies what stays, so it must be worth that.
-                let threshold = threshold.min(LATER_SPILL_BYTES).max(kept_bytes / 8);
+                let threshold = threshold.max(grown).min(LATER_SPILL_BYTES).max(kept_bytes / 8);
                 (threshold, bytes.saturating_sub(*kept_bytes), *index_bytes)
             }
             None => (threshold, bytes, 0),
@@ -62,8 +66,11 @@ impl Transaction {
     }
 
     fn first_spill_bytes(&self) -> usize {
-        let engine = self.client.engine();
-        engine.spill_bytes().min(engine.memory().limit() / BUDGET_SHARE)
+        self.client.engine().spill_bytes().min(self.share_of_budget())
+    }
+
+    fn share_of_budget(&self) -> usize {
+        self.client.engine().memory().limit() / BUDGET_SHARE
     }
 
     #[cold]

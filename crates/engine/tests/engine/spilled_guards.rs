@@ -99,17 +99,19 @@ async fn long_keys_from_disk_take_pages_in_proportion_to_their_number() {
 #[tokio::test]
 async fn a_row_that_is_written_on_disk_is_never_taken_for_merely_locked() {
     let writer = spilling_writer(&MemoryVolume::new(), 0);
-    let tree = tree_with(&writer, &["locked", "written"]).await;
+    let tree = tree_with(&writer, &["locked", "undone", "written"]).await;
     let mut holder = begin(&writer);
     holder.lock_row(tree, b"locked", RowLock::Update, Wait::No).await.unwrap();
     holder.put(tree, b"written", b"1").await.unwrap();
     push_to_disk(&mut holder, tree).await;
+    holder.lock_row(tree, b"undone", RowLock::Update, Wait::No).await.unwrap();
     let savepoint = holder.savepoint();
     holder.put(tree, b"undone", b"1").await.unwrap();
     holder.rollback_to(savepoint);
 
     let mut other = begin(&writer);
-    assert!(other.is_merely_locked(tree, b"locked") && !other.is_merely_locked(tree, b"written"));
+    let rows = ["locked", "undone", "written"];
+    assert_eq!(rows.map(|row| other.is_merely_locked(tree, row.as_bytes())), [true, true, false]);
     let end = async {
         waiters(&writer, 1).await;
         commit(holder).await;
