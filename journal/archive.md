@@ -2,7 +2,7 @@
 
 **Decision.** Storage nodes copy the durable log to an object store, one copy of each group, in rounds that the leader calls about
 once a second. A round is one object for each node that takes part, and then a manifest with every group's last slice. The same
-nodes later merge those objects by group, add bases, and collect. Each batch's time is a record in the log. The rules are R16 to R19.
+nodes later merge those objects by group, add bases, and collect. Each batch's time is a record in the log. The rules are R18 to R21.
 
 ## The problem
 Six copies replicate a wrong `DELETE` faithfully. A backup has to be at most 5 s behind, restore to any batch, open for reading

@@ -1,5 +1,7 @@
 # A call on a large value runs on another thread
 
+**Not in the product.** Large calls [look for a cancel as they go](bugs/U16-cancel-waits-for-one-pass.md) instead, and values that are freed on a thread return their memory late. The code is in commit 75bfca7.
+
 **Decision.** A built-in function, a cast or a conversion for output whose arguments exceed 512 KB runs on a thread
 of its own, and the session waits for it where a cancel can end the wait.
 

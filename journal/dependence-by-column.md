@@ -1,5 +1,7 @@
 # A reply waits only for the columns that it uses
 
+**Not in the product.** It narrows R2 where five fixes had just widened it, and payments gain nothing from it. The code is in commit 75bfca7.
+
 **Decision.** An update notes which columns it assigns, and a read which it uses. Under R2 the read then depends on the
 last commit that assigned one of those, or that made or removed the row, and no longer on the row's last commit.
 A foreign key's check uses no column of its parent. It is on for everyone, as it shows nothing that could be lost.

@@ -1,5 +1,7 @@
 # What the journal's fsync waits behind
 
+**Freeing in steps is not in the product.** Room then returns late, which the reservations of room do not expect and the simulator cannot see. The code is in commit 75bfca7.
+
 **Decision.** A large file that has been removed is cut short by 4 MB every 8 ms, on a thread of its own, once its last reader has
 closed it (71525cc). Flushes and merges have the disk start on each step of 256 KB as it is written (af1ae23). The timing of merges is unchanged.
 

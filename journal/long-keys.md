@@ -1,5 +1,7 @@
 # Long keys
 
+**Not in the product.** It adds a format of rows without a version, and reverses a test of the limit on keys. The code is in commit 75bfca7.
+
 **Decision.** A key of over 2,700 bytes is stored as its first 2,669 bytes and its SHA-256, and the cell's value
 carries the whole key. This holds for primary keys and index entries alike.
 

@@ -1,5 +1,7 @@
 # A plan records its look-ups, and is checked by repeating them
 
+**Not in the product.** It gains nothing without DDL, and replaces the check of plans on which three wrong answers were since mended. The code is in commit 75bfca7.
+
 **Decision.** The catalog's accessors note what a compilation asks of them. When a session meets another catalog,
 each plan that it runs asks the same questions again, and is compiled afresh only if an answer differs.
 

@@ -74,7 +74,7 @@ them by 3.6. The fleet of 138 asks the store for 44 GB/s, which no measurement h
 ## Checks
 Three runs of the audit with `--restores 24` (seeds 2 to 4) went through 27 kinds of fault, with power cuts, lost zones, old disks and an
 emptied etcd among them. All 72 restores, of which 18 made whole clusters, held what clients had been told. Nothing was run against Amazon's
-own S3, or over HTTPS: the tests' server is Versity's gateway on loopback. A later [outside check](../docs/promises.md#the-outside-check-repeated-with-backups)
+own S3, or over HTTPS: the tests' server is Versity's gateway on loopback. A later [outside check](outside-checks.md#the-outside-check-repeated-with-backups)
 restored onto separate machines.
 
 ## What went wrong

@@ -1,5 +1,7 @@
 # Temporary objects are an overlay in their session's memory
 
+**Not in the product.** It takes every OID from 2³⁰ for temporary, so it would misread a volume whose counter has gone that far. The code is in commit 75bfca7.
+
 **Decision.** A session's temporary definitions are laid over the shared catalog and never stored. DDL on a
 permanent object that they name borrows the overlay, and commits a new version of it. Their rows stay in ordinary
 trees.

@@ -1,5 +1,7 @@
 # Trial copies for the forecast, and direct writes for real ones
 
+**Not in the product.** Trial copies reserved no room on the disk, and went with [copying by pages](copying-by-pages.md). The code is in commit 75bfca7.
+
 **Decision.** `status` foretells the wait after a zone and a node from trial copies between the nodes (6f1020c). A large copy writes around the kernel's cache,
 up to 8 MB at a time (53763c4), into a file that is not allocated beforehand.
 

@@ -1,5 +1,7 @@
 # The bugs in SQL that commit 75bfca7 found or mended
 
+**Since then most of that work has been merged.** [The index](README.md#designs-that-are-not-in-the-product) lists what was left out.
+
 Commit 75bfca7 holds work that failed CI and was not taken: backups, application features, speed, and a split of the
 SQL crate. It also found and mended bugs. This entry lists those in SQL, values, the server, the memory budget and the
 generated schedules, and says what became of each. The list comes from that commit's changelog and journal, from a

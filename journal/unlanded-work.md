@@ -1,5 +1,7 @@
 # The bugs in the work that did not land
 
+**Since then most of that work has been merged.** [The index](README.md#designs-that-are-not-in-the-product) lists what was left out.
+
 **Decision.** Commit `75bfca7` holds a large body of work on backups, application features and speed, which failed CI.
 It is kept in history as the second parent of a merge that took none of its tree. We brought over each of its fixes that
 applies here, with its test, and nothing else. This entry covers the engine, storage, the protocol, the metadata store

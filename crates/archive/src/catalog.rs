@@ -48,7 +48,7 @@ impl Catalog {
             .fold(0, u64::saturating_add)
     }
 
-    /// Returns the ranges of LSNs as of which every group can be given, in order (R17).
+    /// Returns the ranges of LSNs as of which every group can be given, in order (R19).
     pub(crate) fn spans(&self) -> Vec<RangeInclusive<Lsn>> {
         let Some(newest) = self.newest() else { return Vec::new() };
         let mut common = vec![Lsn::ZERO..=newest.lsn];

@@ -1,4 +1,4 @@
-//! One group's layers, and what can be restored from them (R17).
+//! One group's layers, and what can be restored from them (R19).
 //!
 //! A *chain* is a base, or the empty volume, and then parts and runs whose stretches link up. It
 //! gives the group as of any LSN from its base to its last slice, and beyond that for as long as a

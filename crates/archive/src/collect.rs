@@ -1,4 +1,4 @@
-//! Deletes what has been replaced or has expired (R18).
+//! Deletes what has been replaced or has expired (R20).
 //!
 //! An object is deleted only because of another that was seen in the store, and that every reader
 //! prefers to it. That stays true however old the listing is, and a listing that misses something

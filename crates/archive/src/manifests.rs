@@ -2,7 +2,7 @@
 //!
 //! A deposed leader's manifest can land at any time. What it says of the groups' tails is true for
 //! ever, but its packs may have been collected. So parts are taken only from the *line*: the newest
-//! manifest, the one that it names as previous, and so on (R18).
+//! manifest, the one that it names as previous, and so on (R20).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

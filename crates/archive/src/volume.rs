@@ -69,7 +69,7 @@ impl Archive {
 
     /// Opens the archive that a live volume is to go on with, and returns its newest manifest. It
     /// begins a new timeline if there is none, or if the last one holds a log that the volume has
-    /// gone on without, since the two must never be mixed (R13, R17).
+    /// gone on without, since the two must never be mixed (R13, R19).
     pub async fn resume(
         host: &Host,
         location: &Location,
@@ -124,7 +124,7 @@ impl Archive {
         Seal::new(self.0.key.as_ref(), name)
     }
 
-    /// Makes a round count. All the parts that the manifest names must be in the store (R17).
+    /// Makes a round count. All the parts that the manifest names must be in the store (R19).
     pub async fn publish(&self, manifest: &Manifest) -> Result<(), Error> {
         let name = self.id().manifest(manifest.id);
         write_value(&self.0.objects, self.0.key.as_ref(), &name, manifest).await

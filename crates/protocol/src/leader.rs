@@ -260,7 +260,7 @@ impl Leader {
         self.floor = floor;
     }
 
-    /// Returns the point above which storage should not fold, because the archive lacks it (R19).
+    /// Returns the point above which storage should not fold, because the archive lacks it (R21).
     pub fn archive_floor(&self) -> Lsn {
         self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
     }

@@ -53,7 +53,7 @@ pub struct LayerId {
 
 impl LayerId {
     /// Orders layers by their starts, and each before those that it makes needless. Everyone uses
-    /// this one order, so that a reader never wants what a collector may delete (R18).
+    /// this one order, so that a reader never wants what a collector may delete (R20).
     pub(crate) fn rank(self) -> impl Ord {
         (self.stretch.after, Reverse(self.stretch.upto), self.kind == Kind::Part, self.nonce)
     }

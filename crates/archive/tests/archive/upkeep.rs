@@ -1,4 +1,4 @@
-//! Merges and collection by nodes that do not know of each other (R18), and what a read costs.
+//! Merges and collection by nodes that do not know of each other (R20), and what a read costs.
 
 use std::time::Duration;
 

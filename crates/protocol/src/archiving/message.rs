@@ -22,7 +22,7 @@ pub enum ArchiveTask {
     /// timeline (R13).
     Resume,
     /// Put these slices in the archive, and see to these groups' upkeep. `durable` is a durable
-    /// point, and each stretch ends with its group's last slice there (R16).
+    /// point, and each stretch ends with its group's last slice there (R18).
     Pack { timeline: u32, durable: DurablePoint, stretches: Vec<Stretch> },
     /// Put the manifest in the archive, and see to collection.
     Publish { timeline: u32, manifest: Manifest },
@@ -80,7 +80,7 @@ pub struct Manifest {
     /// Every commit that had been acknowledged by this time is at or before `id.lsn`. It is in
     /// microseconds since 1970, by the leader's clock.
     pub time: i64,
-    /// Each group's last slice at `id.lsn`. This is what tells an idle group from a lost part (R17).
+    /// Each group's last slice at `id.lsn`. This is what tells an idle group from a lost part (R19).
     pub tails: Vec<Lsn>,
     pub parts: Vec<Part>,
     /// The groups that have a gap in place of a part, since their records had been folded away.

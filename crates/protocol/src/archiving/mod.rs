@@ -2,7 +2,7 @@
 //!
 //! About once a second it takes the durable point, with each group's last slice there. One copy of
 //! each group packs the slices since the last round. When all have, one node publishes a manifest
-//! (R17). A copy that fails or is late is passed over for another. Nothing but progress rests on
+//! (R19). A copy that fails or is late is passed over for another. Nothing but progress rests on
 //! that choice, since every copy has the same durable log.
 
 mod calls;
@@ -121,7 +121,7 @@ impl Archiving {
         }
     }
 
-    /// Returns the point above which storage should fold nothing, as it is not yet archived (R19).
+    /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).
     pub fn floor(&self) -> Lsn {
         if self.has_given_way { Lsn::MAX } else { self.archived.lsn }
     }

@@ -1,4 +1,4 @@
-//! PostgreSQL gives the same answers, up to the first difference that `docs/sql.md` allows.
+//! PostgreSQL gives the same answers, up to the first difference that `docs/sql-differences.md` allows.
 
 use anyhow::Result;
 
@@ -185,7 +185,8 @@ fn allowance(
     allowances.into_iter().find_map(|(reason, applies)| applies.then_some(reason))
 }
 
-/// Whether one of the cases of `40001` in `docs/sql.md` can apply. Each needs a commit after the snapshot.
+/// Whether one of the cases of `40001` in `docs/sql-differences.md` can apply. Each needs a
+/// commit after the snapshot.
 fn may_not_serialize(requests: &[Request], history: &History, at: usize) -> bool {
     use Effect::*;
     let (request, own) = (&requests[at], history.transaction_of[at]);

@@ -1,5 +1,5 @@
 //! The attacks that need several sessions or a login, or where Ledgerline is stricter than
-//! PostgreSQL. The others are scripts, and `docs/security.md` lists them all.
+//! PostgreSQL. The others are scripts, and `journal/advisories.md` lists them all.
 
 use bytes::BytesMut;
 use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};

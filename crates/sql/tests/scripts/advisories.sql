@@ -1,4 +1,4 @@
--- PostgreSQL's advisories that no other script covers. docs/security.md lists them all.
+-- PostgreSQL's advisories that no other script covers. journal/advisories.md lists them all.
 CREATE ROLE alice;
 CREATE ROLE bob ROLE alice;
 CREATE TABLE secrets (id int PRIMARY KEY, pin text NOT NULL, n int CHECK (n < 10) UNIQUE);
