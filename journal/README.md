@@ -1,39 +1,56 @@
 # The journal
 
-One entry for each key decision. Each opens with the decision, and then gives the problem, the options with
-their numbers, and what went wrong. Entries use the names and paths of their day; [the glossary](../docs/design.md#glossary)
-has the present words. [`docs/performance.md`](../docs/performance.md) has the current figures.
+One entry for each key decision: the problem and how we knew, the options with their numbers, what failed, and our wrong guesses.
+Entries use the names, paths and figures of their day. [The glossary](../docs/glossary.md) has the present words (a *holder* is now a leader, a *newcomer* a learner),
+and [Performance](../docs/performance.md) the present figures.
 
+**Start with** [the brief](brief.md), and then [why the engine is our own](sql-engine.md), [what Aurora's papers leave open](recovery-protocol.md),
+[how a batch reaches the fleet](fan-out.md) and [how a row is logged without reading its page](blind-writes.md).
+
+Entries name three commits often. At 88c81b7 the work forked. One line mended bugs, and became release 0.1.0 at f064343c. The other added backups and speed on an aged ledger,
+and ended at 75bfca7. The present tree merges the two.
+
+## Decisions
 | Subject | Entries |
 |---|---|
-| Before any code | [Our own engine](sql-engine.md), [recovery's traps](recovery-protocol.md), [fan-out](fan-out.md) |
-<<<<<<< main
-| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md), [lost commits](lost-commits.md), [old disks](old-disks.md), [backoff](backoff.md), [handing over unasked](handing-over.md), [lost metadata](lost-metadata.md) |
-| Storage | [A node's files](storage-node.md), [layers or an LSM store](layers-or-lsm.md), [page size](page-size.md), [page misses](page-misses.md), [scheduling reads](scheduling-reads.md), [bursts of merges](background-bursts.md), [bad blocks](bad-blocks.md), [copies](copies.md), [dropped data](dropped-data.md), [one read a page](one-read-a-page.md), [long merges](long-merges.md) |
-| The engine | [Old snapshots](old-snapshots.md), [ending them](snapshot-horizon.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [staging their leaves](staging-leaves.md), [loading](loading.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md), [following rows](following-rows.md), [increments that do not queue](escrow.md), [what the cache keeps](cache-admission.md), [taking over warm](warm-takeover.md), [early results](early-results.md), [seniority for retries](seniority.md), [large updates](large-updates.md) |
-| SQL and connections | [Plans without statistics](plans-without-statistics.md), [running ahead](running-ahead.md), [literals](literals.md), [other workloads](other-workloads.md), [stored SQL](stored-sql.md), [bounded statements](bounded-statements.md), [panics](statement-panics.md), [stale catalogs](stale-catalogs.md), [temporary tables](temporary-tables.md), [concurrent DDL](concurrent-ddl.md), [the memory budget](client-memory.md), [large loads](large-loads.md), [whose rights code runs with](owners-code.md), [decimals](numeric.md), [enum ranks](enum-ranks.md), [event loops](connection-threads.md), [stuck event loops](stuck-event-loops.md), [TLS](tls-cost.md) |
-| Running it | [Trying the doors and the guide from outside](strangers.md), [pinning the formats](formats.md), [checking tables online](verify.md), [health as a client sees it](health.md) |
-| The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
-| The ledger beyond memory | [Blind writes](blind-writes.md), and under Storage and The engine: one read a page, scheduling reads, what the cache keeps, loading |
-| Bugs | [An entry for each, mended or open](bugs), named by its id. U12 is with U13, W131 with W130, W142 with W140, W192 with W190, and W262 with W260. Also the bugs in [the work that did not land](unlanded-work.md), commit `75bfca7`, and in [its SQL](unlanded-work-sql.md) |
-| Evidence | [The simulator](simulator.md), [old disks in the seeds](old-disks-in-the-seeds.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md), [the SQL bugs of work that was not taken](unlanded-work-sql.md), [those in the work that did not land](unlanded-work.md) |
-||||||| base
-| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md), [lost commits](lost-commits.md), [backoff](backoff.md), [handing over unasked](handing-over.md), [lost metadata](lost-metadata.md) |
-| Storage | [A node's files](storage-node.md), [layers or an LSM store](layers-or-lsm.md), [page size](page-size.md), [page misses](page-misses.md), [scheduling reads](scheduling-reads.md), [bursts of merges](background-bursts.md), [bad blocks](bad-blocks.md), [copies](copies.md), [dropped data](dropped-data.md), [one read a page](one-read-a-page.md), [long merges](long-merges.md) |
-| The engine | [Old snapshots](old-snapshots.md), [ending them](snapshot-horizon.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [staging their leaves](staging-leaves.md), [loading](loading.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md), [following rows](following-rows.md), [increments that do not queue](escrow.md), [what the cache keeps](cache-admission.md), [taking over warm](warm-takeover.md), [early results](early-results.md), [seniority for retries](seniority.md), [large updates](large-updates.md) |
-| SQL and connections | [Plans without statistics](plans-without-statistics.md), [running ahead](running-ahead.md), [literals](literals.md), [other workloads](other-workloads.md), [stored SQL](stored-sql.md), [bounded statements](bounded-statements.md), [panics](statement-panics.md), [stale catalogs](stale-catalogs.md), [temporary tables](temporary-tables.md), [concurrent DDL](concurrent-ddl.md), [the memory budget](client-memory.md), [large loads](large-loads.md), [whose rights code runs with](owners-code.md), [decimals](numeric.md), [enum ranks](enum-ranks.md), [event loops](connection-threads.md), [stuck event loops](stuck-event-loops.md), [TLS](tls-cost.md) |
-| Running it | [Trying the doors and the guide from outside](strangers.md), [pinning the formats](formats.md), [checking tables online](verify.md), [health as a client sees it](health.md) |
-| The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [looking ahead](looking-ahead.md), [CPU for a payment](cpu-per-payment.md) |
-| The ledger beyond memory | [Blind writes](blind-writes.md), and under Storage and The engine: one read a page, scheduling reads, what the cache keeps, loading |
-| Evidence | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [bugs found](bugs-found.md) |
-=======
-| The protocol | [An LSN names a batch](lsn-names-a-batch.md), [one metadata value](one-metadata-value.md), [a node is its disk](a-node-is-its-disk.md), [links](links.md), [sharing the feed](sharing-the-feed.md), [failover](failover.md), [repair](repair.md), [lost commits](lost-commits.md), [backoff](backoff.md), [a slow leader](slow-leader.md), [handing over unasked](handing-over.md), [lost metadata](lost-metadata.md), [continuous backup](archive.md), [restoring](restore.md) |
-| Storage | [A node's files](storage-node.md), [layers or an LSM store](layers-or-lsm.md), [page size](page-size.md), [page misses](page-misses.md), [scheduling reads](scheduling-reads.md), [spilling reads](spilling-reads.md), [bursts of merges](background-bursts.md), [bad blocks](bad-blocks.md), [copies](copies.md), [copying by pages](copying-by-pages.md), [memory and start](storage-memory.md), [dropped data](dropped-data.md), [one read a page](one-read-a-page.md), [long merges](long-merges.md), [bytes for a payment](merge-policy.md), [what an fsync waits behind](freeing-files.md), [reads of leaves that split](reads-of-split-leaves.md), [trial copies and direct writes](trial-copies.md) |
-| The engine | [Old snapshots](old-snapshots.md), [ending them](snapshot-horizon.md), [busy rows](busy-rows.md), [large transactions](large-transactions.md), [staging their leaves](staging-leaves.md), [loading](loading.md), [memory latency](engine-memory-latency.md), [closing a batch](closing-a-batch.md), [following rows](following-rows.md), [increments that do not queue](escrow.md), [what the cache keeps](cache-admission.md), [taking over warm](warm-takeover.md), [early results](early-results.md), [dependence by column](dependence-by-column.md), [seniority for retries](seniority.md), [large updates](large-updates.md) |
-| SQL and connections | [Three crates](three-sql-crates.md), [plans without statistics](plans-without-statistics.md), [composite keys](composite-keys.md), [running ahead](running-ahead.md), [literals](literals.md), [other workloads](other-workloads.md), [stored SQL](stored-sql.md), [bounded statements](bounded-statements.md), [panics](statement-panics.md), [stale catalogs](stale-catalogs.md), [temporary tables](temporary-tables.md), [exported snapshots](exported-snapshots.md), [concurrent DDL](concurrent-ddl.md), [DDL in an old snapshot](ddl-in-old-snapshots.md), [temporary overlays](temporary-overlays.md), [what a plan depends on](plan-dependencies.md), [the memory budget](client-memory.md), [metered compilation](metered-compilation.md), [large loads](large-loads.md), [spilling transactions](spilling-transactions.md), [shadow parents](shadow-parents.md), [large neighbours](neighbours.md), [whose rights code runs with](owners-code.md), [decimals](numeric.md), [enum ranks](enum-ranks.md), [long keys](long-keys.md), [event loops](connection-threads.md), [round trips](round-trips.md), [stuck event loops](stuck-event-loops.md), [cancelling large calls](cancelling-large-calls.md), [TLS](tls-cost.md), [notifications](notifications.md) |
-| Running it | [Rehearsing the guide](rehearsal.md), [rebuilding metadata during a repair](rebuilding-during-repair.md), [pending logins](pending-logins.md), [what an error may quote](error-details.md), [pinning the formats](formats.md), [checking tables online](verify.md), [health as a client sees it](health.md) |
-| The main job | [The baseline](baseline.md), [the load generator](load-generator.md), [the commit path](commit-path.md), [its stages on separate machines](commit-stages.md), [packets for each batch](relay-designs.md), [18 to 1,000 storage nodes](measurements-separate-machines.md), [fifteen replicas](fifteen-replicas.md), [short of cores](short-of-cores.md), [prefetching keys](prefetching-keys.md), [CPU for a payment](cpu-per-payment.md), [CPU again, and profile-guided builds](cpu-second-look.md), [those as a target](profile-guided-builds.md) |
-| The ledger beyond memory | [Blind writes](blind-writes.md), [filters of evicted leaves](key-filters.md), [probes](probes.md), [storage's filters](storage-filters.md), [other schemas](cold-keys.md), [the applier's waits](applier-waits.md), [the fill of new indexes](index-fill.md), [splitting ahead](splitting-ahead.md), [drift over an hour](drift.md), [a cheaper applier](cheaper-applier.md), [100 GB on separate machines](measurements-100-gb.md), and under Storage and The engine: one read a page, scheduling reads, what the cache keeps, loading |
-| Records of runs | [On a new ledger](measurements-new-ledger.md), [on an aged ledger](measurements-aged-ledger.md) |
-| Evidence | [The simulator](simulator.md), [the model check](model-check.md), [fuzzing](fuzzing.md), [generated schedules](generated-schedules.md), [the audit's traps](audit-traps.md), [one testbed](testbed.md), [bugs found](bugs-found.md) |
->>>>>>> shelf
+| What it must be | [The brief](brief.md); [our own engine, or PostgreSQL's](sql-engine.md); [what the papers leave open](recovery-protocol.md) |
+| The log and its shipping | [An LSN names a batch](lsn-names-a-batch.md); [how a batch reaches 2,400 segments](fan-out.md); [fewer packets for each](relay-designs.md); [links](links.md); [backoff](backoff.md); [a slow leader](slow-leader.md); [replicas pass the feed on](sharing-the-feed.md) |
+| Failover and repair | [Failover, measured](failover.md); [repair, measured](repair.md); [handing over unasked](handing-over.md); [taking over warm](warm-takeover.md); [copies that resume](copies.md) |
+| Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [the rules that these replaced](rules-0.1.0.md) |
+| Which metadata to believe | [One value](one-metadata-value.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
+| Backups | [Backing up from storage](archive.md); [restoring before the volume exists](restore.md) |
+| A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md) |
+| Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
+| Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](cold-keys.md) |
+| Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [storage's filters](storage-filters.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md) |
+| Snapshots | [Reading a page that has changed](old-snapshots.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
+| Hot rows | [Handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
+| Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
+| Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [notifications](notifications.md) |
+| The catalog and DDL | [Stored SQL](stored-sql.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
+| Keeping clients apart | [Event loops](connection-threads.md); [stuck ones](stuck-event-loops.md); [bounded statements](bounded-statements.md); [one memory budget](client-memory.md); [metering compilation](metered-compilation.md); [panics](statement-panics.md) |
+| Security | [Whose rights code runs with](owners-code.md); [what an error may quote](error-details.md); [pending logins](pending-logins.md); [PostgreSQL's advisories](advisories.md); [what TLS costs](tls-cost.md) |
+| Running it | [Health as a client sees it](health.md); [checking tables online](verify.md); [pinning the formats](formats.md); [rehearsing the guide](rehearsal.md) |
+| The speed of a payment | [The baseline](baseline.md); [the load generator](load-generator.md); [the commit path](commit-path.md); [its stages on separate machines](commit-stages.md); [when a batch closes](closing-a-batch.md); [memory latency](engine-memory-latency.md); [prefetching keys](prefetching-keys.md); [fifteen replicas](fifteen-replicas.md); [short of cores](short-of-cores.md); [CPU for a payment](cpu-per-payment.md); [a second look](cpu-second-look.md); [profile-guided builds](profile-guided-builds.md); [other workloads](other-workloads.md) |
+| Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md) |
+
+## Designs that are not in the product
+The code of each is in commit 75bfca7.
+
+| Design | Why it was left out |
+|---|---|
+| [Temporary objects as an overlay](temporary-overlays.md) | It would misread a volume whose counter of OIDs has passed 2³⁰ |
+| [Plans checked by their look-ups](plan-dependencies.md) | It gains nothing without DDL, and replaces a check that had since been mended |
+| [Dependence by column](dependence-by-column.md) | It narrows R2, and payments gain nothing |
+| [Long keys](long-keys.md) | It adds a format of rows without a version |
+| Reusing a key that the snapshot still has, which has no entry | It reverses tests of isolation |
+| [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |
+| [Freeing files in steps](freeing-files.md) | Room returns late, which reservations do not expect |
+| [A thread for each large call](cancelling-large-calls.md), and [busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
+
+## Records
+| Subject | Entries |
+|---|---|
+| Speed | [A new ledger](measurements-new-ledger.md); [an aged one](measurements-aged-ledger.md); [18 to 1,000 storage nodes](measurements-separate-machines.md); [100 GB](measurements-100-gb.md); [what each line published](measurements-two-lines.md) |
+| Promises | [The first list and its verdicts](promises-at-88c81b7.md); [every later check](outside-checks.md) |
+| Bugs | [**Every bug, by mechanism, open or mended**](bugs/README.md); [the earliest](bugs-found.md); [the known issues of 0.1.0](known-issues-0.1.0.md); [the changes that led to it](before-0.1.0.md); [those found in 75bfca7](unlanded-work.md); [and in its SQL](unlanded-work-sql.md) |

@@ -10,7 +10,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - **After a power cut, recovery needs five copies of every group, where it needed four.** A cluster that comes back without a zone, or
   without two nodes of a group, waits for one of them or for `ledgerline vouch`, and `status` says which. With one node missing it opens 3 s later.
   Before, two disks that had been put back to old copies could lose acknowledged commits. Restarted processes still need only four copies, as
-  each storage node keeps a [local mark](../docs/operations.md#local-marks) in `/dev/shm`. Containers need a mount for that.
+  each storage node keeps a [local mark](../docs/operations.md#disks-and-machines) in `/dev/shm`. Containers need a mount for that.
 - A storage node whose files were copied to another folder no longer starts at a new address until the file `origin` is removed from it.
   Such a copy could take the place of an original that was switched off. A cluster whose embedded metadata store has a new address too is exempt.
 - **A group with two or more data folders that were put back from copies needs all six nodes, or `vouch`, for its first recovery,** if a third
@@ -62,7 +62,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 - Parsing, planning and built-in functions are charged to `client_memory_mb`, so many large statements at once fail with
   `53200` and do not exhaust a node's memory.
 - Any role could exhaust a node's memory with one short request, or run a statement that no cancel or timeout stopped.
-  There are a few [new limits](../docs/sql.md#limits).
+  There are a few [new limits](../docs/sql-limits.md).
 - A role that owned a table or a materialized view could become superuser, and a role with only `UPDATE`
   on a table could read it. These and several smaller faults are mended: see [security](../docs/security.md).
 - `CREATE EXTENSION` needs `CREATE` on the database, a new index needs it on the schema, and `LOCK` on a
@@ -120,7 +120,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
 
 ## Fixed
 - A storage machine that is put back to a snapshot with its memory now counts as rebooted, if its node can read the hypervisor's
-  [counter of snapshots](../docs/operations.md#snapshots-of-virtual-machines). One or two such machines could lose commits (V3, W150), and without a counter still can. It has not been tried on a hypervisor.
+  [counter of snapshots](../docs/operations.md#disks-and-machines). One or two such machines could lose commits (V3, W150), and without a counter still can. It has not been tried on a hypervisor.
 - A named cursor that a deferred trigger left open could still be read after the commit.
 - A trigger that ran `SET CONSTRAINTS` made the other triggers that were due run inside it and out of order, or not until the commit. Check what such triggers stored, as running balances.
 - As in PostgreSQL, a `BEFORE INSERT` trigger sees what an earlier one assigned to a generated column.
@@ -466,7 +466,7 @@ This was the changelog of release 0.1.0, commit f064343c. It lists each change s
   its last step. The volume's value gains the cluster's id, so older builds cannot read it once this one has been the writer.
 - A copy of a cluster, or a second cluster with the same names and etcd prefix, could erase the original's disks, take its
   commits or fence it for good. A node now refuses to start while its name runs elsewhere, and `rebuild-metadata` takes
-  addresses from the configuration. See [Copying a cluster](../docs/operations.md#copying-a-cluster).
+  addresses from the configuration. See [Copying a cluster](../docs/operations.md#disks-and-machines).
 - On a commutative column, `SET balance = balance` took no lock, and a volatile function in a correlated subquery
   could be called twice.
 - An `UPDATE`, a `DELETE` or a cascade passed in silence over a row that a trigger or a function had written first,

@@ -8,12 +8,12 @@ These 56 were in the README at commit f064343c, under the ids that tests and [th
 | | |
 |---|---|
 | V9 | If three disks of a group are put back to copies that are about a second old, or together with the metadata, on machines that have rebooted, and the node that knows better is away, the volume opens without acknowledged commits. It may raise no alarm. Recovery waits instead if two of them were put back as new folders or new files, as by `cp -a` into an empty folder, `tar` or `rsync`, on a file system that shows a time of birth or an inode's generation. It cannot notice a snapshot of the device, files that are overwritten in place (`cp` onto the old files, `rsync --inplace`), a copy made before this build first ran in the folder, or four old disks. The tests are in `crates/sim/tests/scenarios/doubt.rs` and `crates/protocol/tests/rules/doubting.rs`. |
-| W150 | Two old disks are enough for that if a machine's memory is as old as its disk: it was put back to a snapshot too, or the disk ran on another machine meanwhile and is put back with the metadata. A [counter of snapshots](../docs/operations.md#snapshots-of-virtual-machines) guards against the first, where there is one. The tests are in `crates/protocol/tests/rules/doubting.rs` and `crates/sim/tests/scenarios/hypervisors.rs`. |
+| W150 | Two old disks are enough for that if a machine's memory is as old as its disk: it was put back to a snapshot too, or the disk ran on another machine meanwhile and is put back with the metadata. A [counter of snapshots](../docs/operations.md#disks-and-machines) guards against the first, where there is one. The tests are in `crates/protocol/tests/rules/doubting.rs` and `crates/sim/tests/scenarios/hypervisors.rs`. |
 | V2 | If metadata from before storage nodes were replaced is put back, and three replaced nodes of a group return while every node that saw the change is away, the volume can open without the later commits, perhaps with no alarm. That takes one more thing: old disks put back with it; a restore that cannot be seen, as of the store's machine with its memory, or in rare cases of etcd with its old cluster token; or a restore within ten seconds of the replacement, if a cut-off node has just been given to `remove` or still runs beside a namesake, or the store has just been emptied. The tests are in `crates/sim/tests/scenarios/rollback.rs` and `new_seats.rs`. |
 | W192 | Any restore is enough for V2 if a database node and the three replaced nodes were all suspended, with their clocks stopped, from before the replacement until the restore, and no wall clock among them has been set right since. Restart the database nodes before such a restore. The test is in `crates/sim/tests/scenarios/rollback.rs`. |
 | W723 | If the writer is lost in the ten seconds after three storage nodes are replaced, its successor shows commits that were not yet acknowledged. If the metadata is put back in those seconds too, as in V2, they can be lost after a read or a retry has seen them. The test is in `crates/sim/tests/scenarios/new_seats.rs`. |
 | W579 | A database node that is pointed at a clone of the metadata store, while the original runs on, trusts the clone for as long as it hears the writer. If it is then cut off with three nodes of a group and the clone knows of a spare, it opens a second volume. Never let a node reach a running copy of the store. The test is in `crates/sim/tests/scenarios/watches.rs`. |
-| V3 | If a storage machine is put back to a snapshot with its memory that is about a second old, the writer is lost too, and all three other copies of the last commits are away for long enough to be replaced, those commits can be lost. Recovery waits instead if the node can read its hypervisor's [counter of snapshots](../docs/operations.md#snapshots-of-virtual-machines), which few offer, and which has not been tried on a real one. The test is in `crates/protocol/tests/rules/resuming.rs`. |
+| V3 | If a storage machine is put back to a snapshot with its memory that is about a second old, the writer is lost too, and all three other copies of the last commits are away for long enough to be replaced, those commits can be lost. Recovery waits instead if the node can read its hypervisor's [counter of snapshots](../docs/operations.md#disks-and-machines), which few offer, and which has not been tried on a real one. The test is in `crates/protocol/tests/rules/resuming.rs`. |
 | W220 | If the volume opens on old copies, and a right disk is put back that has lost its manifest, the end of its journal and also the small file `manifest-durable`, the loss is not reported as one. Nor may it be if the disk has lost its newest `orders` and also the small file `manifest-outline`, or had not flushed since those orders. Its files are kept, and `status` and the alert `DiskSetAside` say only that they may hold commits, so [look at them](../docs/runbook.md#disksetaside) after such a restore. The tests are in `crates/sim/tests/scenarios/disks.rs`. |
 | O1 | A clone of a storage node's whole device or machine that is started with the original's keys and etcd prefix, while the original is down or cannot be reached, is taken for a move. So is a mere copy of its files if it reaches the original's embedded store by another address, or if the two file systems do not both show a time of birth or both an inode's generation, as ext4, XFS and Btrfs do, and its file `identity` happens to get the same inode number. Later commits go to the copy's disk, so keep that until the original has been brought back. The test is in `crates/sim/tests/scenarios/namesakes.rs`. |
 

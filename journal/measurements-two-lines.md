@@ -183,7 +183,7 @@ method and every run are in [failover](failover.md) and [repair](repair.md).
 | The archive's lag at 46,000 payments a second | One machine | worst, s | 1.1 | 5 | 566fc79 |
 | Restore of six copies | One machine | % of the disk's rate | 39 | | 566fc79 |
 
-A figure is of one run unless its row says otherwise, and one in bold misses its target. Only 60,000 a second at a p99 of 20 ms comes from [the brief](../docs/brief.md); the other
+A figure is of one run unless its row says otherwise, and one in bold misses its target. Only 60,000 a second at a p99 of 20 ms comes from [the brief](brief.md); the other
 targets are goals that the project set itself.
 
 ## How to read it

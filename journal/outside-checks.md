@@ -98,7 +98,7 @@ who had not read the code, and are not in this repository. They found no breach 
 | Replicas show the writer's rows, within 1 s | Each read against the final history, the stalest by 0.9 s. At the end, tables and indexes row for row on all 16 nodes, with caches from 2 MB to 4 GB; Farepath's payments and entries by sums. |
 | Constraints, `SERIALIZABLE`, DDL, large values and `min_lsn` hold through faults | Racing writers, and invariants read on every node |
 
-On the busy machine that checker failed, as its comparison of `accounts` passed the [bound on `string_agg`](../docs/sql.md#limits)
+On the busy machine that checker failed, as its comparison of `accounts` passed the [bound on `string_agg`](../docs/sql-limits.md)
 on every node. The later runs compared that table in pieces. An earlier run showed a `last_resort` replica
 taking over when etcd had been away, which `ebc13a5` mends.
 
@@ -200,7 +200,7 @@ ten minutes of CPU.
 ## The verdicts at 0.1.0
 The numbers are those of [the saved list](../checks/PROMISES.md), which has each promise in full. The scenarios are those of
 [the checker](../checks/promises/README.md). **Kept** means that no breach is known, and no more. **Broken** names the
-[known issues](../README.md#known-issues) that break it. The checker passes those too unless it is said, so only their own tests show them.
+[known issues](known-issues-0.1.0.md) that break it. The checker passes those too unless it is said, so only their own tests show them.
 Where old copies lose commits (promise 1), what rests on those commits goes with them: a read lacks them (19), and a key or a sequence's value may be used again (9, 30).
 
 | # | Promise | Verdict | Scenarios |

@@ -5,7 +5,7 @@ taken from those documents alone. Figures of speed are left out. "Check" names a
 in italics, the rule that would fail. Repeat everything with `make check-promises`.
 
 "Checker" is what those scenarios gave, with a dash where none applies. "Verdict" also counts the bugs that were known then, by their
-IDs. Each of those is now either in [`journal/bugs`](bugs) or a [known issue](../README.md#known-issues). Where the checker passes a
+IDs. Each of those is now either in [`journal/bugs`](bugs) or a [known issue](known-issues-0.1.0.md). Where the checker passes a
 broken promise, only that bug's own test shows it.
 **Kept** means that nobody saw a breach, and no more.
 

@@ -71,7 +71,7 @@ cut off until one is replaced. Without such a counter, no rule can tell that fro
   gives up unless it soon has a cut. No etcd endpoint is used that is not one cluster with the others.
   A storage node that was told a durable point which the history annuls keeps its disk as it is, serves
   nothing, and reports the loss until an operator acknowledges it. A restore that no reachable node
-  contradicts cannot be refused ([limits](../docs/promises.md#limits), `journal/lost-commits.md`).
+  contradicts cannot be refused ([limits](../docs/promises.md#where-commits-can-be-lost), `journal/lost-commits.md`).
 
 - **R16** A name belongs to one process. A node that starts at another address than its name last had asks
   there first, and stops if its name answers, unless its own disk is empty and the other no longer hears the writer.

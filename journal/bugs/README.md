@@ -1,0 +1,514 @@
+# The bugs, by mechanism
+
+Each entry says how its bug showed, the cause, the fix and its test, in the words of its day. So go by the status here, and not by an entry's title.
+
+| Status | Means |
+|---|---|
+| Mended | A test fails without the fix. A later rule may have replaced that fix, as the generation did for those of old metadata |
+| Open, partly open | What is left is in [the known issues](../../docs/known-issues.md) |
+| Allowed | What is left is [a difference](../../docs/sql-differences.md) that PostgreSQL's manual allows, a retryable error, or a bug of PostgreSQL 15 |
+
+Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W140, W192 with W190, and W262 with W260.
+[Bugs found](../bugs-found.md) lists those from before the ids.
+
+## Old disks, and the cut
+| Bug | Status |
+|---|---|
+| [V1: two old disks left half a transaction, and nobody reported it](V1-half-a-transaction-after-old-disks.md) | Mended |
+| [V3: one old disk voted, if its boot's number had not risen](V3-old-disk-in-the-same-boot.md) | **Open:** a limit |
+| [V4: an old disk passed its mark because it had more frames](V4-old-disk-with-more-frames.md) | Mended |
+| [V6: a restart on three copies needs an operator](V6-operator-needed-after-a-restart-on-three-copies.md) | **Open** |
+| [V8: a replica recorded a cut below commits that it had shown](V8-cut-below-what-the-claimant-has-shown.md) | Mended |
+| [V9: two old disks lost acknowledged commits](V9-two-old-disks-lose-commits.md) | Mended |
+| [V12: recovery waited for ever to copy a batch that nobody had acknowledged](V12-kept-batch-that-cannot-be-copied.md) | Mended |
+| [W1: a boot on an old disk could take the number of a checked one](W1-two-boots-with-one-number.md) | Mended |
+| [W33: recovery advised vouching for disks that it knew to be old, when the others would do](W33-advice-to-vouch-for-old-disks.md) | Mended |
+| [W110: a torn volume could never be opened, and `status` said that it would resume](W110-torn-volume-could-never-be-opened.md) | Mended |
+| [W111: the right disk was condemned after its node had waited on an old copy](W111-right-disk-condemned-after-an-old-copy.md) | Mended |
+| [W150: one old disk that fitted its local mark could lose a commit](W150-one-old-disk-that-fits-its-local-mark.md) | **Open:** a limit |
+| [W151: a kill while nodes registered made recovery need an operator](W151-a-kill-while-nodes-register-needs-an-operator.md) | Mended |
+| [W152: after a rebuild, two old disks could outvote two late nodes](W152-two-old-disks-after-a-rebuild.md) | Mended |
+| [W161: recovery waited for a copy between nodes that could not reach each other](W161-holder-carries-a-kept-batch.md) | Mended |
+| [W211: three intact disks waited for a fourth that could never come](W211-three-intact-disks-waited-for-a-fourth.md) | **Open** |
+| [W250: the word for one tear applied to another](W250-word-for-a-tear-applied-to-another.md) | Mended |
+| [W470: three folders that were put back from copies lost commits](W470-three-copied-folders-lost-commits.md) | Mended |
+| [W472: `status` forbade the `vouch` that it offered for copied folders](W472-status-forbade-the-vouch-that-it-offered.md) | Mended |
+| [W481: metadata from during a repair lost a commit that the newcomers had](W481-a-commit-that-only-newcomers-could-show.md) | Mended |
+| [W482: a newcomer's batch that could not be copied held recovery up for good](W482-a-newcomers-batch-held-recovery-up.md) | Mended |
+| [W491: `status` said that a wait for `vouch` would end by itself](W491-status-promised-that-a-wait-for-vouch-would-end.md) | Mended |
+| [W505, W507: a boot with a lower number than a forgotten one was ignored for good](W505-a-lower-boot-was-ignored-for-good.md) | Mended |
+| [W620: three disks whose files were copied into the old folders lost commits](W620-files-copied-into-the-old-folder.md) | Mended |
+| [W621: a copy with the original's inode number passed for a move](W621-copy-with-the-same-inode-number.md) | Mended |
+| [W622: a journal with a garbled time of birth passed for a copy](W622-garbled-birth-passed-for-a-copy.md) | Mended |
+
+## Old or cloned metadata
+| Bug | Status |
+|---|---|
+| [O3: two etcd clusters gave one epoch two writers](O3-two-stores-granted-one-epoch.md) | Mended |
+| [U50: a version from a lost metadata store matched in its replacement](U50-version-of-a-lost-store.md) | Mended |
+| [V2: metadata from before a change of membership opened the volume](V2-old-metadata-opens-the-volume.md) | Mended |
+| [V10 and V11: database nodes took two epochs of one number for the same](V10-one-epoch-with-two-claimants.md) | Mended |
+| [W30: a node whose start the metadata store had forgotten was never used again](W30-forgotten-registration.md) | Mended |
+| [W140, W141, W142: holders, and a metadata store that has restarted](W140-a-deposed-writer-went-on-with-old-metadata.md) | Mended |
+| [W143, W144: etcd's proxies were refused, and parts could stay behind](W143-etcd-proxies-were-refused.md) | Mended |
+| [W190, W191, W192: a watch over the store that had seen nothing](W190-a-watch-that-had-seen-nothing.md) | Mended |
+| [W230, W231, W240: an old disk confirmed old metadata](W230-an-old-disk-confirms-old-metadata.md) | Mended |
+| [W241: a restore of etcd from a snapshot went unseen](W241-an-etcd-snapshot-was-restored-unseen.md) | Mended |
+| [W242: an operator's word for one recovery confirmed old metadata in another](W242-an-old-vouch-confirmed-old-metadata.md) | Mended |
+| [W243: a store that was restored between two reads was believed](W243-a-restore-between-two-reads.md) | Mended |
+| [W247: old metadata that came without its confirmation was trusted](W247-old-metadata-without-its-confirmation.md) | Mended |
+| [W248: a deposed writer overwrote its successor's confirmation](W248-a-deposed-writer-overwrote-a-confirmation.md) | Mended |
+| [W420: the mark of a new store excused old metadata](W420-the-mark-of-a-new-store-excused-old-metadata.md) | Mended |
+| [W440: a deposed writer spoilt its successor's confirmation of the store](W440-a-deposed-writer-spoilt-the-confirmation.md) | Mended |
+| [W473: a new volume was begun during a restore, and its mark excused old metadata](W473-a-new-volume-was-begun-during-a-restore.md) | Mended |
+| [W480: a `vouch` that came back with a copy of the metadata confirmed that copy](W480-a-vouch-came-back-with-a-copy.md) | Mended |
+| [W490: the mark of a new store was tied to an old layout](W490-the-mark-of-a-new-store-was-tied-to-an-old-layout.md) | Mended |
+| [W502, W503: a confirmation that lands late puts the metadata store in doubt](W502-W503-a-confirmation-lands-late.md) | Mended |
+| [W504: a deposed claimant writes to an old copy of the metadata](W504-a-deposed-claimant-writes-to-old-metadata.md) | **Open** |
+| [W506: a claim that began in doubt discards a watch that has begun since](W506-a-claim-in-doubt-discards-a-watch.md) | Mended |
+| [W530: a copy of a store that no writer had confirmed was trusted](W530-a-copy-of-an-unconfirmed-store-was-trusted.md) | Mended |
+| [W531: a new volume spoke for the old copy that was written over it](W531-a-new-volume-spoke-for-the-copy-that-replaced-it.md) | Mended |
+| [W532 to W534: a new volume still spoke for the old copy that was written over it](W532-W534-a-new-volume-still-spoke-for-an-old-copy.md) | Mended |
+| [W570: a replica that had heard the writer, but not its map, trusted old metadata](W570-a-watch-without-the-writers-map.md) | Mended |
+| [W571: a claim took its watch from the writer, and its map from before](W571-a-claim-held-against-an-earlier-map.md) | Mended |
+| [W572 and W573: a watch spoke for a value older than the one that it rested on](W572-W573-a-watch-spoke-for-an-older-layout.md) | Mended |
+| [W574: a claim carried an operator's word across a restore](W574-a-claim-carried-a-vouch-across-a-restore.md) | Mended |
+| [W575: the node that made the volume had no watch that could lapse](W575-the-maker-of-a-volume-had-no-watch.md) | Mended |
+| [W576: a look at the store counted from when its answer was read](W576-a-look-counted-from-its-answer.md) | Mended |
+| [W577: a slow store uses a holder's watch up](W577-a-slow-store-uses-the-watch-up.md) | **Partly open** |
+| [W578: a watch forgot a layout that only storage nodes had named](W578-a-watch-forgets-what-storage-has-seen.md) | Mended |
+| [W579: the writer's answers speak for a clone of the store](W579-a-writer-speaks-for-a-clone-of-the-store.md) | Mended |
+| [W720: the maker of a volume began its watch again at each attempt](W720-a-maker-began-its-watch-twice.md) | Mended |
+| [W721: every commit waited for every change of seats](W721-every-commit-waited-for-every-change-of-seats.md) | Mended |
+| [W722: a withheld commit was released after the store had gone back](W722-a-commit-was-released-after-the-store-went-back.md) | Mended |
+| [W723: a successor shows a commit that was being withheld](W723-a-successor-shows-a-withheld-commit.md) | Mended |
+| [W724: the referee took a deposed writer's layout on an old copy for the latest](W724-a-deposed-writer-changed-the-layout-of-an-old-copy.md) | Mended |
+| [W725: a successor that has just started needs the store, though no seat has changed](W725-a-new-successor-needs-the-store.md) | Mended |
+| [W730: a replica that has found the store old still doubts it when the right one is back](W730-a-restore-that-is-undone-costs-the-watch.md) | Mended |
+
+## Lost metadata, and its size
+| Bug | Status |
+|---|---|
+| [C1 and N4: an emptied metadata store was not put back, or only in part](C1-emptied-store-not-put-back.md) | Mended |
+| [O4: a rebuild from old `inspect --json` files opened an empty database](O4-rebuild-from-old-files.md) | Mended |
+| [U57: `rebuild-metadata` gave up on a store that was slow to answer](U57-rebuild-beside-a-slow-store.md) | Mended |
+| [U59: a volume that could not grow stopped every commit](U59-volume-that-cannot-grow.md) | Mended |
+| [V7, N3, N5, K1: `rebuild-metadata` refused fleets that had every commit](V7-N3-N5-K1-rebuild-refuses-a-sound-fleet.md) | **Partly open** |
+| [V13: `rebuild-metadata` overlooked the only current disk](V13-rebuild-overlooks-a-disk.md) | Mended |
+| [V14 and K3: a metadata store that took no writes looked healthy](V14-store-that-takes-no-writes.md) | Mended |
+| [V15: a fleet that ran once with its disks not mounted never opened again](V15-empty-groups-left-the-real-disks.md) | **Partly open** |
+| [W20: `rebuild-metadata --lost` knew a disk only by its address](W20-lost-disk-matched-by-address.md) | Mended |
+| [W21, W22: the volume's metadata outgrew a request to etcd, and a relay's frame](W21-metadata-outgrew-a-request.md) | Mended |
+| [W90: a rebuild forgot the newest disk that it was shown](W90-rebuild-forgot-the-newest-disk.md) | Mended |
+| [W145: `--disks-suffice` made a group empty if all its disks were missing](W145-a-missing-group-was-made-empty.md) | Mended |
+| [W221: no rebuild, even on an operator's word, just after an empty group was repaired](W221-no-rebuild-after-an-empty-group-was-repaired.md) | Mended |
+| [W261: the history of epochs grows until the volume does not open](W261-history-is-never-pruned.md) | **Open** |
+| [W360: a damaged map of free pages panicked the writer](W360-damaged-map-panicked-the-writer.md) | Mended |
+
+## Names, copies and boots
+| Bug | Status |
+|---|---|
+| [D10: the last boot's tasks wrote beside the next boot](D10-old-boot-wrote-beside-the-new.md) | Mended |
+| [O1, O1b, O1c, O2: a copy of a cluster erased or took over the original](O1-copy-erases-the-original.md) | Mended |
+| [O5 and O5b: a node worked by path, so a late mount had it delete its real disk](O5-node-worked-by-path.md) | Mended |
+| [W254: a folder could be taken for a copy of itself](W254-folder-taken-for-a-copy-of-itself.md) | Mended |
+| [W471: two kinds of copied folder passed for a move](W471-two-copies-passed-for-moves.md) | Mended |
+
+## Failover, hand-over and fresh reads
+| Bug | Status |
+|---|---|
+| [K2: a hand-over while the metadata store was down stopped every commit and read](K2-hand-over-without-the-metadata-store.md) | **Partly open** |
+| [N6: a slow writer was buried by its own heartbeats](N6-writer-buried-by-its-heartbeats.md) | Mended |
+| [T7 and H1: a session went on after a failover had taken its commit or its temporary tables](T7-session-goes-on-after-a-failover.md) | Mended |
+| [U51: a handover went to the dead process of a restarted replica](U51-handover-to-a-dead-process.md) | Mended |
+| [U52: `switchover` tried each step once](U52-switchover-tried-once.md) | Mended |
+| [U54: logins were refused while a lease was late](U54-login-during-a-late-lease.md) | Mended |
+| [U56: `status` hid why a replica could not find the writer](U56-replica-without-the-store.md) | Mended |
+| [U64: a writer that stalled as its connections were reset was replaced](U64-needless-failover-after-a-reset.md) | Mended |
+| [U65: a read on a writer that was cut off was told that it had been canceled](U65-held-read-told-of-a-cancel.md) | Mended |
+| [V5: nobody took over from a writer that was left with three copies](V5-no-takeover-from-a-writer-with-three-copies.md) | Mended |
+| [W31: a node whose clock stood still during a pause answered stale reads](W31-clock-that-stands-still.md) | Mended |
+| [W32: a writer that cannot reach the only spare disk was not replaced](W32-writer-cut-off-from-the-spare.md) | Mended |
+| [W170: a short `statement_timeout` ended the connections of readers](W170-short-timeout-ends-a-reader.md) | Mended |
+| [W171: a switchover ended the connections that were reading](W171-hand-over-ends-readers.md) | Mended |
+| [W172: a replica ignored cancels and timeouts while it waited for the writer](W172-cancel-lost-on-a-replica.md) | Mended |
+| [W173: requests could keep a replica that lagged a little from ever being fresh](W173-answers-pushed-out.md) | Mended |
+| [W244: a writer that reached two of the last three copies was not replaced](W244-a-writer-with-two-copies-was-not-replaced.md) | Mended |
+| [W260, W262: a writer with three copies and no metadata store could not hand over](W260-no-hand-over-on-three-copies.md) | **Partly open** |
+| [W263: a takeover on three copies turned a passing stall into a wait for an operator](W263-a-takeover-for-repair-needed-an-operator.md) | Mended |
+| [W331: a pool kept a connection to a former writer](W331-pool-kept-a-connection-to-a-former-writer.md) | Mended |
+| [W367: a takeover for repair overlooked the witnesses of a rebuild](W367-takeover-for-repair-after-a-rebuild.md) | Mended |
+| [Two clients held one advisory lock after a switchover](advisory-lock-from-a-former-writer.md) | Mended |
+
+## Damage, condemned disks and repair
+| Bug | Status |
+|---|---|
+| [D2: the scrubber wrote new parity over bad bytes, and copies spread them](D2-scrubber-blessed-damage.md) | Mended |
+| [D3: a layer file that had been cut short was never noticed](D3-truncated-layer-file.md) | Mended |
+| [D12: one bad bit in the orders turned an idle node's segments into empty voters](D12-older-orders-left-empty-voters.md) | Mended |
+| [W212: `status` said healthy while nodes knew of damaged layers](W212-status-healthy-with-damaged-layers.md) | Mended |
+| [W213: eight layers that could not be fetched stopped the repair of every later group](W213-repairs-starved.md) | Mended |
+| [W220: a condemned disk that cannot speak for its commits was erased](W220-condemned-disk-that-cannot-speak-for-its-commits.md) | **Partly open** |
+| [W251: layers were erased on the word of half a journal](W251-layers-erased-on-the-word-of-half-a-journal.md) | Mended |
+| [W252: a disk that was half erased was set aside for good](W252-half-erased-disk-set-aside.md) | Mended |
+| [W253: layers that were set aside did not make way for a copy that was refused](W253-set-aside-layers-kept-from-a-refused-copy.md) | Mended |
+| [W275, W276: a restart forgot damaged layers, and nothing else ever cleared them](W275-W276-damage-marks-lasted-as-long-as-the-process.md) | Mended |
+| [W277: one layer that no peer could give held up its segment's other repairs, and all repair was slow](W277-one-hopeless-layer-held-up-its-segment.md) | Mended |
+| [W278: layer files that were removed under a running node went unnoticed until it restarted](W278-removed-layer-files-went-unnoticed.md) | Mended |
+| [W279: a whole copy was thrown away because its manifest did not fit](W279-whole-copy-thrown-away-for-its-manifest.md) | Mended |
+| [W280: a condemned disk was erased on the word of copies that knew they were damaged](W280-last-sound-copy-erased-on-the-word-of-damaged-ones.md) | Mended |
+| [W281, W282, W283: the rescue of removed files spoiled a folder that was put back, missed the small files, and filled the disk](W281-W283-rescue-of-removed-files.md) | Mended |
+| [W284: a condemned disk was erased on the word of a copy that had since been lost](W284-erased-on-a-stale-answer.md) | Mended |
+| [W285: damage that is found on a full disk is forgotten by a restart](W285-damage-forgotten-on-a-full-disk.md) | **Open** |
+| [W365: layers with the last copy of a commit were erased for their room](W365-last-copy-erased-for-room.md) | Mended |
+| [W366: a former disk's files were erased on the word of old metadata](W366-former-disk-erased-on-the-word-of-old-metadata.md) | Mended |
+| [W368: layers were erased though nobody had been asked about their groups](W368-layers-of-segments-that-the-older-orders-lack.md) | Mended |
+
+## Room on disks and in journals
+| Bug | Status |
+|---|---|
+| [D1: one hot page under an old snapshot exhausted every copy's memory](D1-hot-page-exhausted-memory.md) | Mended |
+| [D4: a commit that fitted only some journals stopped the volume for good](D4-batch-larger-than-a-journal.md) | Mended |
+| [D6: a node with its reserve free could not catch up, because eight copies shared that room](D6-copies-filled-the-disk.md) | Mended |
+| [D7, D8: free pages were not erased, so an empty database could refuse every write](D7-D8-free-pages-never-erased.md) | Mended |
+| [D9: a node that caught up while commits waited for it could fill its journal for good](D9-pulled-slices-pinned-the-journal.md) | Mended |
+| [D11: `journal_mb` above 2048 panicked every new storage node](D11-large-journal-setting.md) | Mended |
+| [D13: the log that an old snapshot held back was not folded when it ended](D13-ended-snapshot-log-never-folded.md) | Mended |
+| [N1, N2: one statement could fill the disks, after which nothing committed](N1-N2-one-statement-fills-the-disks.md) | Mended |
+| [W130, W131: `DELETE` did not lead out of nearly full disks, and `TRUNCATE` could fill them](W130-deletions-did-not-lead-out-of-full-disks.md) | **Partly open** |
+| [W132: free pages that an earlier build left unerased kept their room](W132-pages-of-earlier-builds-never-erased.md) | Mended |
+| [W133: a full disk was not emptied by a `DROP`](W133-full-disk-not-emptied-by-a-drop.md) | **Partly open** |
+| [W200: on nearly full disks, a transaction that deleted and updated was refused though it fitted](W200-removals-in-place-had-other-leaves-copied.md) | Mended |
+| [W245: disks with no room to overwrite hold up their own replacement](W245-full-disks-cannot-witness-a-repair.md) | **Open** |
+| [W246: the journal took the room that a full disk needed to free itself](W246-the-journal-took-the-last-room-of-a-disk.md) | Mended |
+| [W249: a file system that reports no size counted as full](W249-a-file-system-without-a-size-counted-as-full.md) | Mended |
+| [W290: a few scattered rows could use up storage's reserve](W290-scattered-rows-used-up-the-reserve.md) | Mended |
+| [W294: on small disks, commits were never refused while storage was away](W294-paced-commits-were-never-refused.md) | Mended |
+| [W295: nearly full disks had unlimited room while none of them answered](W295-silent-disks-had-unlimited-room.md) | Mended |
+| [W430: on nearly full disks, a `DROP` was refused behind a crowd of small commits](W430-a-drop-was-refused-behind-a-crowd.md) | Mended |
+| [W431: a merge took the last room of a nearly full disk, and gave none back](W431-a-merge-took-the-last-room.md) | Mended |
+| [W540: the room of scattered deleted rows waits until the disk is nearly full](W540-deleted-rows-wait-for-a-nearly-full-disk.md) | Mended |
+| [W541: the reserve did not cover rewriting the segments](W541-the-reserve-did-not-cover-rewriting.md) | Mended |
+| [W542: a segment that shared its file was reserved for twice](W542-a-segment-was-reserved-for-twice.md) | Mended |
+| [W580: the room of scattered deleted rows waits on a node that is never idle](W580-deleted-rows-wait-on-a-node-that-is-never-idle.md) | **Open** |
+
+## Trees, large commits and old snapshots
+| Bug | Status |
+|---|---|
+| [E1, E1b: a row that was written twice beside a large value was stored wrongly](E1-row-written-twice.md) | Mended |
+| [E2: a load was linked into another table](E2-load-linked-into-another-table.md) | Mended |
+| [E3: about a thousand chosen keys destroyed a table](E3-tree-gained-a-level-per-split.md) | Mended |
+| [E4: one transaction over many small tables stopped all commits](E4-batch-over-many-roots.md) | Mended |
+| [E5: rows that a load had spilled reached a statement that began before them](E5-spilled-rows-reached-an-open-statement.md) | Mended |
+| [E6: large commits side by side overfilled a batch](E6-loads-overfilled-a-batch.md) | Mended |
+| [E7: a running query failed with 40001 because somebody loaded rows](E7-size-of-a-freed-tree.md) | Mended |
+| [H3: a large load was charged for locks that it did not hold](H3-load-charged-for-locks-it-did-not-hold.md) | Mended |
+| [H4: a SERIALIZABLE transaction that loaded 128 MB could never commit](H4-spills-pushed-out-the-history.md) | Mended |
+| [H5: a table with ten indexes could not be loaded or rebuilt beyond 1 GB](H5-many-indexes-never-spilled.md) | Mended |
+| [H6: a COPY asked only once whether it had outgrown its table](H6-copy-asks-once.md) | Mended |
+| [N7, U62: leaves with long values were left to the applier](N7-U62-long-values-were-left-to-the-applier.md) | Mended |
+| [N11: a new writer forgot how much log a snapshot held back](N11-new-writer-forgot-what-a-snapshot-holds.md) | Mended |
+| [U14: a limit of ours was reported as one of PostgreSQL's](U14-long-value-beside-a-long-primary-key.md) | Mended |
+| [W162: leaves that small commits had spoiled held up all later commits](W162-spoiled-leaves-held-up-later-commits.md) | **Partly open** |
+| [W163: the leaves of a spill outgrew the cache](W163-leaves-of-a-spill-outgrew-the-cache.md) | Mended |
+| [W164: log that a replica had skipped was counted by nobody](W164-skipped-log-was-counted-by-nobody.md) | Mended |
+| [W291, W292: commits that overran a batch only together used up storage's reserve](W291-W292-commits-overran-a-batch-together.md) | Mended |
+| [Nothing checked a record before it was logged](checks-before-logging.md) | Mended |
+| [A statement's own log ended its snapshot, and a restore lost primary keys](own-log-ended-a-snapshot.md) | Mended |
+
+## Replies that left before they were durable
+| Bug | Status |
+|---|---|
+| [T10: `txid_current()`, an application name and an advisory key were shown before they were durable](T10-transaction-id-shown-before-durable.md) | Mended |
+| [W560: a count told of a duplicate that was not durable](W560-a-count-told-of-a-duplicate-too-early.md) | Mended |
+| [W561: a `40001` told of a commit that was not durable](W561-a-conflict-told-of-a-commit-too-early.md) | Mended |
+| [W562: an upsert's count told of a row that was not durable](W562-an-upserts-count-told-of-a-row-too-early.md) | Mended |
+| [W564: a refused `COMMIT` told of a commit that was not durable](W564-a-refused-commit-told-of-another-too-early.md) | Mended |
+
+## Isolation and row locks
+| Bug | Status |
+|---|---|
+| [T3: an increment called a volatile function twice](T3-increment-calls-volatile-function-twice.md) | Mended |
+| [T4: SERIALIZABLE did not count what a foreign key's check had read](T4-serializable-forgets-reads-under-freed-locks.md) | Mended |
+| [T8: stable functions in one expression read different snapshots](T8-stable-calls-read-different-snapshots.md) | Mended |
+| [T9 and Q24: `ALTER SEQUENCE` lost a sequence's position](T9-Q24-altered-sequence-reads-as-unused.md) | Mended |
+| [T11: three corners where a statement met rows that were newer than its snapshot](T11-statements-that-met-newer-rows.md) | Mended |
+| [T12 and T13: `FOR UPDATE` mixed two versions of a row, and locked too much through a view](T12-T13-for-update-of-joins-and-views.md) | Mended |
+| [T14: `SET balance = balance` took no lock on a commutative column](T14-self-assignment-takes-no-lock.md) | Mended |
+| [T15: above READ COMMITTED, a swap of names went unnoticed](T15-old-snapshot-uses-swapped-names.md) | Mended |
+| [T17: a retry's wait for a reservation failed others with 55P03](T17-wanted-reservation-causes-lock-timeout.md) | Mended |
+| [U1 and U2: DDL went by a snapshot that other DDL had overtaken](U1-U2-ddl-in-an-old-snapshot.md) | Mended |
+| [U12 and U13: an update or an upsert took the lock for a change of key too late](U13-locks-for-a-change-of-key.md) | **Partly open** |
+| [W101: a routine could choose its isolation level after an expression](W101-isolation-chosen-after-an-expression.md) | Mended |
+| [W103: a sequence skipped values after an orderly stop](W103-sequence-skips-after-an-orderly-stop.md) | Mended |
+| [W328: after a wait, `EXISTS` is tested again in full, where PostgreSQL does not](W328-exists-is-tested-again-in-full.md) | Allowed |
+| [W333: `FOR KEY SHARE` showed half a transfer](W333-key-share-showed-half-a-transfer.md) | Mended |
+| [W335: `FOR KEY SHARE` missed what a writer did under `FOR UPDATE`](W335-key-share-missed-a-writer-for-update.md) | Mended |
+| [W345: sharers that overlapped starved a row's writer](W345-sharers-starved-a-writer.md) | Mended |
+| [W412: `FOR KEY SHARE` heeds a `FOR UPDATE` that PostgreSQL can overlook](W412-key-share-picks-another-version.md) | Allowed |
+| [W415: a foreign key in an old snapshot missed a write under `FOR UPDATE`](W415-foreign-key-missed-a-writer-for-update.md) | Mended |
+| [W416: after a key update, `FOR KEY SHARE` did not wait for an open update](W416-key-share-passed-an-open-update.md) | Mended |
+| [W417: a child that refers to another key than the primary one did not lock its parent's row](W417-child-of-a-unique-key-passes-for-update.md) | Mended |
+| [W418: `ON CONFLICT DO NOTHING` overlooked a row that had changed since the snapshot](W418-do-nothing-overlooked-a-changed-row.md) | Mended |
+| [W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails](W419-statements-that-postgresql-fails.md) | Allowed |
+
+## Foreign keys and triggers
+| Bug | Status |
+|---|---|
+| [Q11, H2 and Q5: which generated columns a write changes](Q11-generated-values-computed-again.md) | Mended |
+| [T2 and Q17: a write passed over a row that a trigger had written](T2-Q17-write-skips-row-that-a-trigger-wrote.md) | Mended |
+| [W308: a foreign key from `text` to `name` let orphans in](W308-foreign-key-to-a-name.md) | Mended |
+| [W313: `ON UPDATE CASCADE` left an orphan in a narrower column](W313-cascade-rounds-back-to-the-old-key.md) | Mended |
+| [W317: a foreign key from `"char"` to `text` had the wrong code](W317-foreign-key-from-char-to-text.md) | Mended |
+| [W318: a trigger that kept the child's old key left an orphan](W318-trigger-keeps-the-old-key.md) | Mended |
+| [W319: `MATCH FULL` was not deferred](W319-match-full-was-not-deferred.md) | Mended |
+| [W327: deferred triggers and checks ran in another order than PostgreSQL's](W327-deferred-triggers-out-of-order.md) | Mended |
+| [W400: an action that a trigger overruled was refused too early](W400-overruled-action-was-refused-too-early.md) | Mended |
+| [W401: a key that was added during its parent's `DELETE` was ignored](W401-key-added-during-the-parents-delete.md) | Mended |
+| [W450: a key that was added during its parent's `TRUNCATE` was ignored](W450-key-added-during-the-parents-truncate.md) | Mended |
+| [W612: the row of a statement's trigger was checked](W612-a-statement-triggers-row-was-checked.md) | Mended |
+| [W616: a row that is assigned to `NEW` is converted](W616-a-row-assigned-to-new-is-converted.md) | Allowed |
+| [W630: a trigger that assigned to `TG_LEVEL` lost its row](W630-a-trigger-that-set-its-level-lost-its-row.md) | Mended |
+| [W655: a cascade took a child that its own statement had just inserted](W655-a-cascade-took-an-unchecked-child.md) | Mended |
+| [W659: a child that an action had moved went unchecked](W659-a-child-moved-by-an-action-went-unchecked.md) | Mended |
+| [W670: a trigger's `SET CONSTRAINTS` changed when the other due triggers ran](W670-set-constraints-reordered-triggers.md) | Mended |
+| [W671: a `BEFORE INSERT` trigger did not see what an earlier one put in a generated column](W671-a-generated-column-between-triggers.md) | Mended |
+| [W673: a deferred trigger's `STABLE` function sees writes that PostgreSQL hides from it](W673-a-stable-deferred-trigger-sees-its-statement.md) | Allowed |
+| [W674: a key is checked before a trigger defers it and removes the parent](W674-a-key-is-checked-before-a-trigger-defers-it.md) | Allowed |
+| [W690: a deferred trigger's cursor outlived the commit](W690-a-deferred-triggers-cursor-outlived-the-commit.md) | Mended |
+
+## DDL, and the SQL that it stores
+| Bug | Status |
+|---|---|
+| [M1: a routine that ran across a migration filled its row variables by the old columns](M1-row-variable-behind-a-migration.md) | Mended |
+| [M2, M8, M9 and M11: DDL that spoilt an index, or dropped more than it named](M2-ddl-that-spoils-an-index.md) | Mended |
+| [M3: a statement that was parsed behind a migration kept the old types](M3-parameters-behind-a-migration.md) | Mended |
+| [M4: the star in a view of `SELECT * FROM f()` grew](M4-star-over-a-function-grew.md) | Mended |
+| [M6: stored SQL did not notice a column that went by `CASCADE`](M6-cascade-dropped-a-column-unnoticed.md) | Mended |
+| [M7: a check did not follow its column's new type](M7-check-kept-the-old-types-overload.md) | Mended |
+| [M12: DDL changed what stored SQL means](M12-ddl-changed-what-stored-sql-means.md) | Mended |
+| [Q1: a view over two tables of one name compared a table with itself](Q1-view-over-namesake-tables.md) | Mended |
+| [Q4, X11, Q8 and Q18: stored SQL came to call another function, or could not be read back](Q4-stored-sql-calls-another-function.md) | Mended |
+| [Q9 and T6: an enum's label could be renamed under stored SQL that spells it](Q9-enum-label-renamed-under-stored-sql.md) | Mended |
+| [Q14, M10, M13, U17 and W72: `ALTER TABLE` tested half of a change](Q14-M10-alter-table-tested-half-a-change.md) | Mended |
+| [Q27: a `BEGIN ATOMIC` body with `ON CONFLICT` did not come back from its dump](Q27-upsert-in-a-bound-body-not-restored.md) | Mended |
+| [T5 and N9: `REINDEX CONCURRENTLY` beside other DDL](T5-N9-concurrent-rebuild-beside-other-ddl.md) | Mended |
+| [T16: a concurrent index build never started beside overlapping transactions](T16-concurrent-build-never-starts.md) | Mended |
+| [T16b: the row that had failed a concurrent build could not be mended](T16b-row-that-failed-a-build-cannot-be-mended.md) | Mended |
+| [U3: a rewrite tested checks on other columns again](U3-rewrite-tests-unrelated-checks.md) | Mended |
+| [U10: creating thousands of tables could take over a minute](U10-creating-tables-stalls.md) | Mended |
+| [W61: a catalog that was slow to read shut out logins](W61-slow-catalog-shuts-out-logins.md) | Mended |
+| [W64: after any DDL, a node with a slow catalog refused logins](W64-any-ddl-made-nodes-read-the-whole-catalog.md) | **Partly open** |
+| [W70: a column that went with a temporary function was dropped unnoticed](W70-column-dropped-with-a-temporary-function.md) | Mended |
+| [W80, W81: two differences that generated schema changes found](W80-found-by-generated-schema-changes.md) | Mended |
+| [W102: `ADD PRIMARY KEY` reported the duplicates of another index](W102-primary-key-under-a-failed-index.md) | Mended |
+| [W104: PostgreSQL refused the dump of a grouped view whose table had changed](W104-grouped-view-is-dumped-over-a-subquery.md) | **Open** |
+| [W120 and W121: a session took a new role or sequence for a dropped one with the same OID](W120-session-became-a-new-role.md) | Mended |
+| [W305, W306: a bound body or a view read another column after `ALTER TABLE`](W305-W306-columns-moved-under-stored-sql.md) | Mended |
+| [W307: a dump with overloads and a bound body did not restore](W307-overload-after-a-bound-body-not-restored.md) | Mended |
+| [W309: `LIKE` copied a check on the whole row](W309-like-copied-a-whole-row-check.md) | Mended |
+| [W310: `DROP COLUMN … CASCADE` took a view that PostgreSQL keeps](W310-cascade-took-a-view-that-postgresql-keeps.md) | Mended |
+| [W311: ordinary migrations were refused because of how stored SQL was spelt](W311-ordinary-migrations-refused-by-spelling.md) | Mended |
+| [W312: aliases on a join still shifted if a function was in it](W312-aliases-on-a-join-of-a-function.md) | Mended |
+| [W314: a bound body with `DELETE … USING` blocked every change of columns](W314-delete-using-taken-for-a-star.md) | Mended |
+| [W315: `DROP COLUMN … CASCADE` still took a view that PostgreSQL keeps](W315-cascade-took-a-view-for-another-star.md) | Mended |
+| [W316: an overload broke a stored `regproc`, and two refusals had wrong codes](W316-overload-broke-a-stored-regproc.md) | Mended |
+| [W383: after W380, an earlier build's unique index on a `NULLIF` admitted duplicates](W383-stored-nullif-changed-its-meaning.md) | Mended |
+| [W461: after W380, an earlier build's index on a function with a `NULLIF` no longer matched its rows](W461-nullif-in-an-indexed-function.md) | Mended |
+| [W462: an earlier build's index that reaches a `NULLIF` indirectly no longer matched its rows](W462-an-index-that-reaches-a-nullif-indirectly.md) | Mended |
+| [W653: an interval's default was not fitted to its column](W653-an-interval-default-outgrew-its-old-type.md) | Mended |
+| [W654: a key that was declared twice was merged by other rules](W654-a-repeated-key-was-merged-otherwise.md) | Mended |
+| [X5: the OIDs ran out for good](X5-oids-ran-out.md) | Mended |
+| [X6: a dropped role's session could break `pg_dump` for good](X6-dropped-role-broke-dumps.md) | Mended |
+| [X7: one `CREATE TABLE AS` kept all others waiting](X7-create-table-as-locks-the-database.md) | Mended |
+
+## Volatile calls, and functions that write
+| Bug | Status |
+|---|---|
+| [Q3: a volatile subquery or function was run again for each row that it was joined to](Q3-volatile-subquery-run-again.md) | Mended |
+| [W520: an aggregate computed its volatile sort key apart from its argument](W520-an-aggregate-computed-its-volatile-sort-key-apart.md) | Mended |
+| [W553: two volatile subqueries that differed in an alias ran once in an aggregate](W553-volatile-subqueries-with-other-aliases-ran-once.md) | Mended |
+| [W555: a volatile key of a window or a sort was computed for each use](W555-a-volatile-key-was-computed-for-each-use.md) | Mended |
+| [W556: a query that locks rows computes its volatile sort key again](W556-a-locked-query-computes-its-volatile-sort-key-again.md) | Mended |
+| [W557: a query that locks rows showed a value from before its wait](W557-a-locked-query-showed-a-value-from-before-its-wait.md) | Mended |
+| [W558: a volatile key with a string or a subquery is computed for each use](W558-a-volatile-string-or-subquery-is-computed-for-each-use.md) | Mended |
+| [W590: a default was drawn before the rest of its row was made](W590-a-default-was-drawn-before-the-row-was-made.md) | Mended |
+| [W592: five volatile calls that PostgreSQL makes otherwise](W592-volatile-calls-that-postgresql-makes-otherwise.md) | Mended |
+| [W593: a few of a written row's values are computed in another order](W593-a-few-values-are-computed-in-another-order.md) | Allowed |
+| [W640: the fields of `(f()).*` came from several calls of a volatile set-returning function](W640-fields-of-a-volatile-set-came-from-several-calls.md) | Allowed |
+| [W650: a batch inside `EXISTS` was picked again for each row](W650-a-batch-in-exists-was-picked-for-each-row.md) | Mended |
+| [W656: a volatile subquery inside `EXISTS` runs for each outer row](W656-a-volatile-subquery-in-exists-runs-for-each-row.md) | Mended |
+| [W657: a lateral batch was picked again for each written row](W657-a-lateral-batch-was-picked-for-each-written-row.md) | Mended |
+| [W658: a lateral batch ran for the wrong rows](W658-a-lateral-batch-ran-for-rows-that-it-does-not-read.md) | Mended |
+| [W660: a volatile `EXISTS` with a `HAVING` was joined](W660-a-volatile-exists-with-having-was-joined.md) | Mended |
+| [W700: a guard that reads no row came after the call](W700-a-guard-that-reads-no-row-came-after-the-call.md) | Mended |
+| [W701: a lateral call came before its guard](W701-a-lateral-call-came-before-its-guard.md) | Mended |
+| [W702: a subquery's writing output ran for the wrong rows](W702-a-subquerys-writing-output-ran-for-the-wrong-rows.md) | Mended |
+| [W703: a constant did not spare the other operand](W703-a-constant-did-not-spare-the-other-operand.md) | Mended |
+| [W704: an aggregate's call ran for each grouping set](W704-an-aggregates-call-ran-for-each-grouping-set.md) | Mended |
+| [W705: conditions are not ordered by cost](W705-conditions-are-not-ordered-by-cost.md) | Mended |
+| [W706: calls that PostgreSQL repeats or spares](W706-calls-that-postgresql-repeats-or-spares.md) | Allowed |
+| [W740: `FOR KEY SHARE` showed a sort key from before its wait](W740-for-key-share-showed-a-sort-key-from-before-its-wait.md) | Mended |
+| [W741: a filter on a stable output did not narrow a subquery's locks](W741-a-filter-on-a-stable-output-did-not-narrow-a-lock.md) | Allowed |
+
+## Grouping
+| Bug | Status |
+|---|---|
+| [Q12: a repeated subquery was not recognised](Q12-repeated-subquery-not-recognised.md) | Mended |
+| [Q15: a `ROLLUP` over two names for one column repeated its detail rows](Q15-rollup-over-two-names-for-one-column.md) | Mended |
+| [W376: grouping sets took a column and its cast for one key](W376-grouping-sets-confused-a-column-with-its-cast.md) | Mended |
+| [W384: grouping sets made a column null along with its cast](W384-grouping-sets-nulled-a-dependent-column.md) | Mended |
+| [W460: grouping sets still read a column from the key that is its cast](W460-grouping-sets-read-the-wrong-cast.md) | Mended |
+| [W463: grouping sets took a `USING` column for its source](W463-grouping-sets-took-a-using-column-for-its-source.md) | Mended |
+| [W464: grouping sets took a `USING` column and its spelled-out cast for one key](W464-a-using-column-and-its-cast-were-one-key.md) | Mended |
+| [W465: three rare forms of grouping differed from PostgreSQL 15](W465-grouping-by-casts-still-differs.md) | Allowed |
+| [W521: four rare forms of grouping and of sorted aggregates differed from PostgreSQL 15](W521-four-rare-forms-of-grouping-and-sorted-aggregates.md) | Mended |
+| [W550: grouping sets nulled every use of a constant that was also a key](W550-grouping-sets-nulled-a-constant.md) | Mended |
+| [W551: the refusal of W465 hit reports that switch their keys on and off](W551-a-report-with-switched-keys-was-refused.md) | Mended |
+| [W552: a repeated statement no longer matched expressions that had literals](W552-a-repeated-statement-lost-its-matches.md) | Mended |
+| [W554: a negated test or a correlated subquery was read from a key that PostgreSQL does not read](W554-a-negation-or-a-subquery-was-read-from-its-key.md) | Mended |
+| [W641: `DISTINCT ON` kept several rows for a key beside a grouped set](W641-distinct-on-beside-a-grouped-set.md) | Mended |
+| [W742: a whole row under `GROUP BY` was taken for its columns](W742-a-whole-row-under-group-by.md) | **Partly open** |
+
+## Queries, types and values
+| Bug | Status |
+|---|---|
+| [Q6: `'30'` was stored as zero in an `interval day` column](Q6-interval-literal-ignores-its-fields.md) | Mended |
+| [Q7: a `NOT MATERIALIZED` query gave wrong rows if a subquery read it too](Q7-not-materialized-read-by-a-subquery.md) | Mended |
+| [Q13: a view's column was computed for rows that never needed it](Q13-column-computed-for-rows-that-never-need-it.md) | **Partly open** |
+| [Q16: built-in functions came first wherever `pg_catalog` stood in the path](Q16-built-ins-ignored-the-search-path.md) | Mended |
+| [Q21: two aggregates of rows with other field names were taken for one](Q21-rows-compared-without-their-fields.md) | Mended |
+| [Q22: a condition that stacks arrays lost its rows in a `WITH` query or a `UNION ALL`](Q22-moved-condition-loses-types.md) | Mended |
+| [Q23: five rare forms failed with the wrong error](Q23-rare-forms-with-the-wrong-error.md) | Mended |
+| [Q25: `E'\v'` was a vertical tab](Q25-vertical-tab-escape.md) | Mended |
+| [W100: a literal that depends on the time zone or the clock was read again at each run](W100-literal-read-again-at-each-run.md) | Mended |
+| [W105: a function was hidden by one that could not take the call](W105-function-hidden-by-one-that-cannot-take-the-call.md) | Mended |
+| [W160: a statement that was sent again could keep the time of its second run](W160-template-kept-the-time-of-a-literal.md) | Mended |
+| [W375: `ARRAY[…]` of a subquery's array column built a malformed value](W375-array-of-arrays-from-a-moved-column.md) | Mended |
+| [W377: a condition on an `EXCEPT` brought back a row that was cancelled](W377-condition-beneath-except.md) | Mended |
+| [W378: `COPY` dropped an escaped carriage return at the end of a line](W378-copy-dropped-an-escaped-carriage-return.md) | Mended |
+| [W379: an inner join's `USING` column came from the other side than PostgreSQL's](W379-using-column-from-the-other-side.md) | Mended |
+| [W380: `NULLIF` turned a date into a timestamp](W380-nullif-converted-a-date.md) | Mended |
+| [W381: a `"char"` beyond ASCII sorted before the letters](W381-char-beyond-ascii-sorted-wrongly.md) | Mended |
+| [W382: records whose fields differ in type were taken to be unequal](W382-records-of-unlike-fields.md) | Mended |
+| [W651 and W652: `COPY` passed over malformed data](W651-W652-copy-passed-over-malformed-data.md) | Mended |
+| [Lengths that could wrap on the way to disk or the wire](narrowing-casts.md) | Mended |
+| [`pg_type` named functions that `pg_proc` lacked](pg-proc-lacked-support-functions.md) | Mended |
+| [A moment without file descriptors removed every time zone](time-zones-needed-a-file.md) | Mended |
+
+## Routines and cursors
+| Bug | Status |
+|---|---|
+| [Q2, X12 and the first case of T11: the transactions that a routine begins](Q2-transactions-of-a-routine.md) | Mended |
+| [Q10, Q19 and Q20: three faults in how a routine's results are taken](Q10-results-of-routines.md) | Mended |
+| [U4: `strict_multi_assignment` ignored `:=`](U4-strict-multi-assignment-ignores-assignments.md) | Mended |
+| [W325: in PL/pgSQL, a subscript of `jsonb` lost its type](W325-jsonb-subscript-lost-its-type.md) | Mended |
+| [W326: a `CASE` statement took the first of several values, and two other rare forms of PL/pgSQL](W326-case-took-the-first-of-many-values.md) | Mended |
+| [W329: valid targets in PL/pgSQL, and a constant as an output, gave a syntax error](W329-two-targets-gave-a-syntax-error.md) | Mended |
+| [W591: `FOUND` was stale after an `INTO` that failed](W591-found-was-stale-after-a-failed-into.md) | Mended |
+| [W600: a `CALL` ran the rest of its loop's query](W600-a-call-ran-its-loop-ahead.md) | Mended |
+| [W601: cursors, and loops over writes, outlived their transaction](W601-cursors-outlived-a-rollback.md) | Mended |
+| [W602: a failed `FETCH` closed its cursor](W602-a-failed-fetch-closed-its-cursor.md) | Mended |
+| [W603: a cursor made its write at the `OPEN`](W603-a-cursor-wrote-at-its-open.md) | Mended |
+| [W604: `RETURN QUERY` lost the rows before a caught error](W604-return-query-lost-rows-before-an-error.md) | Mended |
+| [W605: the fields of a returned row were converted by position](W605-returned-fields-were-converted.md) | Mended |
+| [W606: `EXECUTE` of `SELECT … INTO` made a table](W606-execute-of-select-into-made-a-table.md) | Mended |
+| [W607: a row's field was taken for a parameter](W607-a-field-was-taken-for-a-parameter.md) | Mended |
+| [W608: a failed assignment to a field made a row of nulls](W608-a-failed-assignment-made-a-row.md) | Mended |
+| [W609: a `RETURN QUERY` whose write failed added no rows](W609-a-failed-write-returns-no-rows.md) | Mended |
+| [W610: a cursor over a write could not be left open](W610-a-cursor-over-a-write-could-not-be-left-open.md) | Mended |
+| [W611: a loop over a write kept its table in use](W611-a-loop-over-a-write-kept-its-table.md) | Mended |
+| [W613: some error codes meant something else in PL/pgSQL](W613-some-error-codes-meant-something-else.md) | Mended |
+| [W614: a column in `ON CONFLICT` was never ambiguous](W614-a-conflict-column-was-never-ambiguous.md) | Mended |
+| [W615: `INTO` in a set operation had another error code](W615-into-in-a-set-operation-had-another-code.md) | Mended |
+| [W617: a bound cursor is not left open](W617-a-bound-cursor-is-not-left-open.md) | **Open** |
+| [W618: `RETURN QUERY EXECUTE` dropped its earlier statements' rows](W618-return-query-dropped-earlier-statements-rows.md) | Mended |
+| [W619: a cursor that is left open over a write is refused after DDL](W619-an-unstarted-cursor-is-refused-after-ddl.md) | **Open** |
+| [W631: three errors of cursors and routines differ from PostgreSQL's](W631-three-errors-of-cursors-and-routines-differ.md) | Mended |
+| [W672: an element that was assigned from no row became null by itself](W672-an-element-was-assigned-from-no-row.md) | Mended |
+
+## Portals, pipelines and the wire
+| Bug | Status |
+|---|---|
+| [T1 and X4: a refused `BEGIN` left the rest of its transaction to commit by itself](T1-refused-begin-splits-a-transaction.md) | Mended |
+| [W71: a refusal left a prepared statement with its old parameter types](W71-refusal-kept-old-parameter-types.md) | Mended |
+| [W210: TLS records of 16 kB stalled libpq's non-blocking calls](W210-tls-records-stalled-libpq.md) | Mended |
+| [W330: a named portal saw writes that came after its Bind](W330-portal-saw-writes-after-its-bind.md) | Mended |
+| [W332: the unnamed portal saw writes that came after its Bind](W332-unnamed-portal-saw-writes-after-its-bind.md) | Mended |
+| [W334: a bound write followed the search path to another table](W334-bound-write-followed-the-search-path.md) | Mended |
+| [W410: a bound `CREATE TABLE AS` read a table that was made after its Bind](W410-bound-create-table-as-saw-later-ddl.md) | Mended |
+| [W411: a bound write outlived its transaction](W411-bound-write-outlived-its-transaction.md) | Mended |
+| [W413: a pipeline's bound portals decide what may run after them](W413-a-pipeline-counts-bound-portals.md) | Mended |
+| [W414: a session's DDL fails under its open cursor, or fails that cursor](W414-own-ddl-under-an-open-cursor.md) | **Partly open** |
+| [W451: an empty query string left the unnamed portal without its snapshot](W451-empty-query-left-the-portal-unstarted.md) | Mended |
+| [W563: `DISCARD ALL` runs after another statement of a pipeline](W563-discard-all-in-a-pipeline.md) | Mended |
+| [Drivers never prepared a statement again after its result type changed](drivers-did-not-prepare-again.md) | Mended |
+| [A cancel ended TLS abruptly, and direct TLS selected no protocol](two-slips-in-tls.md) | Mended |
+
+## Memory, cancels and busy neighbours
+| Bug | Status |
+|---|---|
+| [U5: parsing, planning and built-in functions were outside the budget](U5-compiling-is-not-charged.md) | Mended |
+| [U6: the objects of open transactions were outside the budget](U6-uncommitted-objects-are-not-charged.md) | Mended |
+| [U7: one sort could fill the disk](U7-one-sort-fills-the-disk.md) | Mended |
+| [U15: a result row was charged only after it had been written](U15-result-row-is-charged-too-late.md) | Mended |
+| [U16: a cancel waited for one pass over a very large value](U16-cancel-waits-for-one-pass.md) | **Partly open** |
+| [W40: many small temporary files could fill the disk](W40-small-temporary-files-fill-the-disk.md) | Mended |
+| [W62: a panic on a thread that computed for a statement stopped the node](W62-panic-in-the-background-stops-the-node.md) | Mended |
+| [W122: only eight of many long searches could be cancelled](W122-cancel-waited-for-a-crowd-of-searches.md) | Mended |
+| [W123: many long parses held up commits](W123-long-parses-held-up-commits.md) | Mended |
+| [W180: a commit waited behind a crowd of statements that do not yield](W180-commit-waited-behind-a-crowd.md) | **Partly open** |
+| [X1: one statement by any role made the volume unreadable](X1-catalog-object-over-4-gib.md) | Mended |
+| [X8 and U8: short requests took gigabytes outside the budget](X8-U8-memory-outside-the-budget.md) | Mended |
+| [X9 and U9: statements that nothing stopped](X9-U9-statements-that-cannot-be-stopped.md) | Mended |
+| [X15: many computing statements held up commits, and deposed the writer](X15-busy-statements-depose-the-writer.md) | Mended |
+
+## Security
+| Bug | Status |
+|---|---|
+| [W60: a flood of TLS handshakes at the SQL port held up commits](W60-handshakes-hold-up-statements.md) | Mended |
+| [X2: a view could carry SQL into a dump, which the superuser then ran](X2-view-carries-sql-into-a-dump.md) | Mended |
+| [X3: another role's function could take over a procedure's default](X3-procedure-default-captured.md) | Mended |
+| [X10: `bench` and `audit` gave the superuser's password to an impostor](X10-tools-give-the-password-away.md) | Mended |
+| [X13: a stranger could tell which roles exist](X13-strangers-learned-role-names.md) | Mended |
+| [X14: a stranger who flooded `/metrics` stopped commits](X14-metrics-flood-stops-commits.md) | Mended |
+
+## Commands and `status`
+| Bug | Status |
+|---|---|
+| [D5, O6, N10: `status` believed the holder's count too soon](D5-status-believes-the-writer-too-soon.md) | Mended |
+| [M5: `verify` passed what it did not check](M5-verify-passes-what-it-did-not-check.md) | Mended |
+| [N8: `bench` waited for ever on a silent node](N8-bench-waits-on-a-silent-node.md) | Mended |
+| [O7: `remove` stopped whichever node had the dead one's address](O7-remove-stops-another-node.md) | Mended |
+| [O8: commands on a copied folder acted on the original](O8-commands-on-a-copied-folder.md) | Mended |
+| [O9: `drain` and `remove` took an emptied store for an empty node](O9-drain-trusts-an-emptied-store.md) | Mended |
+| [O10: a `demo` that refused to run stopped the cluster in its folder](O10-refused-demo-stops-the-cluster.md) | Mended |
+| [O11: everyone could be locked out for good](O11-up-makes-a-password-that-nobody-knows.md) | Mended |
+| [O12: a node in a fourth zone was ignored, and could not be removed](O12-node-in-a-fourth-zone.md) | Mended |
+| [O13: `status` showed the file's zone, and not the one that placement uses](O13-status-shows-the-files-zone.md) | Mended |
+| [O14: a writer whose log was not read hung its clients](O14-unread-log-hangs-the-writer.md) | Mended |
+| [O15: two untruths of `status` and `/writer`](O15-two-untruths.md) | Mended |
+| [U53: commands panicked on a closed pipe](U53-closed-pipe.md) | Mended |
+| [U55: `status --etcd` called a running cluster stopped](U55-status-without-etcd.md) | Mended |
+| [U58: no alert fired while inserts were refused for lack of room](U58-no-alert-while-inserts-are-refused.md) | Mended |
+| [U60: a killed command left a node that no command could find](U60-node-that-no-command-could-find.md) | Mended |
+| [U61: `status --json` could not say that it did not know](U61-status-could-not-say-unknown.md) | Mended |
+| [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | **Open** |
+| [U66: `bench` failed if a failover came while it created its tables](U66-bench-creates-its-tables-twice.md) | Mended |
+
+## Faults of the tests themselves
+| Bug | Status |
+|---|---|
+| [U11: the checker of schedules reported a serial order as missing](U11-checker-misplaces-a-reader.md) | Mended |
+| [W63: the cluster tests took a dying node for gone](W63-tests-took-a-dying-node-for-gone.md) | Mended |
+| [W82: a test of large commits failed now and then on a busy machine](W82-test-wrote-before-the-load-was-in-view.md) | Mended |
+| [W124: a test waited for a health that its own snapshot prevented](W124-test-waited-for-health-that-it-prevented.md) | Mended |
+| [W264: a new fault gave every kept seed another story](W264-a-new-fault-changed-the-kept-seeds.md) | Mended |
+| [W421: a cluster test killed a process that was already dead](W421-a-test-killed-a-dead-process.md) | Mended |
+| [W500: the test of a silent replica also measured the machine's speed](W500-test-of-a-silent-replica-measured-speed.md) | Mended |
+| [W501: the simulator's operator overlooked a drain that it had restored](W501-simulator-forgot-a-restored-drain.md) | Mended |
+| [W581: a test of page reads left its number of layers to chance](W581-a-test-of-reads-left-its-layers-to-chance.md) | Mended |
+| [W632: a test of hedges took for granted whom a replica asks](W632-a-test-of-hedges-assumed-whom-a-replica-asks.md) | Mended |
+| [The promise checker blamed `status` when room had come back](fill-blamed-status-for-room-that-came-back.md) | Mended |
+| [The promise checker waited for disks to overshoot their reserve](nearly-full-kills-waited-for-an-overshoot.md) | Mended |
+| [The test of a new writer's cache counted reads from before the failover](warm-cache-test-counted-a-slow-scan.md) | Mended |
