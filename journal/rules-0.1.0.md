@@ -1,7 +1,7 @@
 # R9, R13 and R16 as they stood in 0.1.0
 
 The text of commit f064343c. Each bug had added a sentence, until R9 had 661 words and R13 730, where no other rule passed 170.
-[The design](../docs/design.md#what-recovery-believes) has the rules that replaced them. A *holder* is now a leader, a *newcomer* a learner, and a *seat* a member.
+[The design](../docs/design.md#what-recovery-believes) has the rules that replaced them. The watch over the store is gone, and most of the mechanics of marks, boots and copied folders still hold. A *holder* is now a leader, a *newcomer* a learner, and a *seat* a member.
 
 - **R9** A disk that is empty, older than its mark, or damaged below its mark does not vote,
   acknowledge or serve reads. A node is named by its disk, so an empty one is a stranger with no
