@@ -413,10 +413,11 @@ fn an_idle_node_folds_scattered_deletions_only_if_room_is_tight_and_then_comes_t
 }
 
 /// A known limit (W580): the small commits take too little to use up the spare room, and leave no node idle.
+/// With some timings the fill ends a batch early, and the insert then fits.
 #[test]
 #[should_panic(expected = "inserts stay refused")]
 fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() {
-    play_times(1, groups_and_journal(1, 2 << 20), async |stage| {
+    play_times(8, groups_and_journal(1, 2 << 20), async |stage| {
         let filled = Filled::new(stage, 32 << 20, 3, 1000).await;
         filled.delete_scattered_half(stage).await;
         let mut refusals = 0;
