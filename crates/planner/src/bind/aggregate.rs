@@ -6,8 +6,8 @@ use ledgerline_value::{Builtin, Result, SqlError, Type, bail, error};
 use pg_query::protobuf::FuncCall;
 
 use super::coerce::uncast;
-use super::volatile_keys::{Input, varies};
-use super::{Binder, ExprContext, each, required};
+use super::shared_keys::varies;
+use super::{Binder, ExprContext, each};
 use crate::expr::{AggregateCall, Expr, Kind};
 
 /// Tells whether `name` is one of the aggregates that are written with `WITHIN GROUP`.
@@ -47,11 +47,9 @@ impl Binder<'_> {
         }
 
         // The sort keys and then the filter follow the arguments among the inputs.
-        let input = |(position, (node, value)): (usize, (_, &Expr))| {
-            let converted = inputs.get(position).filter(|it| it.ty != value.ty).cloned();
-            Input { position, node, value: value.clone(), converted }
-        };
-        let mut earlier: Vec<_> = call.args.iter().zip(written).enumerate().map(input).collect();
+        let both = written.iter().enumerate().chain(inputs.iter().enumerate().take(written.len()));
+        // The arguments, before and after their conversion, and then the keys so far.
+        let mut earlier: Vec<_> = both.map(|(at, value)| (at, value.clone())).collect();
         let mut order = Vec::new();
         for key in each!(call.agg_order, SortBy) {
             let value = self.operand(&key.node)?;
@@ -79,11 +77,9 @@ impl Binder<'_> {
             } else if call.agg_distinct {
                 argument.or_else(|| inputs[..arguments].iter().position(is_value))
             } else {
-                let (node, position) = (&**required(&key.node)?, inputs.len());
-                let shared = self.input_like(&earlier, node, &value)?;
-                if shared.is_none() {
-                    earlier.push(Input { position, node, value: value.clone(), converted: None });
-                }
+                let shared =
+                    earlier.iter().find(|(_, it)| it.is_written_like(&value)).map(|it| it.0);
+                earlier.extend(shared.is_none().then(|| (inputs.len(), value.clone())));
                 shared
             };
             order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));

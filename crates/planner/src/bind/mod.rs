@@ -9,7 +9,6 @@ mod coerce;
 mod const_errors;
 mod deparse;
 mod expr;
-mod folded_keys;
 mod from;
 mod group;
 mod limits;
@@ -22,9 +21,9 @@ mod pulled_up;
 mod scope;
 mod select;
 mod set_op;
+mod shared_keys;
 mod stored_sql;
 mod subquery;
-mod volatile_keys;
 mod window;
 mod with;
 mod write;
@@ -59,7 +58,7 @@ pub use stored_sql::{
 pub use write::lacks_arbiter;
 
 pub use group::is_subquery;
-pub use volatile_keys::varies;
+pub(crate) use shared_keys::varies;
 
 /// The protocol counts parameters in sixteen bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;

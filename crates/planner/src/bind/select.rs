@@ -12,7 +12,7 @@ use pg_query::protobuf::{
 use super::group::{distinct, is_subquery};
 use super::limits::{check_depth, check_width};
 use super::pulled_up::Moved;
-use super::volatile_keys::varies;
+use super::shared_keys::varies;
 use super::{Binder, ExprContext, Item, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
@@ -142,7 +142,7 @@ impl Binder<'_> {
 
         let mut order = Vec::new();
         for key in each!(select.sort_clause, SortBy) {
-            let at = self.target(select, required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
             if !order.iter().any(|(other, _)| *other == at) {
                 order.push((at, order_of(key)?));
             }
@@ -156,17 +156,10 @@ impl Binder<'_> {
         }
         let mut distinct_on = Vec::new();
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(self.target(select, node, Clause::DistinctOn, &mut targets)?);
+            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
         }
         let mut groups = self.group_by(select, &mut targets)?;
-        if let [only] = distinct_on[..] {
-            self.check_distinct_on(&groups, &targets.exprs[only])?;
-        }
-        // `HAVING` may drop the rows that would differ.
-        for output in targets.exprs.iter().filter(|_| select.having_clause.is_none()) {
-            self.check_negation(&groups, output)?;
-        }
-        self.share_window_keys(select, &mut targets)?;
+        self.share_window_keys(&mut targets)?;
         let Targets { names, mut exprs, .. } = targets;
         let having = ExprContext { aggregates: true, ..ExprContext::plain("HAVING") };
         let count = exprs.len();
@@ -204,14 +197,14 @@ impl Binder<'_> {
         if exprs.iter().any(has_effects) && self.found.references.is_none() {
             self.pull_up(&query, &mut exprs, Moved::Nulls)?;
         }
-        query = self.extract_windows(select, query, &mut exprs)?;
+        query = self.extract_windows(query, &mut exprs)?;
         // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless any key has one.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
         let sorted_by: Vec<_> =
             order.iter().map(|(at, _)| *at).chain(distinct_on.clone()).collect();
         let mut sort_keys = Vec::new();
         if is_distinct || sorted_by.is_empty() {
-            query = self.extract_last_sets(query, &mut exprs)?;
+            query = self.extract_sets(query, &mut exprs)?;
         } else {
             (query, sort_keys) =
                 self.before_sort(select, query, &mut exprs, &sorted_by, groups_sets)?;
@@ -234,7 +227,7 @@ impl Binder<'_> {
         } else {
             exprs = sorted;
         }
-        query = self.extract_last_sets(query, &mut exprs)?;
+        query = self.extract_sets(query, &mut exprs)?;
         // The rows that OFFSET skips have their effects too, and a stable call sees only the earlier ones.
         let mut staged = Vec::new();
         let order_shows = exprs.iter().any(|it| it.waits && varies(it));
@@ -347,18 +340,12 @@ impl Binder<'_> {
     }
 
     /// Finds a sort key among the targets, or adds it.
-    fn target(
-        &mut self,
-        select: &SelectStmt,
-        node: &Node,
-        clause: Clause,
-        targets: &mut Targets,
-    ) -> Result<usize> {
+    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
         let at = match self.output_position(node, clause, targets)? {
             Some(at) => at,
             None => {
                 let expr = self.expr_in(ExprContext::OUTPUT, node)?;
-                let expr = self.shared_key(select, targets, expr)?;
+                let expr = self.shared_key(targets, expr)?;
                 targets.exprs.iter().position(|other| is_target(other, &expr)).unwrap_or_else(
                     || {
                         targets.exprs.push(expr);
@@ -473,33 +460,6 @@ impl Binder<'_> {
             && one.find(&is_subquery).is_none()
             && one.args.iter().zip(&other.args).all(|(a, b)| (a.location < 0) == (b.location < 0))
             && (!self.dropped_collate || one.location == other.location)
-    }
-
-    /// If each outermost set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
-    /// once more when those end. Only a call that has effects can tell, and `random()` is none.
-    pub(super) fn extract_last_sets(
-        &mut self,
-        mut query: Logical,
-        exprs: &mut [Expr],
-    ) -> Result<Logical> {
-        let is_nested = |expr: &Expr| expr.returns_set() && expr.args.iter().any(has_set);
-        while exprs.iter().any(|expr| expr.find(&is_nested).is_some()) {
-            query = self.extract_innermost_sets(query, exprs)?;
-        }
-        let in_step = exprs.iter().any(Expr::returns_set)
-            && !exprs.iter().flat_map(|expr| &expr.args).any(has_set)
-            && exprs.iter().any(|expr| !expr.returns_set() && has_effects(expr));
-        if !in_step {
-            return self.extract_sets(query, exprs);
-        }
-        let mut found = Vec::new();
-        for expr in exprs.iter_mut().filter(|expr| expr.waits || expr.returns_set()) {
-            let id = self.new_column("?column?");
-            found.push((id, std::mem::replace(expr, expr.stored_in(id))));
-        }
-        let call = |(id, call)| SetCall { call, columns: vec![id], fields: None, on_demand: true };
-        let calls = found.into_iter().map(call).collect();
-        Ok(Logical::Expand { input: Box::new(query), calls, ordinality: None })
     }
 
     pub(super) fn deduplicate(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {

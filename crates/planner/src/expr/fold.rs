@@ -10,11 +10,11 @@ use crate::PlanEnv;
 pub(crate) const LEAST_SEARCHED_ITEMS: usize = 16;
 
 /// Prepares an expression whose columns are numbered by their place in the row, and which holds no
-/// subquery.
+/// subquery. It is computed once for each row, so its calls may write.
 pub fn lower_over_table(env: PlanEnv<'_>, expr: &Expr) -> Expr {
     let kind = expr.as_column().map_or_else(|| expr.kind.clone(), |id| Kind::Slot(id.0));
     let args = with_stack(|| expr.args.iter().map(|arg| lower_over_table(env, arg)).collect());
-    folded(env, expr.with_kind(kind, args))
+    folded(env, expr.with_kind(kind, args).fenced(true))
 }
 
 /// Computes a node whose arguments are constants. One that fails is left to fail if it is reached.

@@ -4,6 +4,7 @@ use ledgerline_catalog::TreeId;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result};
 
+use super::call_order::Item;
 use super::equalities::implied_values;
 use super::{
     Bulk, Join, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, SORT_COST, gate, late, passed_on,
@@ -453,6 +454,20 @@ impl Planner<'_> {
         }
         node.ordered &= can_lead;
         Ok(node)
+    }
+
+    /// Joins one more item to rows that are each read once, and all of them.
+    pub(super) fn join_item(
+        &mut self,
+        left: PlanNode,
+        left_made: &ColumnSet,
+        item: &Item,
+        keep_order: bool,
+        needed: &ColumnSet,
+    ) -> Result<PlanNode> {
+        let (mut right, mut on) = (Side::new(&item.query), item.on.clone());
+        right.filters = take_if(&mut on, |read| !read.intersects(left_made));
+        self.join(left, left_made, &[], keep_order, &Step { kind: item.kind, right, on }, needed)
     }
 
     /// Plans a join of `left` with one more side. `order` is the one that `left` is in; the result

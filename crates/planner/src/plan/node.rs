@@ -5,11 +5,12 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_catalog::row_format::{Decoder, Layout};
 use ledgerline_catalog::{Direction, Relation, RowLock, TreeId};
 use ledgerline_value::key::Order;
+use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Type, Value};
 
+use super::Recheck;
 use crate::expr::{AggregateCall, ColId, Expr, Kind};
 use crate::logical::{JoinKind, SetCall, SubqueryTest, Table, WhenBusy, WindowCall};
-use ledgerline_value::stack::with_stack;
 
 /// A position in the input row, and its order.
 pub type SlotOrder = (usize, Order);
@@ -69,6 +70,10 @@ impl PlanNode {
                 let bulk = join.bulk.iter().map(|bulk| &bulk.right);
                 [&join.left].into_iter().chain(lookup).chain(bulk).collect()
             }
+            Op::Call(call) => match &call.callee {
+                Callee::Value(_) => vec![&call.input],
+                Callee::Rows { node, .. } => vec![&call.input, node],
+            },
             Op::Aggregate(aggregate) => vec![&aggregate.input],
             Op::Window(window) => vec![&window.input],
             Op::Append(branches) | Op::Merge { branches, .. } => branches.iter().collect(),
@@ -85,17 +90,43 @@ pub enum Op {
     WorkTable(usize),
     Filter(Box<PlanNode>, Expr),
     Project(Box<PlanNode>, Vec<Expr>),
-    Expand { input: Box<PlanNode>, calls: Vec<SetCall>, ordinality: bool },
+    Expand {
+        input: Box<PlanNode>,
+        calls: Vec<SetCall>,
+        ordinality: bool,
+    },
     Join(Box<Join>),
+    Call(Box<Call>),
     Aggregate(Box<Aggregate>),
     Window(Box<Window>),
-    Sort { input: Box<PlanNode>, keys: Vec<SlotOrder>, bound: Option<Box<Bounds>> },
+    Sort {
+        input: Box<PlanNode>,
+        keys: Vec<SlotOrder>,
+        bound: Option<Box<Bounds>>,
+    },
     FirstOfRun(Box<PlanNode>, Vec<usize>),
-    Limit { input: Box<PlanNode>, bounds: Box<Bounds>, ties: Vec<usize> },
+    Limit {
+        input: Box<PlanNode>,
+        bounds: Box<Bounds>,
+        ties: Vec<usize>,
+    },
     Append(Vec<PlanNode>),
-    Merge { branches: Vec<PlanNode>, keys: Vec<SlotOrder> },
-    Recursive { id: usize, first: Box<PlanNode>, repeated: Box<PlanNode>, distinct: bool },
-    Lock { input: Box<PlanNode>, targets: Vec<RowLocks>, recheck: Vec<super::Recheck> },
+    Merge {
+        branches: Vec<PlanNode>,
+        keys: Vec<SlotOrder>,
+    },
+    Recursive {
+        id: usize,
+        first: Box<PlanNode>,
+        repeated: Box<PlanNode>,
+        distinct: bool,
+    },
+    Lock {
+        input: Box<PlanNode>,
+        targets: Vec<RowLocks>,
+        recheck: Vec<Recheck>,
+        follows_calls: bool,
+    },
 }
 
 /// Reads ranges of one tree: the table's own, or an index and through it the table's.
@@ -202,6 +233,30 @@ pub struct Bulk {
     pub trees: Vec<TreeId>,
 }
 
+/// Adds a volatile value or a lateral item's columns to each row.
+pub struct Call {
+    pub input: PlanNode,
+    pub callee: Callee,
+    /// Input rows that are equal in these share one call. With `None` each has its own.
+    pub keys: Option<Vec<usize>>,
+    /// Set if all its runs share those calls. The statement keeps the results under this id.
+    pub lasting: Option<usize>,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]
+pub enum Callee {
+    Value(Expr),
+    Rows {
+        node: PlanNode,
+        /// The input row's values that it reads.
+        params: Vec<(usize, ColId)>,
+        /// A left join's conditions on the input row, which come before the call, and on the pair.
+        guard: Option<Expr>,
+        on: Option<Expr>,
+        is_left: bool,
+    },
+}
+
 /// Grouping. Each input row has the keys and then the inputs of each call, and each output row the
 /// keys and then the results.
 pub struct Aggregate {
@@ -256,6 +311,8 @@ pub struct StoredQuery {
 
 pub struct Subplan {
     pub id: usize,
+    /// Lower ids were given out before it, as those of the enclosing queries' CTEs were.
+    pub first_id: usize,
     pub node: PlanNode,
     pub test: SubqueryTest,
     pub params: Vec<ColId>,

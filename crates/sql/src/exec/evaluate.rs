@@ -189,8 +189,9 @@ impl Run<'_> {
         let value = match &expr.kind {
             Kind::Routine(function) => {
                 let (caller, _open) = self.pin_for(function)?;
+                let was_unfenced = self.cx.exec.enter_call(expr.is_fenced);
                 let result = routine::call(self.cx, function, &mut args).await;
-                self.cx.exec.pinned = caller;
+                (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (caller, was_unfenced);
                 result
             }
             Kind::System(function) if function.strict && args.iter().any(Value::is_null) => {
@@ -225,7 +226,7 @@ impl Run<'_> {
         if !outer.is_empty() {
             for (id, value) in subplan.params.iter().zip(outer) {
                 self.set_outer(*id, value.clone());
-                self.state.restart_ctes_over(*id);
+                self.state.restart_ctes_over(*id, subplan.first_id);
             }
             return self.run_subplan(subplan, left).await;
         }

@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::Function;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_planner::expr::Kind;
+use ledgerline_planner::expr::{Expr, Kind};
 use ledgerline_planner::logical::SetCall;
 use ledgerline_planner::plan::PlanNode;
 use ledgerline_value::panics::pure;
@@ -10,7 +10,8 @@ use ledgerline_value::{Body, Result, Type, Value, apply_typmod, bail};
 
 use super::evaluate::Args;
 use super::{Operator, Reader, Run};
-use crate::routine::{self, ReturnedSet};
+use crate::routine;
+use crate::routine::ReturnedSet;
 
 type Items = ledgerline_value::Rows;
 
@@ -51,7 +52,7 @@ impl<'p> Expand<'p> {
         let mut any = false;
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
             let item = set.items.next().transpose()?;
-            any |= item.is_some() && !call.is_repeated();
+            any |= item.is_some();
             match (&call.fields, item.unwrap_or_default()) {
                 (None, item) => out.push_value(item),
                 (Some(fields), Value::Null) => {
@@ -102,13 +103,11 @@ impl Operator for Expand<'_> {
                 }
                 self.number = 0;
             } else {
-                for (whole @ SetCall { call, .. }, set) in self.calls.iter().zip(&mut self.sets) {
-                    if whole.is_repeated() {
-                        *set = start(run, whole, self.input.row()).await?;
-                    } else if let Some(paused) = set.paused.take()
+                for (SetCall { call, .. }, set) in self.calls.iter().zip(&mut self.sets) {
+                    if let Some(paused) = set.paused.take()
                         && let Kind::Routine(function) = &call.kind
                     {
-                        *set = call_routine(run, function, &call.ty, &mut [], *paused).await?;
+                        *set = call_routine(run, function, call, &mut [], *paused).await?;
                     }
                 }
             }
@@ -146,7 +145,7 @@ async fn start(
             Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
         }
         Kind::Routine(function) => {
-            call_routine(run, function, &call.ty, &mut args, ReturnedSet::new(*on_demand)).await
+            call_routine(run, function, call, &mut args, ReturnedSet::new(*on_demand)).await
         }
         _ => Ok(all(Vec::new())),
     }
@@ -156,15 +155,16 @@ async fn start(
 async fn call_routine(
     run: &mut Run<'_>,
     function: &Function,
-    ty: &Type,
+    call: &Expr,
     args: &mut [Value],
     mut returned: ReturnedSet,
 ) -> Result<Set> {
     let (caller, _open) = run.pin_for(function)?;
+    let was_unfenced = run.cx.exec.enter_call(call.is_fenced);
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
-    run.cx.exec.pinned = caller;
+    (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
     result?;
-    let ty = ty.clone();
+    let ty = call.ty.clone();
     let mut rows = std::mem::take(&mut returned.rows);
     let items = (0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()));
     let paused = returned.is_paused().then(|| Box::new(returned));

@@ -13,12 +13,14 @@ use ledgerline_planner::logical::WhenBusy;
 use ledgerline_planner::plan::{PlanNode, Recheck, RowLocks};
 use ledgerline_value::{Result, Value, bail};
 
+use super::unfenced::EarlyWrites;
 use super::{Operator, Run, Source};
 
 /// Locks the table rows from which one row of a query was made.
 pub struct Locker<'p> {
-    pub targets: &'p [RowLocks],
-    pub recheck: &'p [Recheck],
+    targets: &'p [RowLocks],
+    recheck: &'p [Recheck],
+    early_writes: EarlyWrites,
 }
 
 pub(super) struct Locking<'p> {
@@ -29,14 +31,23 @@ pub(super) struct Locking<'p> {
 }
 
 impl<'p> Locking<'p> {
-    pub fn new(input: &'p PlanNode, targets: &'p [RowLocks], recheck: &'p [Recheck]) -> Self {
+    pub fn new(
+        input: &'p PlanNode,
+        targets: &'p [RowLocks],
+        recheck: &'p [Recheck],
+        follows_calls: bool,
+    ) -> Self {
         let input = Source::open(input);
-        let locker = Locker { targets, recheck };
+        let locker = Locker::new(targets, recheck, follows_calls);
         Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
 }
 
-impl Locker<'_> {
+impl<'p> Locker<'p> {
+    pub fn new(targets: &'p [RowLocks], recheck: &'p [Recheck], follows_calls: bool) -> Self {
+        Locker { targets, recheck, early_writes: EarlyWrites::new(follows_calls) }
+    }
+
     /// Locks each of `row`'s table rows, and brings its columns up to their newest versions.
     /// Returns false if the row must be left out: it has been deleted, `SKIP LOCKED` skips it, or
     /// it no longer passes the query's conditions. `key` and `newest` are only buffers.
@@ -73,7 +84,11 @@ impl Locker<'_> {
                 other => other.sql()?,
             };
             let has_moved = seen[..] != key[..];
-            let Followed::Locked(value) = found else { return Ok(false) };
+            let value = match found {
+                Followed::Locked(value) => value,
+                Followed::Rewritten => return Ok(false),
+                Followed::Gone => return self.early_writes.allow_change().map(|()| false),
+            };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
             if target.mode == RowLock::KeyShare {
@@ -100,6 +115,7 @@ impl Locker<'_> {
             }
         }
         let Some(earlier) = earlier else { return Ok(true) };
+        self.early_writes.allow_change()?;
         Box::pin(recheck(run, self.recheck, &earlier, row)).await
     }
 }
@@ -186,7 +202,9 @@ async fn confirm_no_key_update(
 
 impl Operator for Locking<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let writes = run.cx.exec.writes;
         while out.is_empty() && self.input.pull(run, out, want).await? {
+            self.locker.early_writes.note(writes, &run.cx.exec);
             let mut kept = 0;
             for at in 0..out.len() {
                 if self.locker.lock(run, out.row_mut(at), &mut self.key, &mut self.newest).await? {

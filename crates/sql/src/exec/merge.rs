@@ -12,9 +12,10 @@ use ledgerline_planner::plan::Found;
 use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value, error};
 
+use super::Run;
 use super::key_change::lock_for;
-use super::write::{Scratch, Writer};
-use super::{BATCH_ROWS, Reader, Run};
+use super::unfenced::EarlyWrites;
+use super::write::{FoundRows, Scratch, Writer};
 use crate::exec::modify::{insert_row, may_change, prepare_row};
 
 /// Finds the first `WHEN MATCHED` or `WHEN NOT MATCHED` clause whose condition `row` meets, and
@@ -38,8 +39,9 @@ impl Writer<'_> {
     pub(super) async fn merge(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
         let width = self.plan.target.layout.width;
         let tested = &merge.source.tested;
-        let mut source = Reader::open(&merge.source.source);
-        while source.has_row(run, BATCH_ROWS).await? {
+        let mut found = FoundRows::open(&merge.source);
+        while found.has_row(run).await? {
+            let FoundRows { source, early_writes } = &mut found;
             run.cx.maybe_yield().await?;
             let (seen, others) = source.row().split_at(1 + tested.len());
             let old = &mut self.scratch.old;
@@ -50,7 +52,9 @@ impl Writer<'_> {
                 old[id] = value.clone();
             }
             let matched = match &seen[0] {
-                Value::Bytea(key) => self.merge_matched(run, merge, key, &seen[1..]).await?,
+                Value::Bytea(key) => {
+                    self.merge_matched(run, merge, key, &seen[1..], *early_writes).await?
+                }
                 _ => false,
             };
             if !matched {
@@ -70,11 +74,14 @@ impl Writer<'_> {
         merge: &Merge<Found>,
         key: &[u8],
         seen: &[Value],
+        mut early_writes: EarlyWrites,
     ) -> Result<bool> {
+        let writes = run.cx.exec.writes;
         let Scratch { writing, old, .. } = self.scratch;
         let Some((mut step, mut target)) = choose_clause(merge, run, true, old).await? else {
             return Ok(true);
         };
+        early_writes.note(writes, &run.cx.exec);
         let assignments = if let MergeStep::Update(it) = step { Some(it) } else { None };
         let lock = lock_for(target, run, assignments, key, &old[target.layout.width..]).await?;
         let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
@@ -83,7 +90,7 @@ impl Writer<'_> {
         let found = txn.follow_and_lock(snapshot, layout.tree, key, lock, Wait::Block);
         let value = match found.await.sql()? {
             Followed::Locked(value) => value,
-            Followed::Gone => return Ok(false),
+            Followed::Gone => return early_writes.allow_change().map(|()| false),
             Followed::Rewritten => {
                 may_change(target, run, &writing.key)?;
                 return Err(error!(
@@ -98,6 +105,7 @@ impl Writer<'_> {
         layout.decode(&writing.key, &value, old)?;
         // If a tested column has changed since the snapshot, test the join and choose the clause again.
         if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
+            early_writes.allow_change()?;
             for term in &merge.on {
                 if !run.passes(Some(term), old).await? {
                     return Ok(false);

@@ -17,6 +17,7 @@ macro_rules! eval {
 
 mod aggregate;
 mod authorship;
+mod call;
 mod cte;
 mod evaluate;
 mod expand;
@@ -38,6 +39,7 @@ mod sorter;
 mod spill;
 mod spool;
 mod sweep;
+mod unfenced;
 mod window;
 mod write;
 mod write_parts;
@@ -92,6 +94,8 @@ pub struct RunState {
     /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
+    /// By [`crate::plan::Call::lasting`].
+    calls: Vec<(usize, Box<call::Kept>)>,
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,
@@ -182,6 +186,7 @@ impl<'p> Source<'p> {
                 Source::of(expand::Expand::new(input, calls, *ordinality))
             }
             Op::Join(join) => Source::of(join::Joining::new(join)),
+            Op::Call(call) => Source::of(call::Calling::new(call)),
             Op::Aggregate(plan) => aggregate::open(plan),
             Op::Window(plan) => Source::of(window::Windowing::new(plan)),
             Op::Sort { input, keys, bound } => {
@@ -194,8 +199,8 @@ impl<'p> Source<'p> {
             Op::Recursive { id, first, repeated, distinct } => {
                 Source::of(recursive::Recursive::new(*id, first, repeated, *distinct))
             }
-            Op::Lock { input, targets, recheck } => {
-                Source::of(lock::Locking::new(input, targets, recheck))
+            Op::Lock { input, targets, recheck, follows_calls } => {
+                Source::of(lock::Locking::new(input, targets, recheck, *follows_calls))
             }
         });
         source.node = node.address();

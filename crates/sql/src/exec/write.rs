@@ -20,6 +20,7 @@ use super::foresight::{Foreseen, RowsAhead, foresee_insert, foresee_read, has_ro
 use super::key_change::lock_for;
 use super::scan::encode_exact_key;
 use super::sweep::{Swept, can_sweep_inserts, sweepable_assignments};
+use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
     AfterQueue, Conflict, Writing, delete_row, fire_before_statement, insert_row, may_change,
@@ -65,6 +66,27 @@ impl Scratch {
                 spare.push(self);
             }
         });
+    }
+}
+
+/// The rows that a write has found, which it locks one by one.
+pub(super) struct FoundRows<'p> {
+    pub source: Reader<'p>,
+    pub early_writes: EarlyWrites,
+}
+
+impl<'p> FoundRows<'p> {
+    pub fn open(found: &'p Found) -> Self {
+        let early_writes = EarlyWrites::new(found.follows_calls);
+        FoundRows { source: Reader::open(&found.source), early_writes }
+    }
+
+    #[inline]
+    pub async fn has_row(&mut self, run: &mut Run<'_>) -> Result<bool> {
+        let writes = run.cx.exec.writes;
+        let has_row = self.source.has_row(run, BATCH_ROWS).await?;
+        self.early_writes.note(writes, &run.cx.exec);
+        Ok(has_row)
     }
 }
 
@@ -118,8 +140,8 @@ pub(super) async fn write_rows(
         WriteAction::Change(change) => match &change.victims {
             Victims::One(key) => writer.change_one(run, change, key).await?,
             Victims::Found(found) => {
-                let source = &mut Reader::open(&found.source);
-                Box::pin(writer.change_all(run, change, found, source)).await?
+                let rows = &mut FoundRows::open(found);
+                Box::pin(writer.change_all(run, change, found, rows)).await?
             }
         },
         WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
@@ -433,14 +455,15 @@ impl<'a> Writer<'a> {
         run: &mut Run<'_>,
         change: &Change,
         Found { tested, .. }: &Found,
-        source: &mut Reader<'_>,
+        found: &mut FoundRows<'_>,
     ) -> Result<()> {
         let target = &self.plan.target;
         let layout = &target.layout;
         let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
         let mut foreseen = Foreseen::default();
-        while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
-            if let Some(assignments) = sweepable {
+        while !self.is_paused() && found.has_row(run).await? {
+            let FoundRows { source, early_writes } = found;
+            if let Some(assignments) = sweepable.filter(|_| !early_writes.has_happened) {
                 /// A swept row costs about as much as scanning this many.
                 const SWEPT_ROW: usize = 4;
                 let swept = self.sweep(run, (change, assignments), tested, source)?;
@@ -461,7 +484,9 @@ impl<'a> Writer<'a> {
             let Value::Bytea(key) = &seen[0] else { continue };
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
-            if let Some(increments) = &change.increments {
+            if let Some(increments) =
+                change.increments.as_ref().filter(|_| !early_writes.has_happened)
+            {
                 old.resize(layout.width, Value::Null);
                 old.extend_from_slice(others);
                 if Box::pin(self.increment(run, change, increments)).await? {
@@ -483,12 +508,18 @@ impl<'a> Writer<'a> {
                     may_change(target, run, &writing.key)?;
                     continue;
                 }
-                Followed::Gone => continue,
+                Followed::Gone => {
+                    early_writes.allow_change()?;
+                    continue;
+                }
             };
             old.resize(layout.width, Value::Null);
             layout.decode(&writing.key, &value, old)?;
             old.extend_from_slice(others);
             let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
+            if !same {
+                early_writes.allow_change()?;
+            }
             if same || run.passes(change.recheck.as_ref(), old).await? {
                 self.change(run, change).await?;
             }

@@ -41,7 +41,7 @@ use crate::peer::{copy, donor};
 use crate::relay::Relay;
 use crate::startup::load::{Loaded, load};
 use crate::store::{Known, Store, WRITE_RETRY};
-use crate::{Config, Limits, condemn_guard, metrics, namesake, read};
+use crate::{Config, Limits, condemn_guard, local_mark, metrics, namesake, read};
 
 /// A thousand nodes may start at once, and their retries must not keep the store from answering any.
 const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(6));
@@ -186,9 +186,13 @@ impl Process {
         let (sound, former) = self.examine(&records, accused, suspected_loss).await?;
         let Records { cluster, registered, volume, .. } = records;
 
+        let is_new = sound.is_none();
+        let replaced = registered.as_ref().map(|it| it.id);
+        if let Some(id) = replaced.filter(|&id| sound.as_ref().is_none_or(|it| it.0.id != id)) {
+            local_mark::interrupt(&**disk, &self.identity_for(cluster, id));
+        }
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
         // never will.
-        let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
             None => {
