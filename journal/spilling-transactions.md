@@ -46,6 +46,7 @@ ahead in the same passes, which needed a way to reserve consecutive pages before
 
 A commit that fits in memory is still staged, which is cheaper. But if staging leaves the applier more than 65,536 rows
 or 8 MB, because of long values or of other writers, the commit is spilled after all and goes this way.
+That has since [been removed](logging-ahead.md).
 
 ## What was measured
 All on `quick` builds, with a cache of 128 MB, `client_memory_mb = 256` and six storage nodes. The machine had a load of
