@@ -66,6 +66,7 @@ struct Store {
 }
 
 struct SlowStore {
+    host: Host,
     store: Arc<Store>,
     delay: Duration,
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -136,7 +137,12 @@ impl MemoryVolume {
 
     /// A replica whose storage reads one page at a time, and takes `delay` over each.
     pub fn slow_replica(self: &Arc<Self>, config: Config, delay: Duration) -> Arc<Engine> {
-        let store = SlowStore { store: self.store.clone(), delay, turn: Arc::default() };
+        let store = SlowStore {
+            host: self.host.clone(),
+            store: self.store.clone(),
+            delay,
+            turn: Arc::default(),
+        };
         self.replica_reading(Arc::new(store), config)
     }
 
@@ -355,9 +361,10 @@ impl Pages for Store {
 impl Pages for SlowStore {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
         let (read, delay, turn) = (self.store.read(id, at), self.delay, self.turn.clone());
+        let host = self.host.clone();
         Box::pin(async move {
             let _turn = turn.lock().await;
-            tokio::time::sleep(delay).await;
+            host.sleep(delay).await;
             read.await
         })
     }
