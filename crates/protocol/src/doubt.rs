@@ -118,7 +118,7 @@ impl LocalMark {
 
     /// A mark that no boot follows on from. It clears no doubt, but still shows a disk that is below it.
     pub fn interrupted(self) -> Self {
-        Self { boot: 0, ..self }
+        Self { boot: BootNumber::default(), ..self }
     }
 
     /// Whether a disk that is not below the mark is the marked one, and not another copy of it. A
