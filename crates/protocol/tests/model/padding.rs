@@ -15,7 +15,9 @@ use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
 use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::{Geometry, History, Layout, NodeId, SegmentId};
+use ledgerline_protocol::{
+    BootNumber, Geometry, History, JournalPosition, Layout, NodeId, SegmentId,
+};
 
 const NOW: Instant = Instant::from_nanos(0);
 const AFTER_ANY_GRACE: Instant = Instant::from_nanos(60_000_000_000);
@@ -65,14 +67,15 @@ fn cut(fates: [Fate; COPIES]) -> Option<bool> {
         next_segment: SegmentId(0),
     };
     let (mut history, lsn) = (History::default(), Lsn::first(Epoch(1)));
-    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
-    let mark = Mark { position: 1, checked: true, ..Mark::default() };
+    history.push(Cut { epoch: Epoch(1), ..Cut::default() });
+    let mark = Mark { position: JournalPosition(1), checked: true, ..Mark::default() };
     let mut roster = Roster::new(NOW, &(0..COPIES).map(|node| (voter(node).node, mark)).collect());
     let mut recovery = Recovery::new(NOW, true);
     for (index, fate) in fates.into_iter().enumerate().filter(|it| it.1 != Fate::Silent) {
         let Segment { id: segment, node } = voter(index);
-        let position = u64::from(fate != Fate::Lost);
-        let boot = Boot { number: u64::from(fate != Fate::Running), position, author: 0 };
+        let position = JournalPosition(u64::from(fate != Fate::Lost));
+        let number = BootNumber(u64::from(fate != Fate::Running));
+        let boot = Boot { number, position, ..Boot::default() };
         roster.check(NOW, node, boot, position);
         let has_it = index < WRITE_QUORUM && fate != Fate::RebootedAndPutBack;
         let above = Vec::from_iter(has_it.then_some(lsn));
