@@ -24,6 +24,7 @@ pub(super) struct Item {
     reads: ColumnSet,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a join has few steps, and only while it is planned")]
 pub(super) enum Work {
     Value(ColId, Expr),
     /// `inside` are conditions on its own rows, which it must apply before its calls.

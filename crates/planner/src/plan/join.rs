@@ -60,10 +60,6 @@ impl<'q> Side<'q> {
         Need { filters: self.filters.clone(), ..Need::columns(columns.clone()) }
     }
 
-    fn may_write(&self) -> bool {
-        self.query.may_write() || self.filters.iter().any(Expr::may_write)
-    }
-
     /// Asks for all its columns, in the rows that pass `more` as well as its own conditions.
     fn need_with(&self, more: impl IntoIterator<Item = Expr>) -> Need {
         let mut need = self.need(&self.made);
@@ -264,11 +260,7 @@ impl Planner<'_> {
             terms.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
         }
         let mut repeats = self.repeated_batches(&sides, &terms)?;
-        // Another start would change which rows a function that writes is called for, and might
-        // put the call ahead of its guard.
-        if !(terms.iter().any(Expr::may_write) || sides.iter().any(Side::may_write)) {
-            self.find_starts(&mut sides, &terms, implied)?;
-        }
+        self.find_starts(&mut sides, &terms, implied)?;
         // The columns of the sides that have not been placed yet.
         let mut later = all;
         let mut steps = Vec::new();

@@ -94,15 +94,12 @@ fn a_value_that_is_given_for_one_side_narrows_the_other() {
 }
 
 #[test]
-fn a_list_of_keys_gets_no_head_start_in_a_join_with_a_call_that_may_write() {
-    let first_input = |paid: &str| {
-        let sql = format!(
-            "SELECT o.code FROM orders o
-             JOIN (SELECT {paid} AS paid, unnest($1::int[]) AS id) k ON o.id = k.id AND paid > 0
-             WHERE o.shop = $2 AND o.till = $3"
-        );
-        operators(&sql).remove(1)
-    };
-    assert_eq!(first_input("1"), "Function Scan");
-    assert_eq!(first_input("pay()"), "Index Scan using orders_pkey on orders o");
+fn a_call_that_may_write_comes_after_a_join_that_starts_from_a_list_of_keys() {
+    let sql = "SELECT paid FROM orders o
+               JOIN (SELECT pay() AS paid, id FROM unnest($1::int[]) id) k ON o.id = k.id
+               WHERE o.shop = $2 AND o.till = $3";
+    assert_eq!(
+        operators(sql)[..3],
+        ["Memoized Call", "Nested Loop, then Hash Join", "Function Scan"]
+    );
 }
