@@ -141,6 +141,12 @@ impl Entries {
         let count = *rng.pick(&[1, 3, 3, 10, 30]);
         let draw = |_| if rng.chance(0.3) { self.old_name(rng) } else { self.new_name(rng) };
         let mut names: Vec<_> = (0..count).map(draw).collect();
+        // Several keys in one leaf, some of them late, widen its window and then write to it.
+        if rng.chance(0.4) {
+            let account = rng.range(0..ACCOUNTS);
+            names = (0..rng.range(2..8)).map(|_| (account, self.new_name(rng).1)).collect();
+            names.push((account, rng.range(0..HISTORY + self.lateness)));
+        }
         let contested = std::mem::take(&mut self.record.lock().contested);
         let looks_first = contested.is_empty() && session.rng.chance(0.5);
         if !contested.is_empty() {
