@@ -60,8 +60,7 @@ impl Archive {
     pub async fn manifests(&self) -> Result<Manifests, Error> {
         let mut found = Manifests::default();
         for _ in 0..LISTINGS {
-            let listed = self.0.objects.list(&self.id().manifests()).await?;
-            found.listed = listed.iter().filter_map(|it| names::parse_manifest(&it.name)).collect();
+            found.listed = self.list_manifests().await?;
             let by_lsn = found.listed.chunk_by(|one, next| one.lsn == next.lsn);
             // Of those with one LSN, the first has the parts and the last has the latest time.
             let newest = by_lsn.rev().take(MOST_MANIFESTS);
@@ -81,6 +80,12 @@ impl Archive {
         found.line.reverse();
         *self.0.manifests.lock() = found.read.clone();
         Ok(found)
+    }
+
+    /// Returns the manifests' names, oldest first.
+    pub(crate) async fn list_manifests(&self) -> Result<Vec<ManifestId>, Error> {
+        let listed = self.0.objects.list(&self.id().manifests()).await?;
+        Ok(listed.iter().filter_map(|it| names::parse_manifest(&it.name)).collect())
     }
 
     /// Reads those of these manifests that have not been tried yet. A missing one has been collected.

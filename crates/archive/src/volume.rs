@@ -67,6 +67,26 @@ impl Archive {
         Ok(Self(Arc::new(Shared { objects, id, key, geometry, cache, manifests })))
     }
 
+    /// Returns a cluster's newest manifest that can be read, from the last timeline that has one.
+    /// Recovery waits for this (R22), so it reads no other.
+    pub async fn find_end(
+        host: &Host,
+        location: &Location,
+        cluster: u64,
+    ) -> Result<Option<(VolumeId, Manifest)>, Error> {
+        let ids = volumes(host, location).await?;
+        for id in ids.into_iter().rev().filter(|id| id.cluster == cluster) {
+            let archive = Self::open(host, location, id).await?;
+            for manifest in archive.list_manifests().await?.into_iter().rev() {
+                match archive.read_manifest(manifest).await {
+                    Err(error) if error.is_of_an_object() => {}
+                    outcome => return outcome.map(|manifest| Some((id, manifest))),
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Opens the archive that a live volume is to go on with, and returns its newest manifest. It
     /// begins a new timeline if there is none, or if the last one holds a log that the volume has
     /// gone on without, since the two must never be mixed (R13, R19).

@@ -78,6 +78,7 @@ impl Writer {
             machine: Default::default(),
             applicant: None,
             archive: None,
+            overruled_archive: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");

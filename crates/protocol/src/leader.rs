@@ -299,6 +299,11 @@ impl Leader {
     fn configure_archiving(&mut self) {
         let now = self.due.last_tick;
         Archiving::configure(&mut self.archiving, now, &self.state.layout, &self.registrations);
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            let nodes = self.archiving.iter().flat_map(Archiving::nodes).copied();
+            let overruled = self.registrations.values().filter_map(|it| it.overruled_archive);
+            recovery.veto.configure(nodes.collect(), overruled.collect());
+        }
     }
 
     /// Takes a reply. [`Self::flush`] draws the consequences. Returns an error for each reply
@@ -390,7 +395,9 @@ impl Leader {
                 self.send_direct(asker, RequestBody::Deliver { source: from, slices });
             }
             ReplyBody::Archived { call, outcome } => {
-                if let Some(archiving) = &mut self.archiving {
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery.veto.handle_outcome(*outcome);
+                } else if let Some(archiving) = &mut self.archiving {
                     archiving.handle_outcome((now, self.wall_micros), (from, call), *outcome);
                 }
             }

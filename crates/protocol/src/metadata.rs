@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
+use crate::archiving::veto::ArchiveEnd;
 use crate::codec::decode_only_if_sound;
 use crate::cut::Tear;
 use crate::feed::MapVersion;
@@ -183,6 +184,10 @@ pub struct Registration {
     /// A fingerprint of the URL and the key of the archive that the node can write to, if any.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub archive: Option<u64>,
+    /// An operator lets the volume open without all that its archive has up to this end (R22). Kept
+    /// across starts.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub overruled_archive: Option<ArchiveEnd>,
 }
 
 impl Registration {

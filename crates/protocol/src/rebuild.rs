@@ -355,5 +355,6 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         machine: Default::default(),
         applicant: None,
         archive: None,
+        overruled_archive: None,
     }
 }

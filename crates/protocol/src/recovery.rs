@@ -9,6 +9,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
+use crate::archiving::veto::Veto;
 use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
 use crate::layout::{COPIES, Member, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
@@ -73,6 +74,8 @@ pub struct Recovery {
     recorded: DurablePoint,
     /// The durable point from which an operator lets the cut start, though it lacks slices.
     accepted_tear: Option<Tear>,
+    /// What the archive has to say of a cut (R22).
+    pub veto: Veto,
     /// The last cut that was found starts from that point.
     is_torn: bool,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
@@ -94,6 +97,7 @@ impl Recovery {
             told_durable: Lsn::ZERO,
             recorded: DurablePoint::default(),
             accepted_tear: None,
+            veto: Veto::default(),
             is_torn: false,
             evidence: None,
             is_layout_in_doubt: false,
@@ -204,6 +208,7 @@ impl Recovery {
         match &mut self.step {
             Step::Fencing { reports, enough_since, lacking, tear } => {
                 *tear = None;
+                self.veto.forget_objection();
                 // A node that has started again is asked again: only its latest boot can be vouched for.
                 reports.retain(|&node, report| facts.roster.is_current(node, report.boot.number));
                 let tallies = || {
@@ -220,13 +225,16 @@ impl Recovery {
                     *enough_since = None;
                     return;
                 }
-                self.leases_end.get_or_insert(now + SUCCESSOR_WAIT);
+                let leases_end = *self.leases_end.get_or_insert(now + SUCCESSOR_WAIT);
                 let waited = now.since(*enough_since.get_or_insert(now));
                 if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
                 let Finding { cut, torn_at } =
                     find_cut(facts.layout, facts.history, self.recorded, reports, sources);
+                if self.veto.objects(now, (&cut, reports), leases_end, facts) {
+                    return;
+                }
                 // A disk that came back with the missing slices would disagree with its group for good.
                 let is_final = torn_at.is_some() && has_heard_every_disk(now, reports, facts);
                 let found = torn_at.map(|at| Tear { at, digest: DurablePoint::of(&cut).digest });
@@ -248,7 +256,10 @@ impl Recovery {
                 self.step =
                     Step::Copying { cut, reports: std::mem::take(reports), has_news: false };
             }
-            Step::Copying { cut, .. } if cut.lsn < self.told_durable => {
+            Step::Copying { cut, .. }
+                if cut.lsn < self.told_durable
+                    || self.veto.end_beyond(cut, facts.history).is_some() =>
+            {
                 let durable = self.told_durable;
                 tracing::warn!(cut = %cut.lsn, %durable, "an old disk gave too low a cut; fencing afresh");
                 self.attempt += 1;

@@ -8,6 +8,7 @@ use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::archiving::Survey;
+use crate::archiving::veto::ArchiveEnd;
 use crate::cut::Tear;
 use crate::layout::Segment;
 use crate::message::Health;
@@ -211,6 +212,10 @@ pub enum Reason {
     OldDisks,
     /// No disk is left that could have the missing slices of this durable point (R17).
     Torn(Tear),
+    /// The archive has commits, up to this end, that the disks which answer lack (R22).
+    ArchiveAhead(ArchiveEnd),
+    /// Storage has restarted, and the archive has yet to say where it ends.
+    ArchiveSilent,
 }
 
 impl Reason {
@@ -258,6 +263,24 @@ impl fmt::Display for Blockage {
                     "the disks hold only part of the log that was durable up to {at}, so some are old \
                      copies, and recovery waits for an operator"
                 );
+            }
+            Reason::ArchiveAhead(ArchiveEnd { lsn, .. }) => {
+                write!(
+                    f,
+                    "the archive has commits up to {lsn} that the disks lack, so those are old copies, \
+                     and recovery waits for an operator"
+                )?;
+                if !self.nodes.is_empty() {
+                    write!(
+                        f,
+                        "; these nodes may have them: {}",
+                        abridge(self.nodes.iter().cloned())
+                    )?;
+                }
+                return Ok(());
+            }
+            Reason::ArchiveSilent => {
+                return write!(f, "recovery waits for up to 10 s to learn where the archive ends");
             }
             Reason::TooFewReplies => "recovery waits for 3 of 6 copies",
             Reason::DoubtfulDisks => match self.doubt.as_ref().map(|it| (it.replies, it.needed)) {

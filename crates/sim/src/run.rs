@@ -13,6 +13,7 @@ use crate::cluster::{Cluster, Kind, Node, World};
 use crate::events::Counts;
 use crate::fault::Chaos;
 use crate::healing::PATIENCE;
+use crate::old_site::OldSite;
 use crate::plan::Plan;
 
 pub(crate) const OPENINGS: &str = "epochs opened";
@@ -115,6 +116,7 @@ async fn phases(chaos: &Chaos) {
     absent.iter().for_each(|node| absence.end(chaos, node));
     world.excuse(&[]);
     world.demand_progress().await;
+    let old_site = OldSite::maybe_copy(world, &mut rng).await;
     world.workloads.stop();
     end_restored_drains(world).await;
     world.demand_six_copies().await;
@@ -141,6 +143,10 @@ async fn phases(chaos: &Chaos) {
         NoFalseAlarm,
         "database nodes took the metadata for an old copy"
     );
+    if let Some(old_site) = old_site {
+        say("THE WHOLE SITE IS PUT BACK");
+        old_site.demand_veto(world).await;
+    }
 }
 
 /// Cuts single links of all database nodes but one, to storage and to each other, for as long as it

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledgerline_meta::{self as meta, Put, Store};
+use ledgerline_protocol::archiving::veto::ArchiveEnd;
 use ledgerline_protocol::cut::Tear;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
@@ -68,6 +69,14 @@ pub async fn accept_tear(store: &dyn Store, tear: Tear) -> Result<(), Error> {
             (entry.accepted_tear, entry.accepted_digest) = (Some(tear.at), tear.digest)
         })
         .await?;
+    }
+    Ok(())
+}
+
+/// Lets recovery go on without the commits that only the archive has, if that ends at `end` (R22).
+pub async fn overrule_archive(store: &dyn Store, end: ArchiveEnd) -> Result<(), Error> {
+    for name in crate::claim::read_registrations(store).await?.keys() {
+        amend(store, name, |entry| entry.overruled_archive = Some(end)).await?;
     }
     Ok(())
 }

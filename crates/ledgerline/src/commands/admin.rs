@@ -8,6 +8,7 @@ use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::layout::COPIES_PER_ZONE;
 use ledgerline_protocol::metadata::{DATABASE_PREFIX, Registration, STORAGE_PREFIX};
+use ledgerline_protocol::status::Reason;
 use ledgerline_volume::admin;
 use tokio::time::sleep;
 
@@ -93,12 +94,29 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
 }
 
 pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
-    let Some(tear) = observer.observe(false).await.tear.filter(|tear| tear.at == at) else {
+    let reason = observer.observe(false).await.held_up_by;
+    let Some(tear) = reason.and_then(Reason::tear).filter(|tear| tear.at == at) else {
         bail!("recovery is not waiting at a tear at {at}; see `ledgerline status`");
     };
     admin::accept_tear(&*observer.meta, tear).await?;
     println!(
         "The volume will open with parts of transactions missing. Use it only to make a dump."
+    );
+    Ok(())
+}
+
+pub async fn overrule_archive(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
+    let end = match observer.observe(false).await.held_up_by {
+        Some(Reason::ArchiveAhead(end)) if end.lsn == at => end,
+        _ => bail!(
+            "recovery is not waiting for an archive that ends at {at}; see `ledgerline status`"
+        ),
+    };
+    admin::overrule_archive(&*observer.meta, end).await?;
+    println!(
+        "The volume will open without the commits that its disks lack. They stay in the archive's \
+         timeline {}, from which `ledgerline restore --volume` can bring them back.",
+        end.timeline
     );
     Ok(())
 }

@@ -160,6 +160,13 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Open a volume whose disks are older than its archive, without the commits that they lack
+    OverruleArchive {
+        /// The position that `status` names
+        at: ledgerline_log::Lsn,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Read a storage node's data folder, without a node and without changing it
     Inspect {
         folder: PathBuf,
@@ -289,6 +296,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster).await?, &names).await,
         Command::AcknowledgeLoss { names, cluster } => {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await
+        }
+        Command::OverruleArchive { at, cluster } => {
+            admin::overrule_archive(&observe(cluster).await?, at).await
         }
         Command::AcceptTear { at, cluster } => {
             admin::accept_tear(&observe(cluster).await?, at).await

@@ -87,7 +87,7 @@ pub(super) fn status(
             .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
-        tear: fleet.and_then(|fleet| fleet.blockage.as_ref()?.reason.tear()),
+        held_up_by: fleet.and_then(|fleet| Some(fleet.blockage.as_ref()?.reason)),
     };
     if let Some(origin) = cluster.origin.as_ref().filter(|_| cluster.read_only) {
         return read_only(status, origin);

@@ -308,6 +308,13 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
                  Otherwise it needs an operator: see RecoveryWaiting in the runbook."
             }
             Reason::Torn(tear) => &mend_tear(tear.at, records.and_then(|it| it.volume.as_ref())),
+            Reason::ArchiveAhead(end) => &format!(
+                "Put the newer folders and metadata back, or make a new cluster from the archive with \
+                 `ledgerline restore`. To go on WITHOUT those commits, run `ledgerline \
+                 overrule-archive {}`.",
+                end.lsn
+            ),
+            Reason::ArchiveSilent => "It goes on by itself, with or without an answer.",
             _ => "It resumes by itself once they have enough copies.",
         };
         problem(sentence(&blockage.to_string()), remedy)

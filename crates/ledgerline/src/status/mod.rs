@@ -201,9 +201,9 @@ pub struct Status {
     /// Another local cluster's folder, whose nodes answer under this one's names and addresses.
     #[serde(skip)]
     pub other_home: Option<String>,
-    /// The torn durable point at which recovery waits for an operator.
+    /// What recovery, or a stalled commit, waits for.
     #[serde(skip)]
-    pub tear: Option<ledgerline_protocol::cut::Tear>,
+    pub held_up_by: Option<ledgerline_protocol::status::Reason>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]

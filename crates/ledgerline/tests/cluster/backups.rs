@@ -229,6 +229,48 @@ async fn a_clone_and_a_restore_after_an_orderly_stop_have_every_acknowledged_com
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_site_that_is_put_back_says_what_its_archive_has_and_opens_only_on_an_operators_word() {
+    let (cluster, url, _) = archived(SMALL).await;
+    let names = cluster.names(|_| true).await;
+    let with_data = Vec::from_iter(names.iter().filter(|name| !name.starts_with("db-")));
+    ask(&cluster.writer().await, "CREATE TABLE t AS SELECT 1 AS n").await;
+    assert!(complaint(&mut cluster.command("overrule-archive 1/1")).await.contains("not waiting"));
+    cluster.kill(&names).await;
+    for name in &with_data {
+        cluster.back_up(name).await;
+    }
+    cluster.run("up --detach").await;
+    let client = cluster.writer().await;
+    ask(&client, "UPDATE t SET n = 2").await;
+    let volume = until_archived(&client, &format!("--from {url}")).await;
+    cluster.kill(&names).await;
+    for name in &with_data {
+        cluster.restore(name).await;
+    }
+
+    // The machines remember newer disks, and the operator says that these are meant.
+    cluster.start(&names).await;
+    let offered = async |command: &str| {
+        let offer = format!("`ledgerline {command} ");
+        let status = cluster.until_status(command, |it| it.complaints().contains(&offer)).await;
+        assert!(!status.writable);
+        let complaints = status.complaints();
+        let rest = complaints.split_once(&offer).unwrap().1;
+        format!("{command} {}", rest.split_once('`').unwrap().0)
+    };
+    offered("vouch").await;
+    let storage = cluster.names(|node| node.name.starts_with("store-")).await;
+    cluster.run(&format!("vouch {}", storage.join(" "))).await;
+    let overrule = offered("overrule-archive").await;
+    assert!(cluster.status().await.complaints().contains("The archive has commits up to"));
+    cluster.run(&overrule).await;
+    assert_eq!(ask(&cluster.writer().await, "TABLE t").await, "1");
+
+    let restored = cluster.annex(1).restore_from(&format!("--from {url} --volume {volume}")).await;
+    assert_eq!(ask(&restored.writer().await, "TABLE t").await, "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_new_writer_does_not_make_an_absent_store_look_healthy() {
     let site = Site::reserve().await;
     let s3 = S3::start(&site).await;

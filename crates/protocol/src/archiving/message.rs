@@ -18,6 +18,8 @@ pub struct ArchiveOrder {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArchiveTask {
+    /// Find where the archive ends, and change nothing. This comes before the cut (R22).
+    FindEnd,
     /// Find where the archive ends. If it holds a log that the history contradicts, begin a new
     /// timeline (R13).
     Resume,
@@ -40,6 +42,8 @@ pub struct Stretch {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ArchiveOutcome {
+    /// The newest manifest without its parts, and its timeline, if the volume has any.
+    End(Option<(u32, Manifest)>),
     Resumed {
         timeline: u32,
         /// The newest manifest, without its parts.

@@ -7,6 +7,7 @@
 
 mod calls;
 mod message;
+pub mod veto;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -119,6 +120,11 @@ impl Archiving {
             survey: None,
             problem: None,
         }
+    }
+
+    /// Returns the nodes that can reach the archive.
+    pub fn nodes(&self) -> &BTreeSet<NodeId> {
+        &self.nodes
     }
 
     /// Returns the point above which storage should fold nothing, as it is not yet archived (R21).

@@ -198,6 +198,11 @@ impl Leader {
     }
 
     pub(super) fn order_archiving(&mut self, now: Instant) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && let Some((node, order)) = recovery.veto.poll(now, |it| self.roster.answers(now, it))
+        {
+            self.send_direct(node, RequestBody::Archive(Box::new(order)));
+        }
         let (Phase::Open(shipping), Some(archiving)) = (&self.phase, &mut self.archiving) else {
             return;
         };

@@ -201,6 +201,11 @@ impl Leader {
         if self.state.layout.nodes.keys().any(|&node| self.awaits(now, node)) {
             return None;
         }
+        if let Some(reason) = recovery.veto.reason(now) {
+            let groups = self.state.layout.iter().map(|(group, _)| group).collect();
+            let is_silent = |_, voter: Segment| recovery.wants_report(voter.node).is_some();
+            return Blockage::new(reason, &self.state.layout, groups, is_silent);
+        }
         let awaited = recovery.awaited_witnesses(&self.roster);
         if !awaited.is_empty() {
             return Some(Blockage {

@@ -183,6 +183,11 @@ impl LogModel {
         }
     }
 
+    /// Returns the last batch that any writer has begun to ship.
+    pub fn last_begun(&self) -> Lsn {
+        self.batches.last_key_value().map_or(Lsn::ZERO, |(&lsn, _)| lsn)
+    }
+
     /// Goes on as if no batch after `kept` had ever been durable.
     pub(super) fn unsettle_after(&mut self, kept: Lsn) {
         (self.settled, self.slices, self.pages) = Default::default();

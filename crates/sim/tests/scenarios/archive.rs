@@ -16,10 +16,10 @@ use ledgerline_simhost::BucketConditions;
 use crate::rollback::lose_commits;
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times};
 
-const DOWN: BucketConditions = BucketConditions { down: true, ..FAIR_WEATHER };
+pub const DOWN: BucketConditions = BucketConditions { down: true, ..FAIR_WEATHER };
 const MOST_LAG: Duration = Duration::from_secs(5);
 
-fn archived(plan: &mut Plan) {
+pub fn archived(plan: &mut Plan) {
     plan.archive = Some(ArchivePlan::LASTING);
 }
 
@@ -32,7 +32,7 @@ fn with_transactions(archive: ArchivePlan) -> impl Fn(&mut Plan) {
 }
 
 impl Stage {
-    async fn until_archived(&self, lsn: Lsn) {
+    pub async fn until_archived(&self, lsn: Lsn) {
         let is_archived = || self.archive_status().is_some_and(|it| it.archived >= lsn);
         self.until("the batch is archived", is_archived).await;
     }

@@ -60,6 +60,9 @@ pub async fn lose_commits(stage: &Stage, batches: usize, bystanders: &[Node]) ->
     stage.referee().lose_commits_after(kept);
     stage.restart(&others);
     stage.vouch(&stage.nodes("a1 a2 c1 c2")).await;
+    if stage.plan.archive.is_some() {
+        admin::overrule_archive(&*stage.bystander, stage.await_veto().await).await.unwrap();
+    }
     stage.commit().await;
     assert_eq!(stage.last_cut(), kept);
     (kept, last)

@@ -31,7 +31,8 @@ pub struct Order {
     pub link: Link,
     pub epoch: Epoch,
     pub history: Arc<History>,
-    pub geometry: Geometry,
+    /// A node that has not been admitted has none.
+    pub geometry: Option<Geometry>,
     pub order: ArchiveOrder,
 }
 
@@ -77,7 +78,11 @@ impl Archiver {
 
     async fn carry_out(&self, order: Order) -> (Link, u64, ArchiveOutcome) {
         let outcome = match &order.order.task {
-            ArchiveTask::Resume => self.resume(order.geometry, &order.history).await,
+            ArchiveTask::FindEnd => self.find_end().await,
+            ArchiveTask::Resume => {
+                let geometry = order.geometry.expect("only an admitted node is passed this order");
+                self.resume(geometry, &order.history).await
+            }
             ArchiveTask::Pack { timeline, durable, stretches } => {
                 self.pack(*timeline, durable.lsn, stretches).await
             }
@@ -88,6 +93,15 @@ impl Archiver {
             ArchiveOutcome::Failed(format!("{}: {error}", self.store.identity.name))
         };
         (order.link, order.order.call, outcome.unwrap_or_else(failed))
+    }
+
+    async fn find_end(&self) -> Result<ArchiveOutcome, Error> {
+        let (host, cluster) = (&self.store.host, self.store.identity.cluster);
+        let newest = Archive::find_end(host, &self.settings.location, cluster).await?;
+        let without_parts = |(id, manifest): (VolumeId, _)| {
+            (id.timeline, Manifest { parts: Vec::new(), ..manifest })
+        };
+        Ok(ArchiveOutcome::End(newest.map(without_parts)))
     }
 
     async fn resume(&self, geometry: Geometry, history: &History) -> Result<ArchiveOutcome, Error> {

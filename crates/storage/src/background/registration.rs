@@ -33,6 +33,7 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
                 lost_commits: entry.lost_commits,
                 accepted_tear: entry.accepted_tear,
                 accepted_digest: entry.accepted_digest,
+                overruled_archive: entry.overruled_archive,
                 ..own.clone()
             };
             _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;

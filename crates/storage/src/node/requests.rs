@@ -317,7 +317,11 @@ impl StorageNode {
 
     fn order_archiving(&self, link: Link, order: ArchiveOrder) {
         let assignment = self.hard_state.assignment.as_ref().filter(|_| self.admitted);
-        let Some(geometry) = assignment.map(|it| it.geometry) else { return };
+        let geometry = assignment.map(|it| it.geometry);
+        // Only the question that comes before the cut needs nothing of this node's disk.
+        if geometry.is_none() && order.task != ArchiveTask::FindEnd {
+            return;
+        }
         if let ArchiveTask::Pack { durable, .. } = order.task {
             self.raise_durable(durable.lsn, durable.digest, Lsn::ZERO);
         }

@@ -467,6 +467,7 @@ impl Process {
             machine: self.config.machine,
             applicant: None,
             archive: self.config.archive.as_ref().map(|it| it.location.fingerprint()),
+            overruled_archive: None,
         }
     }
 
@@ -491,6 +492,7 @@ impl Process {
                 accepted_tear: old.accepted_tear,
                 accepted_digest: old.accepted_digest,
                 machine: first.machine.or(old.machine),
+                overruled_archive: old.overruled_archive,
                 ..first
             })
         };

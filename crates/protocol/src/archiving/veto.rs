@@ -1,0 +1,247 @@
+//! The archive's veto: recovery makes no cut that leaves out a commit which the archive has (R22).
+//!
+//! Disks and metadata that were all put back to one moment agree with each other, so only something
+//! outside the site can know better. A claimant therefore asks storage nodes where the archive ends.
+//! The archive has only durable log (R18), so sound disks always yield a cut that holds that end.
+//!
+//! The store may be away, and recovery does not depend on it. So the wait for an answer is bounded,
+//! and it costs time only when the disks cannot show by themselves that none was put back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, Lsn};
+use serde::{Deserialize, Serialize};
+
+use super::{ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest};
+use crate::cut::Reports;
+use crate::layout::{Members, READ_QUORUM};
+use crate::lease::SUCCESSOR_WAIT;
+use crate::recovery::Facts;
+use crate::status::Reason;
+use crate::{History, NodeId};
+
+/// The archive is given this long after restarts, as after a power cut.
+const PATIENCE_AFTER_RESTARTS: Duration = Duration::from_secs(10);
+/// Otherwise it is given the wait for the old writer's lease, less this time to record the cut.
+const TIME_TO_RECORD: Duration = Duration::from_millis(200);
+/// Until there is an answer, another node is asked this often, as one may have no route to the store.
+const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(150);
+/// Bounds the requests to a store that is slow.
+const MOST_ASKED: usize = 3;
+/// A node that has been silent on the question for this long no longer counts towards that bound.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
+
+/// Where an archive ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveEnd {
+    pub timeline: u32,
+    pub lsn: Lsn,
+}
+
+/// Why the archive holds a cut up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Objection {
+    Unanswered,
+    Ahead(ArchiveEnd),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Veto {
+    /// The nodes that can read the archive. There are none if the volume has no archive.
+    nodes: BTreeSet<NodeId>,
+    /// When each node was last asked.
+    asked: BTreeMap<NodeId, Instant>,
+    calls: u64,
+    next_call_at: Instant,
+    is_answered: bool,
+    /// The newest manifest, with its timeline. Once known it stands, whatever becomes of the store.
+    newest: Option<(u32, Manifest)>,
+    /// The ends without which an operator lets the volume open.
+    overruled: Vec<ArchiveEnd>,
+    /// When a cut was first found with no answer at hand.
+    waiting_since: Option<Instant>,
+    /// What was held against the last cut that was found.
+    objection: Option<Objection>,
+}
+
+impl Veto {
+    pub fn configure(&mut self, nodes: BTreeSet<NodeId>, overruled: Vec<ArchiveEnd>) {
+        (self.nodes, self.overruled) = (nodes, overruled);
+    }
+
+    /// Returns the question to send now, if any. The node that was asked longest ago is next.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        answers: impl Fn(NodeId) -> bool,
+    ) -> Option<(NodeId, ArchiveOrder)> {
+        let asked_at = |node: &NodeId| self.asked.get(node).copied();
+        let is_at_work =
+            |node: &NodeId| asked_at(node).is_some_and(|at| now.since(at) < GIVEN_UP_AFTER);
+        if self.is_answered
+            || now < self.next_call_at
+            || self.asked.keys().filter(|node| is_at_work(node)).count() >= MOST_ASKED
+        {
+            return None;
+        }
+        let able = self.nodes.iter().filter(|node| answers(**node) && !is_at_work(node));
+        let node = *able.min_by_key(|node| asked_at(node))?;
+        self.calls += 1;
+        self.next_call_at = now + ASK_ANOTHER_AFTER;
+        self.asked.insert(node, now);
+        Some((node, ArchiveOrder { round: 0, call: self.calls, task: ArchiveTask::FindEnd }))
+    }
+
+    pub fn handle_outcome(&mut self, outcome: ArchiveOutcome) {
+        if let ArchiveOutcome::End(newest) = outcome {
+            let position = |it: &(u32, Manifest)| (it.0, it.1.id);
+            self.is_answered = true;
+            self.newest = self.newest.take().into_iter().chain(newest).max_by_key(position);
+        }
+    }
+
+    /// Says whether `cut`, which comes of `reports`, may not be made now. `leases_end` is when the
+    /// volume could open at the earliest.
+    pub fn objects(
+        &mut self,
+        now: Instant,
+        (cut, reports): (&Tails, &Reports),
+        leases_end: Instant,
+        facts: Facts<'_>,
+    ) -> bool {
+        self.objection = self.judge(now, (cut, reports), leases_end, facts);
+        self.objection.is_some()
+    }
+
+    /// Takes note that the reports may no longer give the cut that was last judged.
+    pub fn forget_objection(&mut self) {
+        self.objection = None;
+    }
+
+    /// Returns what to tell an operator, if the archive is what holds recovery up. An ordinary
+    /// failover's wait for it is too short to be worth a word.
+    pub fn reason(&self, now: Instant) -> Option<Reason> {
+        let has_waited = self.waiting_since.is_some_and(|since| now.since(since) > SUCCESSOR_WAIT);
+        match self.objection? {
+            Objection::Ahead(end) => Some(Reason::ArchiveAhead(end)),
+            Objection::Unanswered => has_waited.then_some(Reason::ArchiveSilent),
+        }
+    }
+
+    fn judge(
+        &mut self,
+        now: Instant,
+        (cut, reports): (&Tails, &Reports),
+        leases_end: Instant,
+        facts: Facts<'_>,
+    ) -> Option<Objection> {
+        if self.is_answered || self.nodes.is_empty() {
+            return self.end_beyond(cut, facts.history).map(Objection::Ahead);
+        }
+        let waited = now.since(*self.waiting_since.get_or_insert(now));
+        let is_awaited = match may_have_been_put_back(reports, facts) {
+            true => waited < PATIENCE_AFTER_RESTARTS,
+            false => now + TIME_TO_RECORD < leases_end,
+        };
+        is_awaited.then_some(Objection::Unanswered)
+    }
+
+    /// Returns the archive's end, if the log up to `cut` lacks some of it and no operator accepts that.
+    pub fn end_beyond(&self, cut: &Tails, history: &History) -> Option<ArchiveEnd> {
+        let (timeline, manifest) = self.newest.as_ref()?;
+        let end = ArchiveEnd { timeline: *timeline, lsn: manifest.id.lsn };
+        (!holds(cut, history, manifest) && !self.overruled.contains(&end)).then_some(end)
+    }
+}
+
+/// Says whether the log that `history` and `cut` describe has all that the manifest stands for. After
+/// old copies have been put back, an LSN can be used twice, and only the cuts before it tell which is meant.
+fn holds(cut: &Tails, history: &History, manifest: &Manifest) -> bool {
+    let lsn = manifest.id.lsn;
+    let cuts_before = |history: &History| {
+        Vec::from_iter(history.cuts().iter().copied().filter(|cut| cut.epoch <= lsn.epoch()))
+    };
+    let mut tails = (0..).map(GroupId).zip(&manifest.tails);
+    cuts_before(history) == cuts_before(&manifest.history)
+        && !history.is_annulled(lsn)
+        && lsn <= cut.lsn
+        && tails.all(|(group, &tail)| tail <= cut.of(group))
+}
+
+/// Says whether some group has fewer than three replies from processes that the last writer knew. An
+/// operator's word for a disk does not count, since it is such a word that the archive can prove wrong.
+fn may_have_been_put_back(reports: &Reports, facts: Facts<'_>) -> bool {
+    let has_run_on = |node: NodeId| {
+        reports.contains_key(&node) && facts.roster.get(node).is_some_and(|it| it.mark.checked)
+    };
+    let is_short = |members: &Members| {
+        members.iter().filter(|member| has_run_on(member.voter.node)).count() < READ_QUORUM
+    };
+    !facts.history.cuts().is_empty() && facts.layout.groups.iter().any(is_short)
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_log::Epoch;
+
+    use super::*;
+    use crate::archiving::ManifestId;
+    use crate::history::Cut;
+
+    fn lsn(text: &str) -> Lsn {
+        text.parse().unwrap()
+    }
+
+    /// Each cut is an epoch, its point and its claim's nonce. The first epoch's is implied.
+    fn history(cuts: &[(u32, &str, u64)]) -> History {
+        let mut history = History::default();
+        history.push(Cut { epoch: Epoch(1), ..Cut::default() });
+        for &(epoch, at, nonce) in cuts {
+            history.push(Cut { epoch: Epoch(epoch as _), at: lsn(at), nonce, ..Cut::default() });
+        }
+        history
+    }
+
+    #[test]
+    fn a_cut_is_vetoed_just_if_its_log_lacks_something_that_was_archived() {
+        let (first, second, rival) = (&[][..], &[(2, "1/9", 7)][..], &[(2, "1/9", 8)][..]);
+        for (case, archived, end, own, tails, is_vetoed) in [
+            ("the same point", first, "1/9", first, ["1/9", "1/9"], false),
+            ("a later point", first, "1/9", second, ["2/3", "1/9"], false),
+            ("an earlier point", first, "1/9", first, ["1/8", "1/8"], true),
+            ("one group lacks a slice", first, "1/9", first, ["1/9", "1/8"], true),
+            ("a forgotten epoch that wrote", second, "2/1", first, ["1/9", "1/9"], true),
+            ("a forgotten epoch that did not", second, "1/9", first, ["1/9", "1/9"], false),
+            ("nor in its rival's history", second, "1/9", rival, ["2/5", "2/5"], false),
+            ("an LSN that was used twice", second, "2/1", rival, ["2/5", "2/5"], true),
+            ("an earlier cut lost it", first, "1/12", second, ["2/5", "2/5"], true),
+        ] {
+            let manifest = Manifest {
+                id: ManifestId { lsn: lsn(end), epoch: Epoch(2), round: 1 },
+                previous: None,
+                history: history(archived),
+                time: 0,
+                tails: vec![lsn(end); 2],
+                parts: Vec::new(),
+                skipped: Vec::new(),
+            };
+            let cut = Tails { lsn: lsn(tails[0]), groups: tails.map(lsn).to_vec() };
+            let mut veto = Veto::default();
+            veto.handle_outcome(ArchiveOutcome::End(Some((1, manifest))));
+            let end = ArchiveEnd { timeline: 1, lsn: lsn(end) };
+            assert_eq!(veto.end_beyond(&cut, &history(own)), is_vetoed.then_some(end), "{case}");
+
+            // An operator's word is for one end, and for no other.
+            let others =
+                vec![ArchiveEnd { timeline: 2, ..end }, ArchiveEnd { lsn: lsn("1/1"), ..end }];
+            veto.configure(BTreeSet::new(), others);
+            assert_eq!(veto.end_beyond(&cut, &history(own)).is_some(), is_vetoed, "{case}");
+            veto.configure(BTreeSet::new(), vec![end]);
+            assert_eq!(veto.end_beyond(&cut, &history(own)), None, "{case}");
+        }
+    }
+}

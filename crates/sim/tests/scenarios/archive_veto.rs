@@ -1,0 +1,160 @@
+//! A reachable archive vetoes a cut that lacks what it holds, and an absent one stops no recovery (R22).
+
+use std::time::Duration;
+
+use ledgerline_log::Lsn;
+use ledgerline_protocol::History;
+use ledgerline_protocol::archiving::veto::ArchiveEnd;
+use ledgerline_protocol::status::Reason;
+use ledgerline_sim::archive::FAIR_WEATHER;
+use ledgerline_sim::cluster::Kind;
+use ledgerline_simhost::{BucketConditions, DiskImage};
+use ledgerline_volume::admin;
+
+use crate::archive::{DOWN, archived};
+use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times};
+
+const FROZEN: BucketConditions = BucketConditions { loss_chance: 1.0, ..FAIR_WEATHER };
+const SLOW: BucketConditions = BucketConditions { longest_delay: SECOND, ..FAIR_WEATHER };
+
+struct SiteCopy {
+    /// Every node's disk, the metadata store's too.
+    disks: Vec<DiskImage>,
+    history: History,
+    last: Lsn,
+}
+
+impl Stage {
+    fn veto(&self) -> Option<ArchiveEnd> {
+        match self.blockage()?.reason {
+            Reason::ArchiveAhead(end) => Some(end),
+            _ => None,
+        }
+    }
+
+    pub async fn await_veto(&self) -> ArchiveEnd {
+        self.until("the archive vetoes the cut", || self.veto().is_some()).await;
+        self.veto().unwrap()
+    }
+
+    /// Commits, cuts the power of the whole site, and copies every disk.
+    async fn copy_site(&self) -> SiteCopy {
+        let last = self.commit().await;
+        self.until_archived(last).await;
+        self.power_off(&self.all());
+        let disks = self.all().iter().map(|node| node.drive().image()).collect();
+        SiteCopy { disks, history: self.recorded().unwrap().history.clone(), last }
+    }
+
+    fn start_site_on(&self, copy: &SiteCopy) {
+        self.power_off(&self.all());
+        self.all().iter().zip(&copy.disks).for_each(|(node, image)| node.drive().restore(image));
+        let mut referee = self.referee();
+        referee.log.forget_cuts_after(&copy.history);
+        referee.lose_commits_after(copy.last);
+        referee.log.forget_batches_after(copy.last);
+        drop(referee);
+        self.restart(&self.all());
+    }
+
+    /// Copies the site, commits more until that is archived, and cuts the power. Returns the copy, and
+    /// the archive's last batch.
+    async fn outrun_a_copy(&self, failovers: usize) -> (SiteCopy, Lsn) {
+        let copy = self.copy_site().await;
+        self.heal_and_audit().await;
+        for _ in 0..failovers {
+            self.restart(&[self.writer().unwrap()]);
+            self.commit().await;
+        }
+        let last = self.commit().await;
+        self.until_archived(last).await;
+        self.power_off(&self.all());
+        (copy, last)
+    }
+}
+
+#[test]
+fn a_site_that_is_put_back_waits_until_an_operator_overrules_its_archive() {
+    for (failovers, store) in [(0, FAIR_WEATHER), (2, FAIR_WEATHER), (0, SLOW)] {
+        play(archived, async |stage| {
+            let (copy, last) = stage.outrun_a_copy(failovers).await;
+            stage.site().bucket.set_conditions(store);
+            stage.start_site_on(&copy);
+            let end = stage.await_veto().await;
+            assert_eq!(end, ArchiveEnd { timeline: 1, lsn: last });
+            assert!(stage.blockage().unwrap().to_string().contains(&format!("up to {last}")));
+
+            // What the archive has said stands when it goes away, and a word for another end is none.
+            stage.site().bucket.set_conditions(DOWN);
+            let other = ArchiveEnd { lsn: copy.last, ..end };
+            admin::overrule_archive(&*stage.bystander, other).await.unwrap();
+            stage.always("recovery waits", 30 * SECOND, || stage.veto() == Some(end)).await;
+            stage.site().bucket.set_conditions(FAIR_WEATHER);
+
+            // The word outlasts a restart, and holds no later recovery up.
+            stage.power_off(&stage.of_kind(Kind::Storage));
+            admin::overrule_archive(&*stage.bystander, end).await.unwrap();
+            stage.heal_and_audit().await;
+            assert_eq!(stage.last_cut(), copy.last);
+            stage.restart(&[stage.writer().unwrap()]);
+            stage.until_archived(stage.commit().await).await;
+        });
+    }
+}
+
+#[test]
+fn an_archive_that_is_away_for_a_moment_after_a_power_cut_still_has_its_say() {
+    play(archived, async |stage| {
+        let (copy, last) = stage.outrun_a_copy(0).await;
+        stage.site().bucket.set_conditions(DOWN);
+        stage.start_site_on(&copy);
+        let is_awaited = || stage.blockage().is_some_and(|it| it.reason == Reason::ArchiveSilent);
+        stage.until("recovery waits for the archive", is_awaited).await;
+        stage.wait(4 * SECOND).await;
+        stage.site().bucket.set_conditions(FAIR_WEATHER);
+        assert_eq!(stage.await_veto().await.lsn, last);
+    });
+}
+
+#[test]
+fn a_site_that_is_put_back_to_a_copy_with_every_commit_opens_by_itself() {
+    play(archived, async |stage| {
+        let copy = stage.copy_site().await;
+        // An epoch opens, and writes nothing. The archive knows of it, and the copy does not.
+        stage.restart(&stage.all());
+        stage.await_writer().await;
+        stage.wait(5 * SECOND).await;
+        stage.start_site_on(&copy);
+        stage.commit().await;
+        assert_eq!(stage.last_cut(), copy.last);
+    });
+}
+
+#[test]
+fn a_store_that_is_down_frozen_or_slow_delays_no_failover_and_a_power_cut_by_ten_seconds() {
+    play_times(4, archived, async |stage| {
+        let time_after = async |fault: &dyn Fn()| -> Duration {
+            stage.heal_and_audit().await;
+            stage.wait(5 * SECOND).await;
+            let began = stage.sim.now();
+            fault();
+            stage.commit().await;
+            stage.sim.now() - began
+        };
+        let lose_writer_and_zone =
+            || stage.power_off(&[stage.storage_in(0), vec![stage.writer().unwrap()]].concat());
+        let cut_power = || {
+            stage.power_off(&stage.all());
+            stage.restart(&stage.all());
+        };
+        let failover = time_after(&lose_writer_and_zone).await;
+        let power_cut = time_after(&cut_power).await;
+        for store in [DOWN, FROZEN, SLOW] {
+            stage.site().bucket.set_conditions(store);
+            let took = time_after(&lose_writer_and_zone).await;
+            assert!(took < failover + 400 * MILLISECOND, "{took:?} against {failover:?}");
+            let took = time_after(&cut_power).await;
+            assert!(took < power_cut + 12 * SECOND, "{took:?} against {power_cut:?}");
+        }
+    });
+}
