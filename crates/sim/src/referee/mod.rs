@@ -124,6 +124,11 @@ impl Referee {
         self.commits_are_lost = true;
     }
 
+    /// Notes that the whole site has been put back, so that epochs' numbers will be used again.
+    pub fn forget_epochs(&mut self) {
+        self.opened = Epoch::default();
+    }
+
     pub fn disks_of(&self, name: &str) -> &[NodeId] {
         self.disks.get(name).map_or(&[], Vec::as_slice)
     }

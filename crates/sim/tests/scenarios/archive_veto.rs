@@ -53,6 +53,7 @@ impl Stage {
         referee.log.forget_cuts_after(&copy.history);
         referee.lose_commits_after(copy.last);
         referee.log.forget_batches_after(copy.last);
+        referee.forget_epochs();
         drop(referee);
         self.restart(&self.all());
     }
