@@ -81,6 +81,7 @@ impl Cluster {
                 advertise,
                 http_address: None,
                 own_store: None,
+                machine: Default::default(),
                 limits,
                 archive: None,
                 origins: None,
