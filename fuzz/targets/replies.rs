@@ -86,6 +86,7 @@ impl Writer {
             machine: Default::default(),
             applicant: None,
             archive: None,
+            overruled_archive: Default::default(),
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();
