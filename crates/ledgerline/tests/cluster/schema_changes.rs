@@ -288,9 +288,9 @@ async fn temporary_tables_are_one_sessions_and_go_with_it_or_with_its_writer() {
     query(&second, fill).await.unwrap();
     cluster.run("switchover").await;
     let (status, writer) = (cluster.until_healthy().await, cluster.writer().await);
+    query(&writer, "CREATE TABLE next ()").await.unwrap();
     let freed = async || metric(status.writer(), "engine_pages_freed_total").await;
     until("its pages are freed", async || (freed().await > 200.0).then_some(())).await;
-    query(&writer, "CREATE TABLE next ()").await.unwrap();
     assert_eq!(query(&writer, LEFT).await.unwrap(), "0");
     catch_up(&writer, &other).await;
     assert!(query(&second, "TABLE t").await.is_err());
