@@ -40,3 +40,6 @@ None.
 
 ## Test
 The last schedule of `crates/server/tests/schedules/locked_joins.txt` has both answers.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

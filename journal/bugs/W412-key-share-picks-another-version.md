@@ -33,3 +33,6 @@ None.
 
 ## Test
 The schedules marked W412 in `crates/server/tests/schedules/key_changes.txt` have both answers.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -1,4 +1,4 @@
-# W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails (partly mended)
+# W419: `DO NOTHING` and a cascade succeed where PostgreSQL fails
 
 ## How it showed
 A comparison with PostgreSQL of the fixes for W417 and W418 found three differences, all older than those fixes.
@@ -124,3 +124,6 @@ Those that begin "a conflict with two rows" cover the order of the keys, and tho
 Those marked W419 are still open, and have both answers. There is one for each case above, and for a rebuilt primary key and a rebuilt older index there is one for each direction.
 `news_of_a_rewritten_row_waits_for_its_commit`, in the engine's `tests/engine/durability.rs`, fails with the first form, which did not make
 the error wait for a commit that came just after the conflict was found. No test bounds the time.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -80,3 +80,6 @@ Four more refusals were built, and compared with PostgreSQL on generated reports
 These tests show what is open, and are expected to fail: `a_total_has_the_value_of_a_key_that_is_cast_twice`, `a_total_has_the_value_of_a_key_that_is_simplified_away`,
 `a_total_has_the_value_of_a_key_that_is_negated_inside_an_output`, `a_total_has_the_value_of_a_key_that_is_simplified_to_a_constant`, `a_simplified_expression_reads_another_key`,
 `a_total_has_the_value_of_a_subquery_that_is_a_key`, `distinct_overlooks_a_constant_key`, `a_sort_overlooks_a_constant_key` and `a_window_overlooks_a_constant_key`.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

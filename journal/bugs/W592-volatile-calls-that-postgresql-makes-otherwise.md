@@ -1,4 +1,4 @@
-# W592: five volatile calls that PostgreSQL makes otherwise (partly open)
+# W592: five volatile calls that PostgreSQL makes otherwise
 
 ## How it showed
 The comparison that found W590 also counted calls of `nextval`.
@@ -74,3 +74,6 @@ These cost what PostgreSQL pays: beside a sort key that has effects, and with no
 ## Test
 `crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail.
 `counted_calls.sql` and `sorted_calls.sql` in `crates/server/tests/scripts` show the fixes and what the undone attempt broke, and their expected output is PostgreSQL's.
+
+## Since then
+One rule now covers [every function that writes](../writing-calls.md), and the tests named here were replaced. How often a sequence is drawn from is a documented difference.

@@ -1,4 +1,4 @@
-# W593: a few of a written row's values are computed in another order (partly open)
+# W593: a few of a written row's values are computed in another order
 
 ## How it showed
 The review of W590 compared some 600 writes with PostgreSQL 15. These differed. Only a sequence or another side effect can show it.
@@ -34,3 +34,6 @@ Neither is refused, since a view with a stable function is an ordinary source fo
 ## Test
 `crates/server/tests/server/volatile_calls.rs` has the fixed forms, and one test for each open form, which is expected to fail. `inserted_calls.sql` and the end of
 `value_order.sql` in `crates/server/tests/scripts` have PostgreSQL's output, and failed before the fixes.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -1,4 +1,4 @@
-# W616: a row that is assigned to `NEW` is converted (partly open)
+# W616: a row that is assigned to `NEW` is converted
 
 ## How it showed
 A trigger ran `new := (new.id, 1.5)` on a table of two integers, and stored 2. PostgreSQL 15 fails with `42804` when the row is returned.
@@ -50,3 +50,6 @@ The end of `crates/server/tests/scripts/trigger_columns.sql` has assignments tha
 `trigger_row_types.sql` and `new_takes_the_type_of_another_tables_row` fail without the tag, and `the_type_of_a_new_that_was_given_a_record_is_refused` has the refusal.
 `a_row_from_a_record_chooses_among_overloads_for_unlike_tables` fails with the first, wider refusal.
 The last two tests in `routine_corners.rs` show what is open, and are expected to fail.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -25,3 +25,6 @@ A statement that has several such calls, and a literal in a volatile one, is pla
 
 ## Test
 `crates/server/tests/scripts/shared_sets.sql` fails on the old code, and its expected output is PostgreSQL's. What remains has tests in `crates/server/tests/server/volatile_calls.rs`, which are expected to fail.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -1,4 +1,4 @@
-# W656: a volatile subquery inside `EXISTS` runs for each outer row (partly open)
+# W656: a volatile subquery inside `EXISTS` runs for each outer row
 
 ## How it showed
 `WHERE EXISTS (SELECT FROM (SELECT nextval('s') AS id FROM generate_series(1, 1)) d WHERE d.id = t.id)` matched five rows of five. PostgreSQL 15 matched one.
@@ -33,3 +33,6 @@ The last two harmed any function that is volatile merely because it was not decl
 `an_exists_stops_its_volatile_subquery_at_the_first_match`, `an_exists_that_is_searched_by_a_plain_column_spares_the_other_rows` and
 `a_write_may_search_an_exists_under_or_by_a_volatile_output_and_a_plain_column`. The three that are marked W656 there are expected to fail.
 So is `an_exists_stops_before_the_call_in_a_later_branch` in `crates/server/tests/server/writing_calls.rs`.
+
+## Since then
+One rule now covers [every function that writes](../writing-calls.md), and the tests named here were replaced. How often a sequence is drawn from is a documented difference.

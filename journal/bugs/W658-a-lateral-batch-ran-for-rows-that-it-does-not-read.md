@@ -1,4 +1,4 @@
-# W658: a lateral batch ran for the wrong rows (partly open)
+# W658: a lateral batch ran for the wrong rows
 
 ## How it showed
 - With `FROM regions r, tenants t, LATERAL (… LIMIT 2 FOR UPDATE) b`, a batch was picked for each region of a tenant, and an `UPDATE` wrote 12 rows where PostgreSQL 15 writes 4.
@@ -29,3 +29,6 @@ The planner cannot tell a function that pops a queue from one that sends a notic
 ## Test
 `crates/server/tests/scripts/lateral_batches.sql` has PostgreSQL 15's output, which the old code does not give. In `crates/server/tests/server/volatile_calls.rs`,
 `a_lateral_call_is_spared_the_rows_that_the_written_table_excludes` fails if the table always waits. The two that are marked W658 there are expected to fail.
+
+## Since then
+One rule now covers [every function that writes](../writing-calls.md), and the tests named here were replaced. How often a sequence is drawn from is a documented difference.

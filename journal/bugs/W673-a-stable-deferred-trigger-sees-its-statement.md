@@ -43,3 +43,6 @@ None.
 
 ## Test
 `crates/server/tests/server/stable_deferred_triggers.rs` has two that are expected to fail.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

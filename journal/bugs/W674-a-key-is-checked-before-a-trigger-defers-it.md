@@ -16,3 +16,6 @@ None.
 
 ## Test
 `crates/server/tests/server/early_key_checks.rs` has one that is expected to fail, and one that shows that the commit is refused.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -49,3 +49,6 @@ These differences are listed under W705.
 `an_exists_guards_a_call_whose_result_finds_a_table` and `an_unrelated_table_does_not_repeat_a_guarded_call` there are expected to fail.
 So are `an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table` and the four tests whose names end in `limits_a_volatile_guard`,
 as well as `an_exists_on_a_unique_key_guards_a_call_whose_result_finds_a_table` and `a_later_join_to_the_input_does_not_repeat_a_call_whose_result_finds_a_table`.
+
+## Since then
+One rule now covers [every function that writes](../writing-calls.md), and the tests named here were replaced. How often a sequence is drawn from is a documented difference.

@@ -1,4 +1,4 @@
-# W705: conditions are not ordered by cost (open)
+# W705: conditions are not ordered by cost
 
 ## How it showed
 `SELECT FROM t WHERE pay(id) > 0 AND is_due(id)` pays every row. PostgreSQL 15 pays only the rows that are due, if `is_due` is a simple SQL function.
@@ -33,3 +33,6 @@ and to agree with its default would take its choice of plans. No change to the p
 `a_cheaper_condition_is_tested_before_the_call`, `a_lateral_call_can_come_before_an_exists`, `min_stops_at_the_first_row_of_an_index`,
 `a_limit_stops_a_lateral_call_beside_an_exists` and `a_range_from_another_table_limits_a_volatile_guard` in `crates/server/tests/server/writing_calls.rs` are expected to fail.
 [W700](W700-a-guard-that-reads-no-row-came-after-the-call.md) and [W701](W701-a-lateral-call-came-before-its-guard.md) name the tests of what their fixes left or brought.
+
+## Since then
+One rule now covers [every function that writes](../writing-calls.md), and the tests named here were replaced. How often a sequence is drawn from is a documented difference.

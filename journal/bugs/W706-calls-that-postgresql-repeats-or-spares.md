@@ -1,4 +1,4 @@
-# W706: calls that PostgreSQL repeats or spares (open)
+# W706: calls that PostgreSQL repeats or spares
 
 ## How it showed
 The comparison that found W700 counted the calls of a function that writes.
@@ -51,3 +51,6 @@ Ledgerline calls once, also then.
 `crates/server/tests/scripts/spared_operands.sql` has the last two mends, with PostgreSQL's output, and fails without them.
 `crates/server/tests/schedules/calls_after_waits.txt` has the first kind, with both systems' counts. `crates/server/tests/server/writing_calls.rs` has tests of the
 second and third kinds, which are expected to fail.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

@@ -1,4 +1,4 @@
-# W741: a filter on a stable output did not narrow a subquery's locks (partly open)
+# W741: a filter on a stable output did not narrow a subquery's locks
 
 ## How it showed
 `SELECT * FROM (SELECT id, twice(n) m FROM jobs FOR UPDATE NOWAIT) j WHERE m > 25` failed with `55P03` for a row that the filter leaves out, if `twice` is a user's stable function.
@@ -21,3 +21,6 @@ about five then locked fewer rows than it does. The same already happens to such
 ## Test
 The schedule "a filter on a stable output …" in `crates/server/tests/schedules/queues.txt` and `a_filter_on_a_locked_querys_volatile_key_takes_no_row_from_another_call`
 in `crates/server/tests/server/volatile_calls.rs` show the fix. There, `a_filter_with_a_subquery_keeps_a_lock_off_other_rows` is expected to fail.
+
+## Since then
+PostgreSQL's manual allows Ledgerline's answer, so what was open is now [a documented difference](../writing-calls.md#the-other-differences), and its tests assert that answer.

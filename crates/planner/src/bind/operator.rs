@@ -8,7 +8,7 @@ use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
 
 use super::choices::Meaning;
 use super::coerce::require_known_fields;
-use super::expr::{as_operand, sharing};
+use super::expr::{as_operand, row_of, sharing};
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
 
@@ -35,6 +35,29 @@ pub(super) fn applied(function: &'static Builtin, args: Vec<Expr>, ty: Type) -> 
         _ => Kind::Call(function),
     };
     Expr::new(kind, args, ty)
+}
+
+/// Builds a test that copies its subject, and yet calls a function that may write only once. Any other
+/// subject is copied, so that an index can serve the test.
+fn calling_once(
+    subject: Expr,
+    is_row: bool,
+    test: impl FnOnce(Expr) -> Result<Expr>,
+) -> Result<Expr> {
+    if !subject.has_calls() || subject.find(&Expr::returns_set).is_some() {
+        return test(subject);
+    } else if !is_row {
+        return as_operand(subject, test);
+    }
+    // The other fields stay in their places, where a literal may still take its type.
+    let calls = subject.args.iter().filter(|field| field.has_calls()).cloned().collect();
+    as_operand(row_of(calls), |values| {
+        let mut fields = subject.args.clone();
+        for (at, field) in fields.iter_mut().filter(|field| field.has_calls()).enumerate() {
+            *field = field.with_kind(Kind::Field(at), vec![values.clone()]);
+        }
+        test(subject.with_kind(subject.kind.clone(), fields))
+    })
 }
 
 impl Binder<'_> {
@@ -110,10 +133,15 @@ impl Binder<'_> {
                 let right = self.expr(right)?;
                 self.null_if(left, right)
             }
-            AexprIn => self.in_list(name, left, left_is_row, items(&operation.rexpr)?),
+            AexprIn => {
+                let list = items(&operation.rexpr)?;
+                calling_once(left, left_is_row, |left| self.in_list(name, left, left_is_row, list))
+            }
             kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
                 let [low, high] = items(&operation.rexpr)? else { return Err(malformed()) };
-                self.between(kind, left, left_is_row, [low, high])
+                calling_once(left, left_is_row, |left| {
+                    self.between(kind, left, left_is_row, [low, high])
+                })
             }
             Undefined => Err(malformed()),
         }

@@ -149,6 +149,18 @@ async fn a_volatile_call_leaves_a_join_its_indexes() {
     }
 }
 
+/// PostgreSQL makes the call again for each comparison.
+#[tokio::test]
+async fn the_subject_of_several_comparisons_is_computed_once() {
+    assert_calls(&[
+        ("SELECT FROM bill WHERE pay(id) BETWEEN 1 AND 2", "1 2 3"),
+        ("SELECT pay(id) NOT BETWEEN SYMMETRIC 2 AND 1 FROM bill", "1 2 3"),
+        ("SELECT pay(-id) FROM bill WHERE pay(id) IN (payee, 2)", "-2 1 2 3"),
+        ("SELECT pay(-id) FROM bill WHERE ('7', pay(id)) IN ((payee, 9), (payee, 2))", "-2 1 2 3"),
+    ])
+    .await;
+}
+
 #[tokio::test]
 async fn a_filter_of_an_aggregate_is_tested_once() {
     assert_calls(&[
