@@ -1,4 +1,4 @@
-# W328: after a wait, `EXISTS` is tested again in full, where PostgreSQL does not (not mended)
+# W328: after a wait, `EXISTS` is tested again in full, where PostgreSQL does not
 
 ## How it showed
 In generated schedules, `DELETE FROM t WHERE NOT EXISTS (SELECT FROM s WHERE s.k = t.k)` waited for a row whose `k` then became one that `s`

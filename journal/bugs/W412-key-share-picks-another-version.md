@@ -1,4 +1,4 @@
-# W412: `FOR KEY SHARE` heeds a `FOR UPDATE` that PostgreSQL can overlook (not mended)
+# W412: `FOR KEY SHARE` heeds a `FOR UPDATE` that PostgreSQL can overlook
 
 ## How it showed
 After a reader's snapshot a row had a plain update, and then a write under `FOR UPDATE` whose lock and write were on two sides of a savepoint. PostgreSQL's

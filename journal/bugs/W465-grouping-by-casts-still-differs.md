@@ -1,4 +1,4 @@
-# W465: three rare forms of grouping differed from PostgreSQL 15 (one is partly open)
+# W465: three rare forms of grouping differed from PostgreSQL 15
 
 ## How it showed
 Generated queries were compared with PostgreSQL 15.

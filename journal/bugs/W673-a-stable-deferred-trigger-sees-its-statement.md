@@ -1,4 +1,4 @@
-# W673: a deferred trigger's `STABLE` function sees writes that PostgreSQL hides from it (not mended)
+# W673: a deferred trigger's `STABLE` function sees writes that PostgreSQL hides from it
 
 ## How it showed
 A deferred constraint trigger had a `STABLE` function that failed unless the entries added up to zero. Outside a transaction block, PostgreSQL 15 committed

@@ -1,4 +1,4 @@
-# W674: a key is checked before a trigger defers it and removes the parent (not mended)
+# W674: a key is checked before a trigger defers it and removes the parent
 
 ## How it showed
 Generated deferred triggers were compared with PostgreSQL 15. An `INSERT` wrote two children of one parent, under a key that was deferrable but immediate.

@@ -37,29 +37,6 @@ pub(super) fn applied(function: &'static Builtin, args: Vec<Expr>, ty: Type) -> 
     Expr::new(kind, args, ty)
 }
 
-/// Builds a test that copies its subject, and yet calls a function that may write only once. Any other
-/// subject is copied, so that an index can serve the test.
-fn calling_once(
-    subject: Expr,
-    is_row: bool,
-    test: impl FnOnce(Expr) -> Result<Expr>,
-) -> Result<Expr> {
-    if !subject.has_calls() || subject.find(&Expr::returns_set).is_some() {
-        return test(subject);
-    } else if !is_row {
-        return as_operand(subject, test);
-    }
-    // The other fields stay in their places, where a literal may still take its type.
-    let calls = subject.args.iter().filter(|field| field.has_calls()).cloned().collect();
-    as_operand(row_of(calls), |values| {
-        let mut fields = subject.args.clone();
-        for (at, field) in fields.iter_mut().filter(|field| field.has_calls()).enumerate() {
-            *field = field.with_kind(Kind::Field(at), vec![values.clone()]);
-        }
-        test(subject.with_kind(subject.kind.clone(), fields))
-    })
-}
-
 impl Binder<'_> {
     /// Chooses an operator, and converts its operands.
     pub(super) fn resolve_operator(
@@ -135,12 +112,14 @@ impl Binder<'_> {
             }
             AexprIn => {
                 let list = items(&operation.rexpr)?;
-                calling_once(left, left_is_row, |left| self.in_list(name, left, left_is_row, list))
+                self.calling_once(left, left_is_row, |binder, left| {
+                    binder.in_list(name, left, left_is_row, list)
+                })
             }
             kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
                 let [low, high] = items(&operation.rexpr)? else { return Err(malformed()) };
-                calling_once(left, left_is_row, |left| {
-                    self.between(kind, left, left_is_row, [low, high])
+                self.calling_once(left, left_is_row, |binder, left| {
+                    binder.between(kind, left, left_is_row, [low, high])
                 })
             }
             Undefined => Err(malformed()),
@@ -184,6 +163,31 @@ impl Binder<'_> {
         let body =
             |left: Expr| Ok(unless(applied(equal, vec![left.clone(), right], Type::Bool), left));
         if may_copy { sharing(left, body) } else { as_operand(left, body) }
+    }
+
+    /// Builds a test that copies its subject, and yet calls a function that may write only once. Any other
+    /// subject is copied, so that an index can serve the test.
+    fn calling_once(
+        &mut self,
+        subject: Expr,
+        is_row: bool,
+        test: impl FnOnce(&mut Self, Expr) -> Result<Expr>,
+    ) -> Result<Expr> {
+        // An expression that is only written back is never run.
+        if self.keeps_casts || !subject.has_calls() || subject.find(&Expr::returns_set).is_some() {
+            return test(self, subject);
+        } else if !is_row {
+            return as_operand(subject, |operand| test(self, operand));
+        }
+        // The other fields stay in their places, where a literal may still take its type.
+        let calls = subject.args.iter().filter(|field| field.has_calls()).cloned().collect();
+        as_operand(row_of(calls), |values| {
+            let mut fields = subject.args.clone();
+            for (at, field) in fields.iter_mut().filter(|field| field.has_calls()).enumerate() {
+                *field = field.with_kind(Kind::Field(at), vec![values.clone()]);
+            }
+            test(self, subject.with_kind(subject.kind.clone(), fields))
+        })
     }
 
     fn between(

@@ -1,0 +1,86 @@
+# Where a function may write
+
+## The problem
+`SELECT … FROM ride JOIN pay(ride.id) p ON NOT EXISTS (…) JOIN receipt ON receipt.id = p` charged each ride 50 times, once for each receipt.
+`WHERE pay(id) AND is_due(id)` paid the bills that were not due. `UPDATE … WHERE state = 'approved' AND pay(id)` paid a bill whose state was null,
+and answered `UPDATE 0`. All three came from comparing the tables that such statements leave with PostgreSQL's.
+
+The aim had been to make the same calls as PostgreSQL. That cannot be reached, because PostgreSQL's count changes with its statistics and settings.
+Each mend moved one guard in one shape of join ([W700](bugs/W700-a-guard-that-reads-no-row-came-after-the-call.md),
+[W701](bugs/W701-a-lateral-call-came-before-its-guard.md)), changed the estimates, and so changed the order of other joins. The 50 charges were caused by such a mend.
+
+## Two rules
+1. A row is dropped at its first top-level condition that is false or null. A filter had been computed as one three-valued `AND`, which goes on after a null.
+2. A function that writes runs once for each row that passes all the conditions that do not depend on it. Where the plan cannot guarantee that, its first
+   write fails with `0A000`. In a join, "row" means a row of the tables that the call reads, which is how PostgreSQL's manual defines a lateral item.
+
+## The options for the second rule
+Only the last was built. The others were rejected by argument, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| Go on imitating PostgreSQL | It needs its statistics, its inlining and its costs. [W705](bugs/W705-conditions-are-not-ordered-by-cost.md) records an attempt that mended one form and broke three |
+| Refuse when planning | Functions are volatile by default, so it would refuse harmless look-ups |
+| Let only single tables and select lists write | It refuses `FROM bill JOIN line … WHERE pay(bill.id)`, which has one sensible meaning |
+| Semi-join the call's table to the others, call, and join them again | It needs no memory. But a semi-join is driven by its left side, so `orders JOIN users … WHERE users.id = 5 AND f(orders.id)` would read all orders, and the other tables are read twice |
+| Call once for each distinct argument | Two bills with one payee would get one payment |
+| **Join first, then call, and remember each result by the identity of the rows that it reads** | Chosen |
+
+## How it works
+- `plan/call_order.rs` takes a join apart, through its subqueries, into tables, conditions and volatile steps. The ordinary planner joins the tables that are tied to a step's input, with all
+  their conditions. A table that only the result finds, or that nothing ties, is joined afterwards, and is first only asked whether it has a row.
+- `plan/row_identity.rs` gives the rows an identity: a table's key, a group's keys, or a number. If no other table can repeat them, nothing is remembered.
+- A call is unfenced unless `lower_once` marks it, and rewriting an expression drops the mark. The ordinary planning of joins marks nothing, nor does an operator that
+  keeps a guard above a call. So a shape that was overlooked gets an error.
+- A `WITH` query and a subquery with a `LIMIT` keep their own conditions. Otherwise an outer filter would decide which of a claimed batch is paid.
+- **No handler catches the refusal.** `EXCEPTION WHEN OTHERS THEN RETURN false` is a common way to write `pay`, and would turn the refusal into a skipped payment.
+  A handler around the whole query would do the same, so the error passes those too.
+- **A row can change between a call in `WHERE` and its lock.** PostgreSQL then keeps the write for a row that it leaves out, or writes again. Locking before the call would make every
+  harmless look-up wait for rows that it rejects. So the statement fails with `40001`, and only if a function did write.
+
+## What each change gains by itself
+| Change | Gain |
+|---|---|
+| The first rule | Five of the fourteen reduced cases: an update by key, a guard that finds no row, an upsert, a cast and a partial index |
+| Ordering and remembering, with no condition across a `LIMIT` | Eight more get PostgreSQL's value, including five for which a refusal would do |
+| Sharing the results among the outer rows of an `EXISTS` | The last one. Of the generated statements of that form, 4,032 of 4,621 were refused before it, and 116 of 2,317 are now |
+| Giving the branches of a `UNION ALL` their own keys | A look-up of one row of 200,000 with a volatile condition takes 1 ms again, from 43 ms |
+
+`generated_calls.rs` puts a call in one of thirteen places among up to four of 21 joins and guards, and compares its calls with a model.
+With `LEDGERLINE_CALL_SEEDS=300`, none of 30,000 statements made a wrong call, and 4,219 (14.1%) were refused:
+
+| Place of the call | Refused |
+|---|---|
+| A select list, a subquery's output, `FROM`, a lateral subquery, a left-joined function, a limited batch | 0 of 13,818 (0.0%) |
+| A condition, or a subquery in one | 645 of 11,595 (5.6%) |
+| Beneath `DISTINCT` or `UNION ALL`, in a subquery that is joined or filtered | 3,574 of 4,587 (77.9%) |
+
+In a condition, the test accepts a refusal only if the statement has a second volatile function as a guard.
+
+## What it costs
+These are single runs of the `quick` profile on a machine with a load of over 100, before and after, so only large ratios mean anything.
+`f` is a volatile PL/pgSQL function that only returns its argument. There are 200,000 orders and 20,000 users.
+
+| Statement | Before | After |
+|---|---|---|
+| `pay_ride`, user CPU for one payment, four alternating runs of 60,000 | 72 to 80 µs | 72 to 82 µs |
+| `f` tests each order | 215 ms | 278 ms |
+| `f` tests the user of each joined order, and so is called a tenth as often | 426 ms | 240 ms |
+| `f` tests each joined order, and each result is remembered in vain | 320 ms | 707 ms |
+| The same for one user | 1.2 ms | 1.2 ms |
+
+The main job gains a flag at each call and a counter at each write. The fourth row could be won back by proving that a join on a unique key repeats nothing. That was not built.
+
+## Wrong guesses
+- Numbering the rows of anything that is no table seemed free. It keeps conditions out of a `UNION ALL`, and so off its indexes.
+- Testing volatile conditions first seemed always right. If the tested table is found by another call's result, it pairs all of that table with all of the call's inputs. That call now goes first, unfenced.
+- The calls seemed to be all in the planner's hands. The binder copied the subject of `BETWEEN` and `IN`, the planner copied an aggregate's `FILTER` for each argument, and the executor
+  restarted a correlated `WITH` query for each row of a subquery that read it. Each repeated a write. The mark cannot notice a copy that is made before planning.
+- An output beside a set-returning one was computed once more at the end of each set, on purpose, because PostgreSQL does. That is a write for no row, and it went.
+
+## The other differences
+Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
+So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/sql-differences.md), and their tests assert what Ledgerline does.
+
+That made two files needless. `bind/folded_keys.rs` predicted how PostgreSQL 15 folds casts in grouping sets, and `bind/volatile_keys.rs` compared volatile keys as they were spelled,
+both mostly in order to refuse. The binder's `guard_calls`, which moved guards case by case, went too. All three are in 0.1.0.
