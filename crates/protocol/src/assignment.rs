@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::{Backoff, Instant};
-use ledgerline_log::GroupId;
 
-use crate::layout::{Member, Members};
+use crate::layout::Member;
 use crate::message::{Assign, Assigned, AssignmentId};
 use crate::metadata::VolumeState;
 use crate::placement::scramble;
@@ -30,8 +29,6 @@ struct Assignment {
 #[derive(Clone, Debug, Default)]
 pub struct Assignments {
     nodes: BTreeMap<NodeId, Assignment>,
-    /// Each group's seats, and the first layout of this epoch since which they have been so.
-    groups: Vec<(Members, AssignmentId)>,
 }
 
 impl Assignments {
@@ -61,14 +58,6 @@ impl Assignments {
             }
         }
         let id = AssignmentId { epoch: state.epoch, layout_version: layout.version };
-        let since = |(group, members): (GroupId, &Members)| {
-            self.groups
-                .get(group.index())
-                .copied()
-                .filter(|it| it.0 == *members)
-                .unwrap_or((*members, id))
-        };
-        self.groups = layout.iter().map(since).collect();
         let mut before = std::mem::take(&mut self.nodes);
         for (node, segments) in lists {
             let peers: BTreeSet<NodeId> =
@@ -83,12 +72,9 @@ impl Assignments {
         }
     }
 
-    /// Whether a voter of `group` has stored an assignment with the group's seats as they are recorded.
-    pub fn knows_seats(&self, group: GroupId, node: NodeId, contact: &Contact) -> bool {
-        let (members, latest) = (self.groups.get(group.index()), self.nodes.get(&node));
-        members
-            .zip(latest)
-            .is_some_and(|(&(_, since), it)| contact.assignment >= Some(since.min(it.id)))
+    /// Whether the node has stored its latest assignment.
+    pub fn is_stored(&self, node: NodeId, contact: &Contact) -> bool {
+        self.nodes.get(&node).is_some_and(|it| contact.assignment == Some(it.id))
     }
 
     /// Returns the node's assignment, if the node lacks it and was not sent it just now. `contact`

@@ -15,6 +15,7 @@ use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
 use crate::metadata::{Registration, VolumeState};
 use crate::placement::Placer;
 use crate::status::{Blockage, Reason};
+use crate::trust::generation::{self, Testimony, Voters, missing_witnesses};
 use crate::{History, Layout, NodeId};
 
 /// Silence that we put up with from a leader whose process seems to be there: enough for a busy
@@ -62,7 +63,8 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
 }
 
 /// Whether a successor that these nodes answer would have a fourth copy to make, and need no operator for it.
-/// It doubts a boot whose check the leader has not recorded (R9), and after a rebuild awaits its witnesses.
+/// It doubts a boot whose check the leader has not recorded (R9), after a rebuild awaits its witnesses,
+/// and seats nobody without a fourth voter of some group (R13).
 pub fn could_repair_unaided(
     state: &VolumeState,
     registrations: &BTreeMap<String, Registration>,
@@ -88,7 +90,18 @@ pub fn could_repair_unaided(
     let doubtful = answering.iter().filter(|it| !layout.nodes.contains_key(it) || !is_believed(it));
     let has_witnesses = (state.rebuilt_from.as_ref())
         .is_none_or(|it| it.awaited(|node| answering.contains(&node), doubtful.count()).is_empty());
+    let is_gone = |node| {
+        let entry = layout.nodes.get(&node).map(|it| registrations.get(&it.name));
+        entry.is_none_or(|it| it.is_some_and(|it| it.id != node || it.condemned.contains(&node)))
+    };
+    let testimony = |node| match answering.contains(&node) {
+        true => Testimony::Proven,
+        false if is_gone(node) => Testimony::Gone,
+        false => Testimony::Silent,
+    };
     has_witnesses
+        && missing_witnesses(&state.former_voters, testimony).is_none()
+        && missing_witnesses(&generation::voters(layout), testimony).is_none()
         && layout
             .groups
             .iter()
@@ -123,6 +136,8 @@ pub struct Suspicion {
     answers: BTreeMap<NodeId, (Instant, Duration)>,
     guilty_since: Option<Instant>,
     is_only_for_repair: bool,
+    /// Those that the leader's last change of voters is waiting for, by the metadata store (R13).
+    former_voters: Voters,
     store_trouble: Option<Instant>,
     last_resort: bool,
 }
@@ -145,6 +160,7 @@ impl Suspicion {
             answers: BTreeMap::new(),
             guilty_since: None,
             is_only_for_repair: false,
+            former_voters: Voters::new(),
             store_trouble: None,
             last_resort,
         }
@@ -169,6 +185,10 @@ impl Suspicion {
         self.stuck_after = allowance(STUCK, epoch, history);
         self.ousted = own < epoch && history.cuts().last().is_some_and(|cut| cut.epoch < own);
         self.recovering = history.cuts().last().is_some_and(|cut| cut.epoch < epoch);
+    }
+
+    pub fn handle_former_voters(&mut self, former_voters: Voters) {
+        self.former_voters = former_voters;
     }
 
     /// Notes that the metadata store has failed us, or is keeping us waiting.
@@ -263,7 +283,13 @@ impl Suspicion {
             && now.since(self.heard) < SILENCE + self.stuck_after + STUCK_EVIDENCE
             && is_short();
         let gone = silent && !gives_way && tallies().any(|(_, deaf)| deaf >= READ_QUORUM);
-        let is_outdone = gone || stuck && tallies().any(lost_to_leader);
+        let reaches_more_witnesses = |former: &[NodeId; COPIES]| {
+            let (answering, deaf) = self.tally_nodes(now, *former);
+            deaf > 0 && answering >= READ_QUORUM && answering - deaf < WRITE_QUORUM
+        };
+        let is_outdone = gone
+            || stuck && tallies().any(lost_to_leader)
+            || stuck && self.former_voters.iter().any(reaches_more_witnesses);
         // With two copies the leader may seat nobody (R8). It may have a third that we lack, so we try once.
         let has_two = |(answering, deaf): (usize, usize)| answering - deaf < READ_QUORUM;
         let is_only_for_repair = !is_outdone
@@ -356,7 +382,11 @@ impl Suspicion {
 
     /// How many of a group's voters answer us, and how many of those do not hear the leader.
     fn tally(&self, now: Instant, members: &Members) -> (usize, usize) {
-        let answers = || members.iter().filter_map(|member| self.answer(now, member.voter.node));
+        self.tally_nodes(now, members.map(|member| member.voter.node))
+    }
+
+    fn tally_nodes(&self, now: Instant, nodes: [NodeId; COPIES]) -> (usize, usize) {
+        let answers = || nodes.iter().filter_map(|&node| self.answer(now, node));
         (answers().count(), answers().filter(|&silent_for| silent_for >= self.patience()).count())
     }
 }

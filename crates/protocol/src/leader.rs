@@ -3,12 +3,12 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
-mod announcing;
 mod ferry;
 mod repeats;
 mod sending;
 mod status;
 mod upkeep;
+mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -31,9 +31,11 @@ use crate::quorum::Quorum;
 use crate::recovery::{Facts, Recovery};
 use crate::relay::{FanOut, Relays};
 use crate::repair::{Repair, RepairPolicy};
-use crate::rollback::OldMetadata;
+use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
+use crate::trust::generation::Witnesses;
+use crate::trust::lapse::Lapse;
 use crate::{BootNumber, JournalPosition, NodeId, View, codec};
 
 /// How often [`Leader::tick`] is to be called.
@@ -94,6 +96,9 @@ pub struct Leader {
     /// The last round that was begun for the sake of reads, and when.
     read_round: (u64, Instant),
     changes: Changes,
+    /// To the generation of `state`.
+    witnesses: Witnesses,
+    lapse: Lapse,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -110,7 +115,6 @@ pub struct Leader {
     floor: Lsn,
     /// This is present while any storage node has an archive.
     archiving: Option<Archiving>,
-    is_withholding: bool,
     /// The wall clock at the last tick, in microseconds since 1970.
     wall_micros: i64,
     /// The end of the last lease; before the first, when the volume opened or the epoch was claimed.
@@ -162,6 +166,7 @@ impl Leader {
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),
             claimed_layout_version: state.layout.version,
+            witnesses: Witnesses::new(state.generation, state.former_voters.clone()),
             state,
             proposed: None,
             registrations,
@@ -169,6 +174,7 @@ impl Leader {
             rounds: Rounds::default(),
             read_round: Default::default(),
             changes: Changes::default(),
+            lapse: Lapse::new(now),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -181,7 +187,6 @@ impl Leader {
             working_until: now,
             yields_at: None,
             archiving: None,
-            is_withholding: false,
             wall_micros: 0,
             due: Due { last_tick: now, ..Due::default() },
             fences: Repeats::new(sending::FENCES),
@@ -203,13 +208,6 @@ impl Leader {
         }
     }
 
-    /// The claim may have been made on an old copy of the metadata. To be called before any reply is handled.
-    pub fn doubt_layout(&mut self) {
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.doubt_layout();
-        }
-    }
-
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
@@ -219,7 +217,8 @@ impl Leader {
     }
 
     pub fn view(&self) -> View {
-        View { claim: self.state.leader.nonce as u32, ..self.state.history.view(self.state.epoch) }
+        let (claim, generation) = (self.state.leader.nonce as u32, self.state.generation);
+        View { claim, generation, ..self.state.history.view(self.state.epoch) }
     }
 
     pub fn is_open(&self) -> bool {
@@ -263,11 +262,6 @@ impl Leader {
     /// Returns the point above which storage should not fold, because the archive lacks it (R21).
     pub fn archive_floor(&self) -> Lsn {
         self.archiving.as_ref().map_or(Lsn::MAX, Archiving::floor)
-    }
-
-    /// While durable batches are withheld from their clients, the archive does not get them either.
-    pub fn set_withholding(&mut self, is_withholding: bool) {
-        self.is_withholding = is_withholding;
     }
 
     /// Takes note that the disks have so little room that writes may be refused.
@@ -334,6 +328,8 @@ impl Leader {
         if self.roster.get(from).is_none() {
             return;
         }
+        // What a node acknowledged before it heard of our latest change of voters still holds.
+        let (stored, view) = (view.generation, View { generation: self.state.generation, ..view });
         if let ReplyBody::Ack(ack) = &body
             && view == self.view()
         {
@@ -350,6 +346,15 @@ impl Leader {
         }
         if view.epoch > self.state.epoch {
             return self.actions.push_back(Action::Deposed);
+        }
+        // R13: one node that knows of other voters ends the claim, however many agree with it.
+        if !self.is_open()
+            && let Some(old) = OldMetadata::find(
+                Revision { generation: stored, ..Revision::of(&self.state) },
+                &self.state,
+            )
+        {
+            return self.actions.push_back(Action::Refuted(old));
         }
         match body {
             ReplyBody::Behind => {
@@ -368,6 +373,7 @@ impl Leader {
                 }
                 self.note_durable(ack.durable);
                 self.roster.note(now, from, &ack);
+                self.witnesses.handle_reply(from, ack.boot.number, stored);
                 self.rounds.handle_echo(now, ack.round);
                 for progress in ack.segments {
                     self.quorum.handle_progress(from, progress);
@@ -380,6 +386,7 @@ impl Leader {
                     return self.actions.push_back(Action::Refuted(old));
                 }
                 self.note_durable(report.durable);
+                self.witnesses.handle_reply(from, report.boot.number, stored);
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);
                     self.quorum
@@ -436,7 +443,10 @@ impl Leader {
         let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
         let verdict = self.roster.check(now, node, boot, position);
         match verdict {
-            Verdict::Sound if known_boot != Some(boot.number) => self.due.marks = now,
+            Verdict::Sound if known_boot != Some(boot.number) => {
+                self.due.marks = now;
+                self.lapse.handle_boot(now, self.rounds.latest());
+            }
             Verdict::Sound | Verdict::Outdated => {}
             Verdict::Condemned => {
                 if self.forgotten.insert(node) {
@@ -455,7 +465,10 @@ impl Leader {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
-        if let Phase::Open(shipping) = &mut self.phase {
+        self.count_witnesses(now);
+        if self.is_entitled()
+            && let Phase::Open(shipping) = &mut self.phase
+        {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }
@@ -515,14 +528,15 @@ impl Leader {
     }
 
     fn confirm(&mut self) {
-        if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
+        if !self.is_open() || !self.is_entitled() || self.rounds.confirmed() == self.rounds.latest()
+        {
             return;
         }
         let round = self
             .quorum
             .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
         if let Some(until) = self.rounds.confirm(round) {
-            self.working_until = until;
+            (self.working_until, self.lapse) = (until, Lapse::new(until));
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

@@ -46,3 +46,4 @@ pub use boot::{BootNumber, JournalPosition};
 pub use durable::DurablePoint;
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};
+pub use trust::generation::Generation;

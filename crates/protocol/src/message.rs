@@ -15,7 +15,8 @@ use crate::codec::{Encoding, Message};
 use crate::doubt::Continuity;
 use crate::rollback::Revision;
 use crate::{
-    BootNumber, DurablePoint, Geometry, History, JournalPosition, NodeId, SegmentId, View,
+    BootNumber, DurablePoint, Generation, Geometry, History, JournalPosition, NodeId, SegmentId,
+    View,
 };
 
 /// Before it looks at `body`, a node that is not `to` answers [`ReplyBody::WrongNode`]; one with an
@@ -43,8 +44,8 @@ impl Message for Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RequestBody {
-    // From the epoch's leader. From an older epoch, or from a second claim of the node's epoch, these
-    // do nothing, and get `ReplyBody::Fenced`.
+    // From the epoch's leader. From an older epoch or generation, or from a second claim of the node's
+    // epoch, these do nothing, and get `ReplyBody::Fenced`.
     Append(Append),
     Fence(Fence),
     /// Answered by an [`Ack`] of every segment.
@@ -166,9 +167,6 @@ pub enum ReplyBody {
         /// What the leader said in an [`RequestBody::Stalled`] just now, or else zero.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stalled_for: Duration,
-        /// The node's wall clock. A leap in it tells the asker that its own clock stood still (R13).
-        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-        wall_micros: i64,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.
@@ -430,6 +428,8 @@ pub struct Description {
     pub name: String,
     pub zone: String,
     pub history: History,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub generation: Generation,
     /// The last one stored.
     pub assignment: Option<Assign>,
     /// If a running node was asked, how far each segment is complete and has no known damage.

@@ -107,6 +107,8 @@ impl Origin {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            generation: Default::default(),
+            former_voters: Default::default(),
             store_mark: None,
             sealed: false,
         })

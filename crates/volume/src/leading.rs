@@ -7,11 +7,10 @@ mod appender;
 mod fleet_events;
 mod gauges;
 mod handover;
-mod new_members;
 mod room;
 mod stewardship;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,12 +21,10 @@ use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Lsn, PageId, ReadPoint};
-use ledgerline_meta::Version;
+use ledgerline_meta::{Version, Versioned};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
-use ledgerline_protocol::layout::Members;
 use ledgerline_protocol::leader::{Action, Leader, TICK};
-use ledgerline_protocol::lease::LEASE;
 use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::retention::Held;
 use ledgerline_protocol::rollback::Revision;
@@ -40,14 +37,12 @@ use self::appender::{Appender, InFlight};
 use self::fleet_events::FleetEvents;
 use self::gauges::Gauges;
 use self::handover::{HandOver, HandOverReply, Retirement};
-use self::new_members::NewSeats;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
 use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{RoleState, SharedStatus, VolumeNode};
-use crate::provenance::Watch;
 use crate::publisher::Publisher;
 use crate::replica::Replica;
 use crate::{publisher, recorder};
@@ -71,15 +66,11 @@ pub enum Input {
     Recorded(Version),
     Registrations(Registrations),
     /// The metadata store still has this epoch.
-    StoreAnswered {
-        asked: Instant,
-    },
+    StoreAnswered,
     StoreEmptied,
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
     EpochLost,
-    /// The metadata store has restarted unseen, and storage does not confirm the epoch (R13).
-    StoreInDoubt,
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
         cut: Tails,
@@ -90,11 +81,6 @@ pub enum Input {
         done: HandOverReply,
     },
     Drained,
-    /// The other database nodes, as registered after that layout was recorded.
-    Watchers {
-        layout_version: u64,
-        names: BTreeSet<String>,
-    },
 }
 
 /// Does the I/O of the [`Leader`] state machine for one epoch: it feeds it batches, replies and the
@@ -119,10 +105,6 @@ struct LeaderDriver<'a> {
     publisher: Option<Publisher>,
     /// The batches that have been appended and are not yet durable, in log order.
     in_flight: VecDeque<InFlight>,
-    /// Each is forgotten within about ten seconds, if the metadata store answers.
-    new_seats: Vec<NewSeats>,
-    /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
-    withheld: VecDeque<Batch>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
@@ -137,8 +119,7 @@ struct LeaderDriver<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over, is_unconfirmed, seats_known_since } =
-        claim;
+    let Claim { state, version, registrations, handed_over } = claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -157,7 +138,6 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
     }
     *node.role.lock() = RoleState::Leading(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
-    host.spawn(recorder::keep_looking(node.clone(), inputs.clone(), ClaimId::of(&state)));
     let mut driver = LeaderDriver {
         node,
         replica,
@@ -180,8 +160,6 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
-        new_seats: Vec::new(),
-        withheld: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -191,15 +169,9 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
     };
-    if is_unconfirmed {
-        // Recovery makes up for the watch, which counts again from the first lease.
-        node.shared_status.lock().watch = Watch::in_doubt(node.host.now());
-        driver.leader.doubt_layout();
-    }
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
     }
-    driver.inherit_seats(seats_known_since.unwrap_or(host.now()));
     let ControlFlow::Break(why) = driver.run(&mut received, &mut appended).await;
     driver.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
@@ -245,7 +217,6 @@ impl LeaderDriver<'_> {
                 timer = host.runtime.sleep_until(next_tick);
                 self.act()?;
                 self.leader.set_wall_clock(wall_micros);
-                self.leader.set_withholding(!self.withheld.is_empty());
                 self.tick(now)?;
             }
             if now >= next_report {
@@ -281,7 +252,6 @@ impl LeaderDriver<'_> {
                 link.send(codec::encode(&Notice::NotLeader));
             }
             Input::Probe(link, probe) => {
-                self.note_map_of(&probe);
                 self.advance_hand_over(&link, &probe);
                 if probe.is_awaited {
                     self.node.reader.demand().raise(now);
@@ -294,30 +264,21 @@ impl LeaderDriver<'_> {
             }
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
-                let former_voters = self.leader.outgoing_voters();
                 self.leader.handle_recorded(now);
-                if !former_voters.is_empty() {
-                    let by_group = former_voters.into_iter().map(|(group, it)| (Some(group), it));
-                    self.await_new_seats(now, by_group.collect());
-                }
                 self.node.shared_status.lock().recorded = Revision::of(self.leader.state());
             }
             Input::Registrations(registrations) => {
                 self.report_losses(&registrations);
                 self.leader.handle_registrations(registrations);
             }
-            Input::StoreAnswered { asked } => {
-                self.outlast_watches(asked);
+            Input::StoreAnswered => {
+                self.leader.handle_store_answer(now);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
-            }
-            Input::Watchers { layout_version, names } => {
-                self.handle_watchers(layout_version, names)
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
-            Input::StoreInDoubt => return Flow::Break("the metadata store restarted unseen"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
             Input::Drained => {
@@ -343,6 +304,9 @@ impl LeaderDriver<'_> {
             return Flow::Break(
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
+        }
+        if self.leader.is_out_of_touch(now) {
+            return Flow::Break("storage nodes have restarted while it was out of touch");
         }
         self.cannot_grow.store(self.leader.headroom() == 0 && self.store_is_away(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
@@ -379,11 +343,7 @@ impl LeaderDriver<'_> {
     /// the engine is told of the new durable point, once for all the batches that reached it.
     fn act(&mut self) -> Flow {
         let mut durable = None;
-        self.review_new_seats();
         let outcome = loop {
-            while let Some(batch) = self.poll_released() {
-                durable = Some(self.handle_durable(&batch));
-            }
             match self.leader.poll_action() {
                 None => break Flow::Continue(()),
                 Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
@@ -399,25 +359,21 @@ impl LeaderDriver<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.leader.state().layout, to, frame);
                 }
-                Some(Action::Durable(batch)) => self.withheld.push_back(batch),
+                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());
-                    let voters = |members: &Members| members.map(|member| member.voter);
-                    let mut groups =
-                        self.leader.state().layout.groups.iter().zip(&next.layout.groups);
-                    let seats_newcomers = groups.any(|(old, new)| voters(old) != voters(new));
+                    let before =
+                        Versioned { version: self.version, value: self.leader.state().clone() };
                     self.node.host.spawn(recorder::record(
                         self.node.clone(),
                         self.inputs.clone(),
-                        self.version,
+                        before,
                         next,
-                        seats_newcomers,
                     ));
                 }
                 Some(Action::Adopted) => {
                     let state = self.leader.state();
-                    self.node.shared_status.lock().watch.handle_map(state.settled_map());
                     self.links.prune(&state.layout);
                     *self.pace.lock() = self.leader.pace();
                     self.node.reader.set_map(Map {
@@ -477,9 +433,6 @@ impl LeaderDriver<'_> {
         self.lease_end = until;
         self.unconfirmed_for = Duration::ZERO;
         self.node.shared_status.lock().lease_end = until;
-        // The replies may have waited out a pause of this process.
-        let asked = Instant::default() + until.since(Instant::default() + LEASE);
-        self.node.shared_status.lock().watch.renew(asked);
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);
@@ -520,8 +473,7 @@ impl LeaderDriver<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let mut fleet = self.leader.status(now);
-        fleet.is_withholding = !self.withheld.is_empty();
+        let fleet = self.leader.status(now);
         let room = self.leader.room(now);
         self.room.set(room);
         // A commit is refused before it would take the last of the room, so that may never be zero.

@@ -23,7 +23,6 @@ mod node;
 pub mod origin;
 mod pacing;
 mod points;
-mod provenance;
 mod publisher;
 mod reach;
 mod reader;
@@ -31,6 +30,7 @@ mod recorder;
 mod replica;
 mod restore;
 mod skipped;
+mod volume_key;
 
 use std::io;
 use std::sync::Arc;
@@ -120,7 +120,6 @@ impl Volume {
         node.reader.start();
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
-        node.host.spawn(provenance::watch_clocks(node.clone()));
         node.host.spawn(skipped::end_snapshots_over_the_limit(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;

@@ -12,7 +12,7 @@ use ledgerline_protocol::origin::{
 };
 
 use crate::claim::read_registrations;
-use crate::provenance;
+use crate::volume_key;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -99,8 +99,7 @@ pub async fn advance(
         }
         state.durable = origin.durable_point(reports.values().flatten());
         state.cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
-        state.store_mark = provenance::mark_as_new(store, &state).await?;
-        _ = meta::write_if(store, VOLUME_KEY, None, &state).await?;
+        _ = volume_key::write(store, None, &state).await?;
     }
     Ok(Stage::Recorded)
 }

@@ -93,6 +93,21 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// The disk of a node that answers is not lost, and the verdict cannot be taken back.
+pub async fn declare_lost(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    for name in names {
+        let node = status.node(name)?;
+        ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+        ensure!(!node.up, "{name} is running; `ledgerline remove` takes a running node out");
+    }
+    for name in names {
+        admin::declare_lost(&*observer.meta, name).await?;
+        println!("{name} has lost its vote. Empty its folder before it starts again.");
+    }
+    Ok(())
+}
+
 pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
     let reason = observer.observe(false).await.held_up_by;
     let Some(tear) = reason.and_then(Reason::tear).filter(|tear| tear.at == at) else {

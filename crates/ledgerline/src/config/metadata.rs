@@ -62,8 +62,4 @@ impl Store for NoStore {
     fn delete_if<'a>(&'a self, _: &'a str, _: Version) -> Call<'a, Delete> {
         refuse()
     }
-
-    fn incarnation(&self) -> Call<'_, u64> {
-        refuse()
-    }
 }

@@ -1,6 +1,6 @@
 //! The fleet healing itself, under payments (P1, P2, P6).
 
-use ledgerline_testbed::{Cluster, Signal, Status, metric, query, succeed, until};
+use ledgerline_testbed::{Cluster, Signal, Status, complaint, metric, query, succeed, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_zone_a_node_and_the_writer_are_lost_with_their_disks_and_all_is_rebuilt() {
@@ -106,4 +106,28 @@ async fn a_volume_that_outgrows_its_groups_gains_more_while_it_runs() {
     assert!(metric(replica, "cache_misses_total").await > 1000.0);
     load.until_more(200).await;
     load.finish().await;
+}
+
+/// The other three could be running on with a copy of the metadata (R13).
+#[tokio::test(flavor = "multi_thread")]
+async fn half_of_six_nodes_take_a_new_one_in_once_a_fourth_is_declared_lost() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 4").await;
+    query(&cluster.writer().await, "CREATE TABLE t AS SELECT 1 AS id").await.unwrap();
+    cluster.kill(&["store-b1", "store-c1", "store-c2"]).await;
+    cluster.run("add storage --zone b").await;
+    let is_asked = |status: &Status| status.complaints().contains("ledgerline declare-lost");
+    cluster.until_status("repair asks for an operator", is_asked).await;
+
+    let refusal = complaint(&mut cluster.command("declare-lost store-b1 store-a1")).await;
+    assert!(refusal.contains("store-a1 is running"), "{refusal}");
+    assert!(is_asked(&cluster.status().await));
+    cluster.run("declare-lost store-b1").await;
+    cluster.until_status("commits go on", |status| status.writable).await;
+    let writer = cluster.writer().await;
+    query(&writer, "INSERT INTO t VALUES (2)").await.unwrap();
+    assert_eq!(query(&writer, "SELECT sum(id) FROM t").await.unwrap(), "3");
+
+    // Its disk has no vote any more, so it starts afresh.
+    cluster.start(&["store-b1", "store-c1", "store-c2"]).await;
+    cluster.until_healthy().await;
 }

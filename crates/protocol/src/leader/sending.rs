@@ -140,7 +140,7 @@ impl Leader {
         }
     }
 
-    fn heartbeat(&mut self, now: Instant) {
+    pub(super) fn heartbeat(&mut self, now: Instant) {
         let full = is_due(&mut self.due.full_heartbeat, now, FULL_HEARTBEAT);
         let everyone = self.state.layout.nodes.keys();
         let mut parcels: Parcels = everyone.map(|&node| (node, Vec::new())).collect();
@@ -181,8 +181,10 @@ impl Leader {
     }
 
     fn assign(&mut self, now: Instant) {
-        // A node deletes what its assignment leaves out, and a rebuilt layout may yet prove wrong.
-        if self.state.rebuilt_from.is_some() && self.phase.target().is_none() {
+        // A node deletes what its assignment leaves out. A layout that was rebuilt, or lacks its
+        // witnesses, may yet prove wrong.
+        let is_unproven = self.state.rebuilt_from.is_some() && self.phase.target().is_none();
+        if is_unproven || !self.is_entitled() {
             return;
         }
         let mut asks = Vec::new();
@@ -211,7 +213,7 @@ impl Leader {
             wall_micros: self.wall_micros,
             epoch: self.state.epoch,
             durable: shipping.durable(),
-            may_archive: now < self.working_until && !self.is_withholding,
+            may_archive: now < self.working_until,
         };
         let (layout, history) = (&self.state.layout, &self.state.history);
         let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };

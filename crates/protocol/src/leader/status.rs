@@ -10,7 +10,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Leader, Phase};
 use crate::NodeId;
-use crate::layout::{Members, Segment, WRITE_QUORUM};
+use crate::layout::{Members, WRITE_QUORUM};
 use crate::message::Health;
 use crate::roster::{Condition, UP_WITHIN};
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
@@ -73,7 +73,6 @@ impl Leader {
             blockage,
             headroom_bytes,
             short_of_room,
-            is_withholding: false,
             archive: self.archiving.as_ref().map(|archiving| archiving.status(now)),
         }
     }
@@ -180,8 +179,15 @@ impl Leader {
             })
         };
         let recovery = match &self.phase {
-            Phase::Open(shipping) if shipping.waited(now) < STALL => return None,
+            // Without a lease the engine takes no commit, so none is waiting.
+            Phase::Open(shipping) if shipping.waited(now) < STALL => {
+                let has_no_lease = now.since(self.working_until) > STALL;
+                return has_no_lease.then(|| self.witness_blockage(now)).flatten();
+            }
             Phase::Open(_) => {
+                if let Some(blockage) = self.witness_blockage(now) {
+                    return Some(blockage);
+                }
                 let (lsn, groups) = self.quorum.blockers()?;
                 let groups: Vec<_> = groups.collect();
                 let is_recorded = |group: &GroupId| group.index() < self.state.layout.groups.len();
@@ -194,9 +200,10 @@ impl Leader {
             Phase::Recovering(recovery) => recovery,
         };
         if let Some(cut) = recovery.cut() {
-            return lacking(Reason::CutShortOfCopies, recovery.uncopied(self.facts()), &|group| {
-                cut.of(group)
-            });
+            let uncopied = recovery.uncopied(self.facts());
+            let short = lacking(Reason::CutShortOfCopies, uncopied, &|group| cut.of(group));
+            let is_waiting = short.is_some() || !self.witnesses.is_settled();
+            return self.witness_blockage(now).filter(|_| is_waiting).or(short);
         }
         if self.state.layout.nodes.keys().any(|&node| self.awaits(now, node)) {
             return None;
@@ -216,18 +223,6 @@ impl Leader {
             });
         }
         let unfenced = recovery.unfenced(self.facts());
-        let unconfirmed = recovery.unconfirmed_groups(self.facts());
-        if unfenced.is_empty() && !unconfirmed.is_empty() {
-            let is_silent = |_, voter: Segment| recovery.wants_report(voter.node).is_some();
-            let layout = &self.state.layout;
-            let mut blockage =
-                Blockage::new(Reason::StoreRestarted, layout, unconfirmed, is_silent)?;
-            let learners = recovery.awaited_newcomers(self.facts()).into_iter();
-            blockage.nodes.extend(learners.map(|node| layout.nodes[&node].name.clone()));
-            blockage.nodes.sort();
-            blockage.nodes.dedup();
-            return Some(blockage);
-        }
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies

@@ -16,11 +16,10 @@ use ledgerline_log::Epoch;
 use ledgerline_protocol::doubt::Reach;
 use ledgerline_protocol::message::{Assign, Boot};
 use ledgerline_protocol::rollback::Revision;
-use ledgerline_protocol::{History, JournalPosition, codec};
+use ledgerline_protocol::{Generation, History, JournalPosition, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::format::files::DRAFT_SUFFIX;
-use crate::format::files::{Identity, LoadError, read_sealed, seal, synced};
+use crate::format::files::{DRAFT_SUFFIX, Identity, LoadError, read_sealed, seal, synced};
 use crate::store::Store;
 
 /// The files grow in steps of this many journal blocks, which the usual assignment fits in.
@@ -39,6 +38,9 @@ pub struct HardState {
     /// The latest epoch in which a leader has been heard, and the first claim of it that was.
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub first_claim: Option<(Epoch, u32)>,
+    /// The highest generation of voters that a leader has shown. Older metadata is refused (R13).
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub voters: Generation,
 }
 
 impl HardState {
@@ -58,7 +60,8 @@ impl HardState {
     }
 
     pub fn revision(&self) -> Revision {
-        Revision::new(self.epoch, &self.history, self.layout_version())
+        let generation = self.voters;
+        Revision { generation, ..Revision::new(self.epoch, &self.history, self.layout_version()) }
     }
 }
 

@@ -13,7 +13,7 @@ use ledgerline_protocol::message::{
     Append, Assign, CatchUp, Description, Progress, ReplyBody, Request, RequestBody,
 };
 use ledgerline_protocol::rollback::LostCommits;
-use ledgerline_protocol::{DurablePoint, History};
+use ledgerline_protocol::{DurablePoint, Generation, History};
 
 use super::intake::Taken;
 use super::{Ending, OwedToLeader, StorageNode};
@@ -56,6 +56,10 @@ impl StorageNode {
             }
             return;
         }
+        // Its metadata has missed a change of voters, so it must not even raise our epoch (R13).
+        if body.is_leaders() && self.hard_state.voters.refuses(view) {
+            return self.store.reply(&link, ReplyBody::Fenced);
+        }
         // Whoever has claimed a later epoch knows all our cuts, unless its metadata is an old copy or
         // has been split off. It could recover nothing, and must not depose the writer (R13).
         let lacks_cuts = view.history_len < self.store.view().history_len;
@@ -74,6 +78,7 @@ impl StorageNode {
                 return self.store.reply(&link, ReplyBody::Fenced);
             }
             self.leader.link = Some(link.clone());
+            self.witness(view.generation).await;
         }
         match body {
             RequestBody::Append(append) => self.append(append).await,
@@ -102,8 +107,7 @@ impl StorageNode {
                 let notice =
                     self.leader.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
                 let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
-                let wall_micros = self.store.host.runtime.wall_micros();
-                let answer = ReplyBody::Hearing { id, silent_for, seen, stalled_for, wall_micros };
+                let answer = ReplyBody::Hearing { id, silent_for, seen, stalled_for };
                 self.store.reply(&link, answer);
             }
             RequestBody::Stalled(_) if !is_served => {}
@@ -186,6 +190,16 @@ impl StorageNode {
         known.history = Arc::new(self.hard_state.history.clone());
         known.raise_durable(self.hard_state.history.durable_point());
         true
+    }
+
+    /// Stores a later generation, and only then shows it. If the disk refuses, the node goes on serving
+    /// the leader, which does not count it as a witness.
+    async fn witness(&mut self, voters: Generation) {
+        if voters.number > self.hard_state.voters.number
+            && self.store_hard_state(HardState { voters, ..self.hard_state.clone() }).await
+        {
+            self.store.known.lock().generation = voters;
+        }
     }
 
     async fn store_hard_state(&mut self, mut hard_state: HardState) -> bool {
@@ -343,6 +357,7 @@ impl StorageNode {
             name: identity.name.clone(),
             zone: identity.zone.clone(),
             history: self.hard_state.history.clone(),
+            generation: self.hard_state.voters,
             assignment: self.hard_state.assignment.clone(),
             segments: progress.collect(),
         };

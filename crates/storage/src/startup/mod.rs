@@ -572,6 +572,7 @@ impl Process {
         let known = Known {
             epoch: hard_state.epoch,
             claim: hard_state.claim(),
+            generation: hard_state.voters,
             history: Arc::new(hard_state.history.clone()),
             durable: loaded.durable,
             digest: loaded.digest,

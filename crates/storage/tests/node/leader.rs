@@ -155,6 +155,8 @@ impl Leader {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            generation: Default::default(),
+            former_voters: Default::default(),
             store_mark: None,
             sealed: false,
         };
