@@ -18,7 +18,7 @@ lost node keep four. Recovery needs three of every group, so any one group's fou
 
 ## The rule
 A change of voters, or a growth, is recorded with a new generation and the voters from before it. Every message of the leader carries the generation, and a node stores
-it and refuses lower or rival ones. Nothing rests on the change until **four former voters of some group, and three of every group,** have stored it.
+it and refuses lower or rival ones. Nothing rests on the new voters alone until **four former voters of some group, and three of every group,** have stored it.
 A successor that finds former voters listed collects them again. `protocol/src/trust/generation.rs` has the rule and the argument.
 
 ## Options
@@ -27,14 +27,15 @@ A successor that finds former voters listed collects them again. `protocol/src/t
 | Mend the watch again | No. W192 and W579 cannot be seen from a database node. |
 | Four of the changed group's own voters | They are not there after a zone and a node. |
 | Four of any group, while commits count both sets and recovery *reads* three of each, until the former voters are dropped | Sound in an abstract model (0 losses in 80,000 random runs), and our starting point. It needs joint quorums in the store, in the cut and in assignments, and dropping group by group. |
-| **Four of any group and three of every group, and wait for them** | Chosen. Quorums, the cut and the layout are untouched. |
+| **Four of any group and three of every group** | Chosen. Quorums, the cut and the layout are untouched. |
 | A majority of the fleet, or a fixed winner, in a 3 to 3 tie | No; see below. |
 
 Reading the former voters turned out to be needless. The abstract model had no history. In the real system a writer that has committed on the older voters has
 taught its cut to four of them, and a node already refuses a leader that lacks one of its cuts. So *fencing* three former voters of every group is enough.
 
-Waiting replaces counting both sets. The wait is one fsync and round trip, at a moment when most nodes store new orders anyway. Witnesses are counted in memory, so commits
-do not wait for the second write, which only unlists the former voters.
+The leader that made a change goes on counting both sets, in memory, until it has its witnesses. A successor simply waits for them, so no joint quorum is stored. Commits do not wait for the
+second write, which only unlists the former voters. Our first version held *all* commits back until the witnesses had answered. That was simpler, but on 75 simulated small machines a
+change of voters then made a commit take over 15 ms, and one that could not be witnessed stopped reads too.
 
 ## The tie
 With two nodes in a zone, or fewer than three groups, a zone and a node can leave three voters in every group. The other three, with a copy of the store and a spare,

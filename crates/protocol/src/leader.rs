@@ -193,6 +193,7 @@ impl Leader {
             bypasses: Repeats::new(sending::BYPASSES),
             actions: VecDeque::new(),
         };
+        leader.quorum.set_layout(&leader.state.layout);
         leader.adopt_layout();
         if !leader.state.history.cuts().is_empty() {
             leader.roster.start_looking();
@@ -466,7 +467,7 @@ impl Leader {
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
         self.count_witnesses(now);
-        if self.is_entitled()
+        if !self.lapse.is_in_doubt()
             && let Phase::Open(shipping) = &mut self.phase
         {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
@@ -528,7 +529,9 @@ impl Leader {
     }
 
     fn confirm(&mut self) {
-        if !self.is_open() || !self.is_entitled() || self.rounds.confirmed() == self.rounds.latest()
+        if !self.is_open()
+            || self.lapse.is_in_doubt()
+            || self.rounds.confirmed() == self.rounds.latest()
         {
             return;
         }

@@ -1,8 +1,8 @@
 //! Replacing the voter of a member by its learner (R8).
 //!
 //! The order is: count both sets; wait until the learners hold all that the old set alone was
-//! counted for; record; count only the new set. So whichever set a recovery finds recorded, every
-//! acknowledged batch is on four of its six.
+//! counted for; record; once that is witnessed (R13), count only the new set. So whichever set a
+//! recovery finds recorded, every acknowledged batch is on four of its six.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

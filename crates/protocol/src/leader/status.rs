@@ -10,7 +10,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Leader, Phase};
 use crate::NodeId;
-use crate::layout::{Members, WRITE_QUORUM};
+use crate::layout::{Members, Segment, WRITE_QUORUM};
 use crate::message::Health;
 use crate::roster::{Condition, UP_WITHIN};
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};

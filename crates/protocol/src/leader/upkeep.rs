@@ -102,7 +102,7 @@ impl Leader {
             self.note_who_has_caught_up(now);
         }
         // The marks would record a boot as checked, which a deposed leader cannot know.
-        if self.proposed.is_none() && self.lapse.doubted_round().is_none() {
+        if self.proposed.is_none() && !self.lapse.is_in_doubt() {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {
                 self.propose(now, self.state.history.clone(), layout);
@@ -239,15 +239,18 @@ impl Leader {
     pub fn handle_recorded(&mut self, now: Instant) {
         let recorded = self.proposed.take().expect("something was proposed");
         let before = std::mem::replace(&mut self.state, recorded);
+        let is_new_generation = before.generation != self.state.generation;
+        if is_new_generation {
+            self.witnesses =
+                Witnesses::new(self.state.generation, self.state.former_voters.clone());
+        }
         if before.layout.version != self.state.layout.version {
             if before.layout.nodes != self.state.layout.nodes {
                 self.relays = Relays::plan(now, self.fan_out, &self.state.layout);
             }
             self.adopt_layout();
         }
-        if before.generation != self.state.generation {
-            self.witnesses =
-                Witnesses::new(self.state.generation, self.state.former_voters.clone());
+        if is_new_generation {
             self.heartbeat(now);
         }
         if before.history != self.state.history {
@@ -265,7 +268,10 @@ impl Leader {
         let layout = &self.state.layout;
         self.roster.set_layout(layout);
         self.roster.handle_registrations(layout, &self.registrations);
-        self.quorum.set_layout(layout);
+        // Until a change of voters is witnessed, both sets are counted, and no new group is (R13).
+        if self.witnesses.is_settled() {
+            self.quorum.set_layout(layout);
+        }
         self.forgotten.retain(|node| layout.nodes.contains_key(node));
         self.assignments.set_layout(&self.state);
         self.configure_archiving();

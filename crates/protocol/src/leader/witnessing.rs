@@ -24,16 +24,21 @@ impl Leader {
         self.lapse.is_overdue(now)
     }
 
-    /// Whether the leader may make a batch durable, confirm a read, record a cut, or give an assignment.
+    /// Whether the leader may record a cut, give an assignment, or change voters.
     pub(super) fn is_entitled(&self) -> bool {
-        self.witnesses.is_settled() && self.lapse.doubted_round().is_none()
+        self.witnesses.is_settled() && !self.lapse.is_in_doubt()
     }
 
     /// Settles the recorded change of voters, if enough of the former ones have stored its generation.
     pub(super) fn count_witnesses(&mut self, now: Instant) {
-        let mut witnesses = std::mem::take(&mut self.witnesses);
-        witnesses.advance(|node, boot| self.testimony(now, node, boot));
-        self.witnesses = witnesses;
+        if !self.witnesses.is_settled() {
+            let mut witnesses = std::mem::take(&mut self.witnesses);
+            witnesses.advance(|node, boot| self.testimony(now, node, boot));
+            self.witnesses = witnesses;
+            if self.witnesses.is_settled() {
+                self.quorum.set_layout(&self.state.layout);
+            }
+        }
         if let Some(round) = self.lapse.doubted_round() {
             let has_echoed = |member: &&Member| {
                 self.roster.get(member.voter.node).is_some_and(|it| it.round > round)
@@ -46,7 +51,7 @@ impl Leader {
         }
     }
 
-    /// A change that is recorded holds commits up until it is witnessed, so none is made in vain.
+    /// A change that is recorded cannot be taken back, and a successor would wait for its witnesses.
     pub(super) fn may_change_voters(&self, now: Instant) -> bool {
         self.is_entitled() && self.absent_witnesses(now).is_none()
     }

@@ -1,7 +1,7 @@
 //! Storage nodes remember each change of voters, so that old or cloned metadata is refused (R13).
 //!
 //! A change is recorded with a new [`Generation`] and the voters from before it. Nothing may rest on
-//! it until those have witnessed it: four of some group, and three of every group.
+//! the new ones alone until those have witnessed it: four of some group, and three of every group.
 //!
 //! Whoever goes on from the older voters must fence three of every group, so the four stop it. Whoever
 //! has already done so, or has made another change, is known to four of some group, so the three stop
@@ -104,7 +104,7 @@ impl Witnesses {
         Self { generation, former, stored: BTreeMap::new() }
     }
 
-    /// Until then nothing may rest on the new voters, and no other change may begin.
+    /// Until then nothing may rest on the new voters alone, and no other change may begin.
     pub fn is_settled(&self) -> bool {
         self.former.is_empty()
     }

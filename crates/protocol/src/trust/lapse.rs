@@ -49,6 +49,10 @@ impl Lapse {
         self.doubt.map(|(_, round)| round)
     }
 
+    pub fn is_in_doubt(self) -> bool {
+        self.doubt.is_some()
+    }
+
     pub fn is_overdue(self, now: Instant) -> bool {
         self.doubt.is_some_and(|(since, _)| now.since(since) > PATIENCE)
     }

@@ -89,6 +89,8 @@ enum Phase {
 struct Leader {
     value: Value,
     witnesses: Witnesses,
+    /// The groups from before its own change, while that lacks its witnesses.
+    counted_too: Vec<[u8; COPIES]>,
     phase: Phase,
     has_commit: bool,
 }
@@ -190,7 +192,8 @@ impl World {
     }
 
     fn change_voters(&mut self, leader: usize, groups: Vec<[u8; COPIES]>) {
-        let Leader { value, witnesses, .. } = &mut self.leaders[leader];
+        let Leader { value, witnesses, counted_too, .. } = &mut self.leaders[leader];
+        *counted_too = value.groups.clone();
         let (generation, former) =
             witnesses.propose(leader as u32 + 1, &layout(&value.groups), &layout(&groups));
         *witnesses = Witnesses::new(generation, former.clone());
@@ -222,6 +225,7 @@ impl World {
         *witnesses = Witnesses::new(value.generation, Voters::new());
         let next = Value { former: Voters::new(), ..value.clone() };
         self.record(leader, next);
+        self.leaders[leader].counted_too.clear();
         Some(())
     }
 
@@ -243,7 +247,13 @@ impl World {
                 let witnesses = Witnesses::new(value.generation, former);
                 self.suffices(&value.groups, side).then_some(())?;
                 let has_commit = bits(side).any(|it| self.nodes[it].has_commit);
-                self.leaders.push(Leader { value, witnesses, phase: Phase::Copying, has_commit });
+                self.leaders.push(Leader {
+                    value,
+                    witnesses,
+                    counted_too: Vec::new(),
+                    phase: Phase::Copying,
+                    has_commit,
+                });
                 self.reach(scope, self.leaders.len() - 1, side)?;
             }
             Step::Replace { leader, members } => {
@@ -279,7 +289,7 @@ impl World {
                     self.outcome = Some(self.leaders[leader].has_commit);
                 } else {
                     (self.commit, self.leaders[leader].has_commit) = (Some(group), true);
-                    self.copy(leader, side);
+                    bits(side).for_each(|it| self.nodes[it].has_commit = true);
                 }
             }
             Step::Empty { node } => self.nodes[node] = Node { is_gone: true, ..Node::default() },
@@ -319,7 +329,13 @@ impl Model for Scope {
             ((0..self.groups).map(first_voters).collect(), Generation::default());
         let value = Value { cuts: 0, groups, generation, former: Voters::new() };
         let (witnesses, phase) = (Witnesses::default(), Phase::Open);
-        let leaders = vec![Leader { value: value.clone(), witnesses, phase, has_commit: false }];
+        let leaders = vec![Leader {
+            value: value.clone(),
+            witnesses,
+            counted_too: Vec::new(),
+            phase,
+            has_commit: false,
+        }];
         let nodes = [Node::default(); NODES];
         vec![World { nodes, values: vec![value], leaders, changes: 0, commit: None, outcome: None }]
     }
@@ -337,11 +353,20 @@ impl Model for Scope {
         steps.extend(bits(self.emptied).filter(is_sound).map(|node| Step::Empty { node }));
         steps.extend(bits(self.put_back).filter(is_sound).map(|node| Step::PutBack { node }));
         let most = if has_old_disk { COPIES } else { WRITE_QUORUM };
-        for (leader, Leader { value, witnesses, phase, .. }) in world.leaders.iter().enumerate() {
+        for (leader, Leader { value, witnesses, counted_too, phase, .. }) in
+            world.leaders.iter().enumerate()
+        {
+            let quorums = |groups| sides(groups, |size| size == WRITE_QUORUM).into_iter();
             if !witnesses.is_settled() {
                 let former = Vec::from_iter(value.former.iter().map(|it| it.map(|id| id.0 as u8)));
                 let sides = sides(&former, |size| size <= most);
                 steps.extend(sides.into_iter().map(|side| Step::Witness { leader, side }));
+                if *phase == Phase::Open {
+                    for old in quorums(&counted_too[..1]) {
+                        let both = quorums(&value.groups[..1]).map(|new| old | new);
+                        steps.extend(both.map(|side| Step::Commit { leader, group: 0, side }));
+                    }
+                }
             } else {
                 let has_had_its_turn =
                     self.one_change_each && value.generation.claim == leader as u32 + 1;
@@ -353,7 +378,6 @@ impl Model for Scope {
                     let may_grow = self.grows && value.groups.len() == 1 && *phase == Phase::Open;
                     steps.extend(may_grow.then_some(Step::Grow { leader }));
                 }
-                let quorums = |groups| sides(groups, |size| size == WRITE_QUORUM).into_iter();
                 if *phase == Phase::Copying {
                     steps.extend(
                         quorums(&value.groups).map(|side| Step::RecordCut { leader, side }),
