@@ -32,6 +32,8 @@ All three are kept as digests, and only those that both machines show are compar
 ## Choices
 - **The node applies, and the command approves.** A command that read the id itself would have to run on the new machine, in the node's own environment. One that only released the name would give it to whichever clone came first.
 - **The node waits, and does not exit,** so one command is enough. Of two that wait, the later to start is the applicant, and `adopt` prints its address.
+- **An application is renewed every two seconds, and gives way after ten without that.** At first a node applied only once. Two random schedules in 3,000 then restored metadata that named
+  an earlier applicant, long gone, and the one that waited could never be adopted.
 - **Each write of a starting node to its registration checks the binding again.** A node can wait for hours between its verdict and its registration, and must not condemn a disk that has moved meanwhile.
 - **A name without a machine is bound at its next start.** So older volumes, and rebuilt metadata, need no operator.
 - **A cluster that reaches its own embedded store over loopback binds nothing,** unless it is given an id. The store goes wherever its folder goes, so a copy has no original to harm. The pinned sample volumes are such clusters.

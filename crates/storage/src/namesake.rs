@@ -28,6 +28,10 @@ use crate::{Config, StartError};
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 const INQUIRE_EVERY: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// An applicant writes its application again this often, to show that it still waits.
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// One that is not renewed for this long has stopped, or came back with old metadata, and gives way.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const LOOKS_BETWEEN_COMPLAINTS: u32 = 120;
 
 /// Where else the metadata store places this node's name.
@@ -103,20 +107,26 @@ impl Whereabouts {
 /// Applies for the name in its registration under `key`, and returns once this machine may use it.
 pub async fn await_adoption(host: &Host, store: &dyn meta::Store, key: &str, config: &Config) {
     let own = Applicant { machine: config.machine, address: config.advertise.clone() };
-    let mut has_applied = false;
+    let (mut has_applied, mut last_change) = (false, None);
     for looks in 0u32.. {
-        let mut is_admitted = false;
-        let apply = |entry: Option<Registration>| {
-            is_admitted = entry.as_ref().is_none_or(|it| it.machine.admits(own.machine));
-            // Of several that wait, the last to start is the one that an operator means.
-            let entry =
-                entry.filter(|it| !is_admitted && (!has_applied || it.applicant.is_none()))?;
-            Some(Registration { applicant: Some(own.clone()), ..entry })
-        };
         // After an error the next look tries again.
-        has_applied |= meta::update(store, key, apply).await.is_ok();
-        if is_admitted {
-            return;
+        if let Ok(stored) = meta::read::<Registration>(store, key).await {
+            let Some(stored) = stored.filter(|it| !it.value.machine.admits(own.machine)) else {
+                return;
+            };
+            last_change.take_if(|(version, _)| *version != stored.version);
+            let quiet = host.now().since(last_change.get_or_insert((stored.version, host.now())).1);
+            // Of several that wait, the last to start is the one that an operator means.
+            let patience = match &stored.value.applicant {
+                Some(other) if has_applied && *other != own => ABANDONED_AFTER,
+                Some(_) if has_applied => RENEW_EVERY,
+                _ => Duration::ZERO,
+            };
+            if quiet >= patience {
+                let entry = Registration { applicant: Some(own.clone()), ..stored.value };
+                let written = meta::write_if(store, key, Some(stored.version), &entry).await;
+                has_applied |= written.is_ok_and(|it| it != meta::Put::Conflict);
+            }
         }
         if looks.is_multiple_of(LOOKS_BETWEEN_COMPLAINTS) {
             tracing::error!(

@@ -96,6 +96,25 @@ fn of_two_machines_that_wait_only_the_later_is_adopted() {
 }
 
 #[test]
+fn an_applicant_that_has_stopped_gives_way_to_one_that_still_waits_even_if_it_was_adopted() {
+    for is_adopted in [false, true] {
+        play(six_nodes, async |stage| {
+            let old = stage.named("a1");
+            old.power_off();
+            let [new, stray] = [(); 2].map(|()| clone_of(stage, &old));
+            start_and_wait(stage, &new).await;
+            start_and_wait(stage, &stray).await;
+            stray.power_off();
+            if is_adopted {
+                assert_eq!(admin::adopt(&*stage.bystander, "a1").await, Ok(stray.address()));
+            }
+            stage.wait(15 * SECOND).await;
+            adopt(stage, &new).await;
+        });
+    }
+}
+
+#[test]
 fn a_name_that_is_registered_without_a_machine_is_bound_at_its_next_start() {
     play(six_nodes, async |stage| {
         let (node, key) = (stage.named("a1"), format!("{STORAGE_PREFIX}a1"));
