@@ -281,6 +281,17 @@ impl Pending {
         let fenced = ready().find(|&at| !self.has_later_guard(at));
         let at = fenced.unwrap_or_else(|| self.first_unfenced(ready().collect()));
         let is_fenced = fenced.is_some();
+        // An item that may not write anyway is left to the ordinary planner, which can look its rows up.
+        if let Work::Rows { item, .. } = &self.steps[at].work
+            && !is_fenced
+            && item.kind == JoinKind::Inner
+            && !item.made.is_empty()
+            && !item.reads.intersects(&self.all)
+        {
+            self.items.insert(0, Item::clone(item));
+            self.steps.remove(at);
+            return;
+        }
         self.join_before(at, is_fenced && self.steps[at].has_calls());
 
         let mut step = Step { is_fenced, ..self.steps.remove(at) };

@@ -140,11 +140,15 @@ async fn a_volatile_call_leaves_a_join_its_indexes() {
     for sql in [
         "SELECT FROM (TABLE bill UNION ALL TABLE bill) b, line l
             WHERE b.id = 1 AND l.id = b.payee AND looks_due(b.id)",
+        "SELECT FROM line l JOIN (SELECT id, bool_or(looks_due(id)) FROM bill GROUP BY id) g
+            ON g.id = l.bill WHERE l.id = 5",
         "SELECT FROM bill b, pay(b.id) p, receipt r WHERE b.id < 3 AND r.id = p AND looks_due(r.id)",
     ] {
         let steps = client.query(&format!("EXPLAIN {sql}"), &[]).await.unwrap();
         let plan: Vec<String> = steps.iter().map(|row| row.get(0)).collect();
         let scans = |table| plan.iter().any(|it| it.contains(&format!("using {table}_pkey")));
+        let ranges = plan.iter().filter(|it| it.contains("Index Cond")).count();
+        assert!(ranges >= 2, "{plan:#?}");
         assert!(scans("bill") && (scans("line") || scans("receipt")), "{plan:#?}");
     }
 }
