@@ -68,6 +68,11 @@ These were argued, and not modelled:
 None keeps the sentence above whole. Take a power cut after which one machine stays off. Now take a last commit that touched one of that machine's groups alone, and put back every other disk
 in the fleet. Recovery reads the same in both, so a rule that opens the first loses a commit that the silent disk has. Each variant only makes that take more old disks.
 
+## A restore needs no word
+A restore goes on without stragglers, but its disks had no marks, so all were doubtful, and the new wait kept the volume closed. A boot from before the volume exists
+can have lost no commit. So the restore now records the boots that have finished as checked (`protocol/src/origin.rs`). A new, empty volume still waits for a node that dies between its
+registration and the first cut.
+
 ## Tests
 `three_old_disks_lose_no_commit_after_a_power_cut` and its neighbours in `sim/tests/scenarios/doubt.rs`; the fault `put_back_three_disks` in the random schedules, with the planted bug
 `40-open-without-a-silent-node`; and `old-disks-three` and `power-cut-silent-node` in `checks/promises`.

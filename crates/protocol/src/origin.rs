@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::Cut;
 use crate::layout::{MAX_GROUPS, WRITE_QUORUM};
-use crate::metadata::{Claimant, Registration, VolumeState};
+use crate::metadata::{Claimant, Mark, Registration, VolumeState};
 use crate::{DurablePoint, Geometry, History, NodeId, placement};
 
 /// The key of the [`RestorePlan`], which is there only until the volume has opened.
@@ -153,6 +153,19 @@ impl RestorePlan {
 impl Fetched {
     pub fn is_finished(&self) -> bool {
         self.standing == Standing::Finished
+    }
+
+    /// The first marks of the disks that have finished. A boot from before the volume exists can have lost
+    /// no commit, so it counts as checked, and recovery does not wait for a straggler (R9).
+    pub fn marks<'a>(
+        reports: impl Iterator<Item = &'a Self>,
+        registrations: &BTreeMap<String, Registration>,
+    ) -> BTreeMap<NodeId, Mark> {
+        let whole: BTreeSet<_> = reports.filter(|it| it.is_finished()).map(|it| it.disk).collect();
+        let entries = registrations.values().filter(|entry| whole.contains(&entry.id));
+        entries
+            .map(|it| (it.id, Mark { boot: it.boot, checked: true, ..Mark::default() }))
+            .collect()
     }
 
     /// Whether the disks that have finished hold four copies of every group.

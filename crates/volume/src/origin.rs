@@ -98,6 +98,7 @@ pub async fn advance(
             return Ok(Stage::Fetching(reports));
         }
         state.durable = origin.durable_point(reports.values().flatten());
+        state.marks = Fetched::marks(reports.values().flatten(), &registrations);
         state.cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
         _ = volume_key::write(store, None, &state).await?;
     }

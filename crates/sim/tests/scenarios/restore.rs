@@ -236,6 +236,39 @@ async fn restore_under_faults(sim: &Sim, backup: &Backup) -> bool {
     had_stragglers
 }
 
+/// The zone's nodes register, but never reach the archive, and then stay off.
+#[test]
+fn a_restore_that_goes_on_without_a_zone_opens_with_no_operators_word() {
+    let (backup, sim) = (back_up(), Sim::new(0));
+    sim.run(async {
+        let names = ["a1", "a2", "b1", "b2", "c1", "c2"].map(str::to_owned);
+        let store = embedded::Client::new(&sim.machine("operator").start().host(), META);
+        boot(&sim.machine("meta"), &backup.location);
+        let (_volume, opening) = start_database(&sim);
+        while origin::begin(&store, &backup.origin).await.is_err() {}
+        let machines = names.each_ref().map(|name| sim.machine(name));
+        for machine in &machines {
+            let outage =
+                if machine.name().starts_with('c') { 900 * SECOND } else { Duration::ZERO };
+            boot(machine, &reach_archive(&sim, &backup, outage));
+        }
+        sim.sleep(5 * SECOND).await;
+        machines[4..].iter().for_each(Machine::power_off);
+        while origin::advance(&store, (&backup.origin, &names), true, 1).await
+            != Ok(Stage::Recorded)
+        {
+            assert!(sim.now() < 300 * SECOND, "the restore does not end");
+            sim.sleep(SECOND).await;
+        }
+        while opening.first.lock().is_none() {
+            assert!(sim.now() < 600 * SECOND, "the volume does not open");
+            sim.sleep(100 * MILLISECOND).await;
+        }
+        assert_eq!(opening.point.lock().clone().unwrap().lsn(), backup.origin.lsn);
+    });
+    sim.shut_down();
+}
+
 #[test]
 fn a_restore_that_is_hit_at_any_step_opens_on_exactly_its_batch() {
     let backup = back_up();
