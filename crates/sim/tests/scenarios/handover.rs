@@ -179,6 +179,7 @@ fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_repl
             stage.sim.net().cut(other.id(), writer.id());
         }
         stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
+        stage.declare_lost(&stage.voters(0)[2]).await;
         let is_replaced = || stage.writer().is_some_and(|it| it != writer);
         assert!(stage.within(90 * SECOND, is_replaced).await, "nobody repairs");
     });
@@ -202,17 +203,14 @@ fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
     });
 }
 
-/// The successor has not watched the store restart, and would take it for a possible old copy.
+/// Only three voters answer, so nobody could seat the spare (R13).
 #[test]
-fn a_writer_with_three_copies_stays_if_its_successor_would_doubt_the_store() {
+fn a_writer_with_three_copies_stays_if_its_successor_would_lack_witnesses_too() {
     play(spare_nodes, async |stage| {
         stage.commit().await;
         let (writer, meta, epoch) = (stage.writer().unwrap(), stage.named("meta"), stage.epoch());
         stage.sim.net().cut(writer.id(), meta.id());
         stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
-        let restarted = [stage.replicas(), vec![meta]].concat();
-        stage.power_off(&restarted);
-        stage.restart(&restarted);
         stage.always("the writer stays", 30 * SECOND, || stage.epoch() == epoch).await;
     });
 }
