@@ -61,8 +61,27 @@ A deposed writer is cut off with a zone and a node. The store is put back to a c
 the writer's check, and gives one group four voters. The watch made such a writer leave its epoch three seconds after the store's return; the generation alone does not stop it.
 
 Without a clock, a writer would have to doubt every node that restarts while commits are stalled, and would then wait for an operator after ordinary faults. So only a leader that
-has heard neither storage nor the store for ten seconds does so (`trust/lapse.rs`). It needs four voters of every group, or gives up its epoch. The first version still recorded its marks
+has heard neither storage nor the store for a while does so (`trust/lapse.rs`). If too few voters answer, it gives up its epoch. The first version still recorded its marks
 meanwhile, and the recovery that followed took the old disk for a checked one. The scenario found that.
+
+It also waited ten seconds, and then asked for four voters of every group. A second reading found four schedules that this lost, each with the store put back under a deposed writer
+that still ran. They are in `sim/tests/scenarios/lapses.rs`.
+
+| Schedule | Why it was lost | Mend |
+|---|---|---|
+| One old disk, some four seconds after the partition | The successor no longer holds commits back for eleven seconds, so the timer had not run out | Two seconds, which is the soonest that a successor replaces a silent voter |
+| One old disk, and the writer was suspended | Its monotonic clock had stood still | A leap of its wall clock counts too |
+| Two old disks on six nodes | Four voters allow for one old disk, where R9 allows for two | The leader counts restarted voters with recovery's own table |
+| A disk that was once unmounted and stood in as lost, and one old disk | The same. It needed no operator's word | The same |
+
+**The cost.** A writer that has had neither a quorum nor the store for two seconds is no better off than its successor would be. Of nine nodes, lose a zone and a node, and restart a fifth before
+the repair ends. That needs no operator while the store is away for a second. At three or six seconds it needed none before, and now needs `vouch` in four of the five choices of node.
+
+**The limit.** A writer whose wall clock stood still too, or that reads a clone throughout, sees what it would if a zone and a node were lost just as another machine rebooted. The old disk must be
+from the moment of the partition, or it fails the writer's check. The watch lost the clone as well. It saved the stopped clocks if a storage node's had run on, and we did not bring that field back.
+
+Other attempts found nothing: on nine nodes with 3, 4, 5 and 8 groups, every pair of a zone and a node, lost with the writer, is repaired unaided. So it is with three groups when they are lost up to
+40 s apart, or soon after another node has been replaced and has returned. A zone whose third node has been drained is a zone of two, and has the tie.
 
 ## The model check
 `protocol/tests/model/generations.rs` lets a claim read any value that was ever written, and lets every write land. The shipped code decides what a node refuses, when a

@@ -270,10 +270,13 @@ impl Leader {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
     }
 
-    /// Sets the time that goes into the archive's manifests. It must have been read before the
-    /// `now` of the next tick, so that the lease covers it.
+    /// Sets the time that goes into the archive's manifests, and that may show a sleep (R9). It must
+    /// have been read before the `now` of the next tick, so that the lease covers it.
     pub fn set_wall_clock(&mut self, wall_micros: i64) {
-        self.wall_micros = wall_micros;
+        let last = std::mem::replace(&mut self.wall_micros, wall_micros);
+        if let (true, Ok(step)) = (last != 0, wall_micros.saturating_sub(last).try_into()) {
+            self.lapse.handle_wall_step(Duration::from_micros(step), self.rounds.latest());
+        }
     }
 
     /// Queues a batch. [`Self::flush`] sends it.
@@ -446,7 +449,7 @@ impl Leader {
         match verdict {
             Verdict::Sound if known_boot != Some(boot.number) => {
                 self.due.marks = now;
-                self.lapse.handle_boot(now, self.rounds.latest());
+                self.lapse.handle_boot(now, node, self.rounds.latest());
             }
             Verdict::Sound | Verdict::Outdated => {}
             Verdict::Condemned => {
@@ -539,7 +542,8 @@ impl Leader {
             .quorum
             .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
         if let Some(until) = self.rounds.confirm(round) {
-            (self.working_until, self.lapse) = (until, Lapse::new(until));
+            self.working_until = until;
+            self.lapse.handle_confirmed(round, until);
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

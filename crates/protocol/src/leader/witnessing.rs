@@ -6,11 +6,10 @@ use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
 use crate::doubt::Trust;
-use crate::layout::{Member, Members, WRITE_QUORUM};
+use crate::layout::Member;
 use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Reason};
 use crate::trust::generation::{Testimony, missing_witnesses, voters};
-use crate::trust::lapse::Lapse;
 use crate::{BootNumber, NodeId};
 
 impl Leader {
@@ -39,16 +38,7 @@ impl Leader {
                 self.quorum.set_layout(&self.state.layout);
             }
         }
-        if let Some(round) = self.lapse.doubted_round() {
-            let has_echoed = |member: &&Member| {
-                self.roster.get(member.voter.node).is_some_and(|it| it.round > round)
-            };
-            let has_four =
-                |members: &Members| members.iter().filter(has_echoed).count() >= WRITE_QUORUM;
-            if self.state.layout.groups.iter().all(has_four) {
-                self.lapse = Lapse::new(now);
-            }
-        }
+        self.lapse.advance(now, &self.state.layout, &self.roster);
     }
 
     /// A change that is recorded cannot be taken back, and a successor would wait for its witnesses.

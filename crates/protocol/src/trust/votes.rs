@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use crate::cut::Reports;
 use crate::doubt::{OLD_DISKS, Trust, replies_needed_with_copies};
-use crate::layout::{COPIES, Member, Members, READ_QUORUM};
+use crate::layout::{COPIES, Members, READ_QUORUM};
+use crate::message::Report;
 use crate::roster::Roster;
 use crate::status::Doubt;
 use crate::{Layout, NodeId};
@@ -62,11 +63,14 @@ impl FromIterator<Trust> for Tally {
 
 impl Tally {
     pub fn of(members: &Members, reports: &Reports, roster: &Roster) -> Self {
-        let is_silent = |member: &&Member| {
-            !reports.contains_key(&member.voter.node) && !roster.is_lost(member.voter.node)
-        };
-        let heard = repliers(members, reports, roster).map(|(_, trust)| trust).collect();
-        Self { silent: members.iter().filter(is_silent).count(), ..heard }
+        Self::by(members, roster, |node| Some(trust(node, reports.get(&node)?, roster)))
+    }
+
+    /// `trust` gives nothing for a node that has not replied.
+    pub fn by(members: &Members, roster: &Roster, trust: impl Fn(NodeId) -> Option<Trust>) -> Self {
+        let replies = members.map(|member| (member.voter.node, trust(member.voter.node)));
+        let silent = replies.iter().filter(|&&(node, it)| it.is_none() && !roster.is_lost(node));
+        Self { silent: silent.count(), ..replies.iter().filter_map(|&(_, it)| it).collect() }
     }
 
     pub fn votes(&self) -> usize {
@@ -112,13 +116,15 @@ pub(crate) fn repliers<'a>(
     roster: &'a Roster,
 ) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
     let replies = members.iter().filter_map(|member| reports.get_key_value(&member.voter.node));
-    replies.map(|(&node, report)| {
-        let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
-        match roster.trust(node, report.boot.number, report.continuity) {
-            Trust::Doubtful if is_copied => (node, Trust::Copied),
-            trust => (node, trust),
-        }
-    })
+    replies.map(|(&node, report)| (node, trust(node, report, roster)))
+}
+
+fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
+    let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
+    match roster.trust(node, report.boot.number, report.continuity) {
+        Trust::Doubtful if is_copied => Trust::Copied,
+        trust => trust,
+    }
 }
 
 /// What would end the wait of the groups that have three replies and need more.

@@ -19,7 +19,7 @@ use crate::stage::{SECOND, Stage, disjoint_groups, nine_nodes, play, play_times,
 const FLEETS: [fn(&mut Plan); 3] = [six_nodes, nine_nodes, disjoint_groups];
 
 /// A copy of the metadata store, and the last commit before it was made.
-struct Backup {
+pub struct Backup {
     image: DiskImage,
     keys: Vec<(String, Versioned)>,
     state: VolumeState,
@@ -27,21 +27,21 @@ struct Backup {
 }
 
 #[derive(Clone, Copy)]
-enum Restore {
+pub enum Restore {
     Disk,
     /// The store keeps running, and the chosen keys are written back.
     Keys(fn(&str) -> bool),
 }
 
 impl Backup {
-    async fn take(stage: &Stage) -> Self {
+    pub async fn take(stage: &Stage) -> Self {
         let kept = stage.commit().await;
         stage.wait(2 * SECOND).await;
         let (keys, state) = (stage.bystander.list("").await.unwrap(), stored_volume(stage).await);
         Self { image: stage.named("meta").drive().image(), keys, state, kept }
     }
 
-    async fn restore(&self, stage: &Stage, how: Restore) {
+    pub async fn restore(&self, stage: &Stage, how: Restore) {
         let (meta, store) = (stage.named("meta"), &*stage.bystander);
         stage.wait(SECOND / 10).await;
         stage.referee().lose_commits_after(self.kept);
@@ -62,7 +62,7 @@ impl Backup {
     }
 
     /// Gives the old copy a spare node, which is all that its voters lack.
-    async fn expect_refusal(&self, stage: &Stage) {
+    pub async fn expect_refusal(&self, stage: &Stage) {
         stage.stop_steering();
         stage.add(Kind::Storage, 0);
         stage.wait(60 * SECOND).await;
@@ -76,7 +76,7 @@ impl Backup {
 }
 
 /// No message passes between `side` and the rest, now or later.
-fn part(stage: &Stage, side: &[Node]) {
+pub fn part(stage: &Stage, side: &[Node]) {
     let inside = Vec::from_iter(side.iter().map(|node| node.id()));
     stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
 }
@@ -93,7 +93,7 @@ async fn cut_three_voters_off(stage: &Stage, bystanders: &[Node]) -> Vec<Node> {
 }
 
 /// Switches off the first group's voters, and the database nodes but for `survivor`.
-fn lose_all_who_know(stage: &Stage, survivor: Option<&Node>) {
+pub fn lose_all_who_know(stage: &Stage, survivor: Option<&Node>) {
     let mut lost = [stage.voters(0), stage.learners(), stage.of_kind(Kind::Database)].concat();
     lost.retain(|node| Some(node) != survivor);
     stage.power_off(&lost);

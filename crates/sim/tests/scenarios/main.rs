@@ -16,6 +16,7 @@ mod feed;
 mod generations;
 mod handover;
 mod hypervisors;
+mod lapses;
 mod membership;
 mod namesakes;
 mod new_stores;

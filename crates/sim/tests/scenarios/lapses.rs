@@ -1,0 +1,157 @@
+//! A deposed writer that still runs meets old metadata and old disks together (R9, R13).
+
+use std::time::Duration;
+
+use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_simhost::DiskImage;
+
+use crate::generations::{Backup, Restore, part};
+use crate::stage::{SECOND, Stage, nine_nodes, play, play_times, six_nodes};
+
+struct Past {
+    backup: Backup,
+    deposed: Node,
+    /// These copies have all that the deposed writer knows of, so they pass its check.
+    disks: Vec<(Node, DiskImage)>,
+}
+
+impl Past {
+    /// Cuts the writer off with some nodes, and copies the store and the `old` disks.
+    async fn cut_writer_off(stage: &Stage, with: &str, old: &str) -> Self {
+        let (backup, deposed) = (Backup::take(stage).await, stage.writer().unwrap());
+        part(stage, &[stage.nodes(with), vec![deposed.clone()]].concat());
+        stage.wait(SECOND / 10).await;
+        let copy = |node: Node| (node.clone(), node.drive().image());
+        Self { backup, deposed, disks: stage.nodes(old).into_iter().map(copy).collect() }
+    }
+
+    async fn commit_on_a_successor(&self, stage: &Stage) {
+        let has_successor = || stage.writer().is_some_and(|it| it != self.deposed);
+        stage.until("it has a successor", has_successor).await;
+        stage.commit().await;
+    }
+
+    /// Switches the successor's side off, and puts the store and the old disks back.
+    async fn put_back(&self, stage: &Stage, lost: &str) {
+        let mut lost = [stage.of_kind(Kind::Database), stage.nodes(lost)].concat();
+        lost.retain(|node| *node != self.deposed);
+        stage.power_off(&lost);
+        self.disks.iter().for_each(|(node, image)| node.drive().restore(image));
+        self.backup.restore(stage, Restore::Disk).await;
+        stage.stop_steering();
+    }
+
+    async fn expect_refusal(&self, stage: &Stage, delay: Duration) {
+        stage.wait(delay).await;
+        self.disks.iter().for_each(|(node, _)| stage.boot(node));
+        let serves = stage.within(30 * SECOND, || stage.serves(&self.deposed)).await;
+        assert!(!serves, "the deposed writer serves old data");
+        self.backup.expect_refusal(stage).await;
+    }
+}
+
+#[test]
+fn an_old_disk_does_not_confirm_a_writer_that_was_deposed_only_seconds_ago() {
+    play(nine_nodes, async |stage| {
+        let past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
+        past.commit_on_a_successor(stage).await;
+        past.put_back(stage, "a1 a2 a3 b2 b3").await;
+        past.expect_refusal(stage, Duration::ZERO).await;
+    });
+}
+
+async fn wake_to_an_old_disk(stage: &Stage, wall_clock_stops: bool) {
+    let past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
+    let suspended = stage.sim.now();
+    stage.referee().stopped_clocks.insert(past.deposed.id());
+    past.deposed.pause_with_clock();
+    past.commit_on_a_successor(stage).await;
+    stage.wait(20 * SECOND).await;
+    past.put_back(stage, "a1 a2 a3 b2 b3").await;
+    stage.boot(&stage.named("b2"));
+    stage.wait(SECOND).await;
+    if wall_clock_stops {
+        past.deposed.jump_wall_clock(-((stage.sim.now() - suspended).as_micros() as i64));
+    }
+    past.deposed.resume();
+    // By its own clock it still has the rest of its lease, but no read rests on that.
+    stage.wait(SECOND).await;
+    let serves = stage.within(30 * SECOND, || stage.serves(&past.deposed)).await;
+    assert!(!serves, "the deposed writer serves old data");
+}
+
+#[test]
+fn an_old_disk_does_not_confirm_a_deposed_writer_whose_wall_clock_shows_that_it_slept() {
+    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, false).await);
+}
+
+/// A stated limit. To the writer, a zone and a node were lost just as another machine rebooted.
+#[test]
+#[should_panic(expected = "the deposed writer serves old data")]
+fn an_old_disk_does_not_confirm_a_deposed_writer_whose_clocks_both_stood_still() {
+    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, true).await);
+}
+
+#[test]
+fn two_old_disks_do_not_confirm_a_deposed_writer() {
+    for delay in [0, 10] {
+        play_times(3, six_nodes, async |stage| {
+            let past = Past::cut_writer_off(stage, "c1 c2", "a1 a2").await;
+            past.commit_on_a_successor(stage).await;
+            stage.wait(20 * SECOND).await;
+            past.put_back(stage, "a1 a2 b1 b2").await;
+            past.expect_refusal(stage, delay * SECOND).await;
+        });
+    }
+}
+
+/// No operator has spoken: c1 only started once without its disk, and so was the fourth witness.
+#[test]
+fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_old_or_empty() {
+    let pairs = [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (writer_lives, is_emptied) in pairs {
+        play_times(3, six_nodes, async |stage| {
+            let mut past = Past::cut_writer_off(stage, "b2 c1 c2", "a1 c1").await;
+            let unmounted = stage.named("c1");
+            unmounted.kill();
+            unmounted.drive().restore(&DiskImage::default());
+            part(stage, &[stage.nodes("b2 c2"), vec![past.deposed.clone()]].concat());
+            stage.boot(&unmounted);
+            past.commit_on_a_successor(stage).await;
+            stage.wait(20 * SECOND).await;
+
+            unmounted.kill();
+            if is_emptied {
+                past.disks[0].1 = DiskImage::default();
+            }
+            past.put_back(stage, "a1 a2 b1").await;
+            if !writer_lives {
+                stage.boot(&past.deposed);
+            }
+            past.expect_refusal(stage, 10 * SECOND).await;
+        });
+    }
+}
+
+/// The price of these refusals. The writer sees the same as in the first test.
+#[test]
+fn a_restart_on_three_copies_needs_an_operator_only_if_the_store_was_away_too() {
+    for is_store_away in [false, true] {
+        play(nine_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            let (restarted, meta) = (stage.named("b2"), stage.named("meta"));
+            stage.power_off(&stage.nodes("b1 b2 c1 c2 c3"));
+            if is_store_away {
+                meta.power_off();
+            }
+            stage.wait(4 * SECOND).await;
+            stage.boot(&restarted);
+            if is_store_away {
+                stage.boot(&meta);
+                stage.vouch(&[restarted]).await;
+            }
+            stage.commit().await;
+            assert!(stage.is_kept(acknowledged));
+        });
+    }
+}
