@@ -77,7 +77,7 @@ pub enum Action {
 
 #[derive(Clone, Debug)]
 enum Phase {
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     Open(Shipping),
 }
 
@@ -162,7 +162,7 @@ impl Leader {
         recovery.set_recorded(state.durable);
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
-            phase: Phase::Recovering(recovery),
+            phase: Phase::Recovering(Box::new(recovery)),
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),
             claimed_layout_version: state.layout.version,
