@@ -1,6 +1,7 @@
 # Three zones on one machine, to try Ledgerline out: in each, an etcd member, a database node and
 # three storage nodes, with mutual TLS. docs/operations.md says how to use it.
 
+# A container has no lasting id of its own, so each storage node is given one to bind its name to.
 x-node: &node
   # The service `certs` builds it.
   image: ledgerline
@@ -64,14 +65,17 @@ services:
   store-a1:
     <<: *node
     command: node store-a1 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-a1 }
     volumes: [*config, *secrets, "store-a1:/var/lib/ledgerline"]
   store-a2:
     <<: *node
     command: node store-a2 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-a2 }
     volumes: [*config, *secrets, "store-a2:/var/lib/ledgerline"]
   store-a3:
     <<: *node
     command: node store-a3 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-a3 }
     volumes: [*config, *secrets, "store-a3:/var/lib/ledgerline"]
 
   # Zone b
@@ -90,14 +94,17 @@ services:
   store-b1:
     <<: *node
     command: node store-b1 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-b1 }
     volumes: [*config, *secrets, "store-b1:/var/lib/ledgerline"]
   store-b2:
     <<: *node
     command: node store-b2 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-b2 }
     volumes: [*config, *secrets, "store-b2:/var/lib/ledgerline"]
   store-b3:
     <<: *node
     command: node store-b3 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-b3 }
     volumes: [*config, *secrets, "store-b3:/var/lib/ledgerline"]
 
   # Zone c
@@ -116,14 +123,17 @@ services:
   store-c1:
     <<: *node
     command: node store-c1 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-c1 }
     volumes: [*config, *secrets, "store-c1:/var/lib/ledgerline"]
   store-c2:
     <<: *node
     command: node store-c2 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-c2 }
     volumes: [*config, *secrets, "store-c2:/var/lib/ledgerline"]
   store-c3:
     <<: *node
     command: node store-c3 --config /etc/ledgerline/cluster.toml
+    environment: { LEDGERLINE_MACHINE_ID: store-c3 }
     volumes: [*config, *secrets, "store-c3:/var/lib/ledgerline"]
 
 volumes:
