@@ -35,6 +35,8 @@ All three are kept as digests, and only those that both machines show are compar
 - **An application is renewed every two seconds, and gives way after ten without that.** At first a node applied only once. Two random schedules in 3,000 then restored metadata that named
   an earlier applicant, long gone, and the one that waited could never be adopted.
 - **Each write of a starting node to its registration checks the binding again.** A node can wait for hours between its verdict and its registration, and must not condemn a disk that has moved meanwhile.
+- **A node that no leader has admitted starts again if its name is registered at another address of its own machine.** It had moved while old metadata stood in, and nobody would ever call it.
+  Without the binding that could not be told from having been replaced. A random schedule found it.
 - **A name without a machine is bound at its next start.** So older volumes, and rebuilt metadata, need no operator.
 - **A cluster that reaches its own embedded store over loopback binds nothing,** unless it is given an id. The store goes wherever its folder goes, so a copy has no original to harm. The pinned sample volumes are such clusters.
 - **Database nodes are not bound.** They keep no data, so a clone that becomes the writer loses nothing.

@@ -1,7 +1,7 @@
 //! A name moves to another machine only by `adopt` (R16).
 
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX};
-use ledgerline_sim::cluster::Node;
+use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_volume::admin;
 
 use crate::namesakes::{clone_of, is_seated};
@@ -147,6 +147,33 @@ fn a_machine_that_loses_its_name_while_it_starts_condemns_nothing_and_does_not_r
         stage.until("the old machine stops", || old.halted().is_some()).await;
         let entry = registration(stage, "a1").await;
         assert!(entry.id == disk && entry.address == new.address() && entry.condemned.is_empty());
+    });
+}
+
+/// The current store then names an address that nobody is at, with a later boot than the node has drawn.
+#[test]
+fn a_node_that_got_a_new_disk_and_address_under_old_metadata_registers_again() {
+    play(six_nodes, async |stage| {
+        let (node, meta) = (stage.named("b1"), stage.named("meta"));
+        let old = meta.drive().image();
+        node.power_off();
+        stage.heal_and_audit().await;
+        stage.power_off(&[stage.of_kind(Kind::Database), vec![meta.clone()]].concat());
+        let current = meta.drive().image();
+        stage.wipe(std::slice::from_ref(&node));
+        node.change_address();
+        for image in [old, current] {
+            meta.power_off();
+            meta.drive().restore(&image);
+            stage.referee().forget_versions();
+            stage.boot(&meta);
+            if !node.is_running() {
+                stage.boot(&node);
+            }
+            stage.wait(2 * SECOND).await;
+        }
+        assert_ne!(registration(stage, "b1").await.address, node.address());
+        stage.heal_and_audit().await;
     });
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use ledgerline_host::jitter;
 use ledgerline_meta as meta;
 use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_protocol::trust::name::MachineId;
 
 use crate::store::{Event, Store};
 
@@ -20,8 +21,8 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
     let key = format!("{STORAGE_PREFIX}{}", store.identity.name);
     loop {
         store.host.sleep(jitter(LOOK_EVERY, store.host.random())).await;
-        // If nothing arrives, the address may have passed to the machine that has replaced this one.
-        let is_spurned = store.was_called.swap(false, Relaxed) && !store.is_admitted.load(Relaxed);
+        let was_called = store.was_called.swap(false, Relaxed);
+        let is_admitted = store.is_admitted.load(Relaxed);
         let Ok(Some(stored)) = meta::read::<Registration>(&*meta, &key).await else { continue };
         let entry = stored.value;
         if entry.boot < own.boot {
@@ -37,14 +38,28 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
                 ..own.clone()
             };
             _ = meta::write_if(&*meta, &key, Some(stored.version), &entry).await;
-        } else if is_spurned
-            && entry.address == own.address
-            && ((entry.id, entry.boot) != (own.id, own.boot) || is_outnumbered(&*meta, &own).await)
-        {
+        } else if !is_admitted && is_stale(&*meta, &entry, &own, was_called).await {
             tracing::warn!("this node drew its boot's number from old metadata; starting again");
             return store.events.push(Event::Unregistered);
         }
     }
+}
+
+/// Whether a boot that no leader has admitted is kept out by `entry`, and a new one would take the name from
+/// no other node.
+async fn is_stale(
+    meta: &dyn meta::Store,
+    entry: &Registration,
+    own: &Registration,
+    was_called: bool,
+) -> bool {
+    if entry.address != own.address {
+        // The leader calls elsewhere. If that is on this machine, the next boot asks there first (R16).
+        return entry.machine != MachineId::default() && entry.machine.admits(own.machine);
+    }
+    let is_another_boot = (entry.id, entry.boot) != (own.id, own.boot);
+    // If nothing arrives, the address may have passed to the machine that has replaced this one.
+    was_called && (is_another_boot || is_outnumbered(meta, own).await)
 }
 
 /// Whether a writer has recorded a boot of this disk with a higher number. It takes our replies for late ones.
