@@ -38,7 +38,8 @@ second write, which only unlists the former voters. Our first version held *all*
 change of voters then made a commit take over 15 ms, and one that could not be witnessed stopped reads too.
 
 ## The tie
-With two nodes in a zone, or fewer than three groups, a zone and a node can leave three voters in every group. The other three, with a copy of the store and a spare,
+If one node has a copy of every group, the loss of that node and another zone leaves three voters in every group. That is so with two nodes in a zone, or fewer than three groups.
+We overlooked at first that it is also so in a zone of three after one of them has been replaced, until the segments have spread again. The other three, with a copy of the store and a spare,
 see exactly the same. At most one half may go on unaided, and each half is "a zone and a node lost", so some such loss must wait.
 
 | Way out | Verdict |
@@ -89,23 +90,24 @@ change is witnessed and when recovery has replies enough. Each step reaches one 
 
 | Scope | States | Rules left out, each of which loses a commit |
 |---|---|---|
-| One group, three leaders | 586,171 | Three witnesses suffice; a successor ignores the former voters |
-| Two groups, two leaders | 994,994 | Nodes refuse nobody |
-| Two groups, three leaders with one change each | 1,992,309 | No nonce; one group's four suffice |
-| One group that may become two, two leaders | 95,937 | Growth is not witnessed |
-| Two disks may be emptied: one group; two groups | 361,778; 176,759 | |
-| Two disks may be put back | 2,410,048 | |
+| One group, three leaders | 802,273 | Three witnesses suffice; a successor ignores the former voters |
+| Two groups, two leaders | 1,249,018 | Nodes refuse nobody |
+| Two groups, three leaders with one change each | 2,716,996 | No nonce; one group's four suffice |
+| One group that may become two, two leaders | 126,895 | Growth is not witnessed |
+| Two disks may be emptied: one group; two groups | 487,155; 247,262 | |
+| Two disks may be put back | 3,233,182 | |
 
 The check of one group's four alone passed with two leaders. It takes a third, which finds the change in a copy.
 
-In the simulator, `fault/clone.rs` gives half of a group a spare and a clone or an old copy of the store.
+In the simulator, `fault/clone.rs` gives half of a group a spare and a clone or an old copy of the store. Planted bug 28 lets three witnesses suffice, and `OneHistory` caught it five times in 181 seeds.
 
-The first 4,500 random seeds found three kinds of wait, and no loss.
+The first 11,500 random seeds found four kinds of wait, and no loss.
 - 31000764: a change was recorded although a witness's disk took no writes, which held up reads too. A full disk is now counted on only if it has stored its assignment.
 - 31000530: a zone and a node were lost before an earlier repair had its witnesses. That wait is forced, since a rival could be on the silent nodes. So the simulator's budget
   of harm now counts a lost disk until its replacement is witnessed, and not merely recorded.
 - 32001131, 32001540: a writer lost its links to witnesses just as it recorded a change. It still had four of the new voters, so no replica took over. Replicas now
   read the former voters from the store, and judge a stuck leader by those too.
+- 34000055, 34002700: a recovery had its cut from five replies, and then still doubted two rebooted disks as witnesses. Doubt now applies only to a change that was inherited.
 
 ## What each part gains
 | Part | Gains |

@@ -65,6 +65,8 @@ impl Leader {
     /// `boot` is the one that has stored the generation, if any has.
     fn testimony(&self, now: Instant, node: NodeId, boot: Option<BootNumber>) -> Testimony {
         match boot.filter(|&boot| self.roster.is_current(node, boot)) {
+            // Our cut has allowed for old disks among our own voters, but not among a predecessor's.
+            Some(_) if !self.is_change_inherited() => Testimony::Proven,
             Some(boot) => {
                 let report = match &self.phase {
                     Phase::Recovering(recovery) => recovery.report(node),
@@ -80,6 +82,10 @@ impl Leader {
             None if self.roster.condition(now, node) == Condition::Gone => Testimony::Gone,
             None => Testimony::Silent,
         }
+    }
+
+    fn is_change_inherited(&self) -> bool {
+        !self.witnesses.is_settled() && self.state.generation.claim != self.view().claim
     }
 
     /// Names the former voters, if the wait for a fourth copy is one for them.

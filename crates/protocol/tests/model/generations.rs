@@ -208,10 +208,11 @@ impl World {
         bits(side).for_each(|it| {
             witnesses.handle_reply(NodeId(it as u64), BootNumber(0), value.generation)
         });
+        let is_inherited = value.generation.claim != leader as u32 + 1;
         witnesses.advance(|id, boot| match nodes[id.0 as usize] {
             Node { is_gone: true, .. } => Testimony::Gone,
             _ if boot.is_none() => Testimony::Silent,
-            Node { is_old: true, .. } => Testimony::Doubtful,
+            Node { is_old: true, .. } if is_inherited => Testimony::Doubtful,
             _ => Testimony::Proven,
         });
         let heard =

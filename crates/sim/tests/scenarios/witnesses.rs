@@ -139,6 +139,26 @@ fn a_group_that_has_been_repaired_survives_the_loss_of_another_node_with_the_wri
     });
 }
 
+/// Five replies made up for the two rebooted machines, and that stays so when two of the five fall silent.
+#[test]
+fn disks_that_were_doubtful_witness_the_changes_of_a_recovery_that_has_its_cut() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        let kept = stage.crash_with(&[(&[0, 1, 2], &stage.nodes("c1"))]).await[0];
+        stage.lose(|sent| sent.is_between_peers());
+        stage.power_off(&stage.nodes("b1 b2"));
+        stage.wipe(&stage.nodes("a1"));
+        stage.restart(&stage.nodes("a1 b1 b2"));
+        let reason = || stage.blockage().map(|it| it.reason);
+        stage.until("a successor has its cut", || reason() == Some(Reason::CutShortOfCopies)).await;
+        stage.power_off(&stage.nodes("a2 c2"));
+        stage.wait(2 * SECOND).await;
+        stage.stop_steering();
+        stage.commit().await;
+        assert_eq!(stage.last_cut(), kept);
+    });
+}
+
 /// The writer still reaches four of the new voters, so nothing else speaks against it.
 #[test]
 fn a_writer_that_loses_its_links_to_witnesses_is_replaced_by_a_replica_that_has_them() {
