@@ -26,7 +26,7 @@ A successor that finds former voters listed collects them again. `protocol/src/t
 |---|---|
 | Mend the watch again | No. W192 and W579 cannot be seen from a database node. |
 | Four of the changed group's own voters | They are not there after a zone and a node. |
-| Four of any group, while commits count both sets and recovery *reads* three of each, until the former voters are dropped | Sound in an abstract model (0 losses in 80,000 random runs), and our starting point. It needs joint quorums in the store, in the cut and in assignments, and dropping group by group. |
+| Four of any group, while commits count both sets and recovery *reads* three of each, until the former voters are dropped | Sound in an abstract model (`spikes/generation-model` in commit `a3a9ae06`: 0 losses in 80,000 random runs), and our starting point. It needs joint quorums in the store, in the cut and in assignments, and dropping group by group. |
 | **Four of any group and three of every group** | Chosen. Quorums, the cut and the layout are untouched. |
 | A majority of the fleet, or a fixed winner, in a 3 to 3 tie | No; see below. |
 

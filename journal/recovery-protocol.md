@@ -13,7 +13,7 @@ leader changes them. Electing through the storage nodes was rejected on paper: t
 need not meet, and a set of four is not there after a zone plus a node.
 
 **Check** (2027-01-01). The first draft of docs/design.md was attacked by hand and in a throwaway model
-with real quorums, 2–3 groups and up to 7 epochs (`spikes/protocol-model` in commit `4eb39ff`). The draft was wrong or unclear in these ways, all
+with real quorums, 2–3 groups and up to 7 epochs (`spikes/protocol-model` in commit `a3a9ae06`). The draft was wrong or unclear in these ways, all
 now mended there. Each has a script in `crates/sim/tests/scenarios`, on the shipped code.
 
 | Trap | Failing runs | Test |
