@@ -7,7 +7,6 @@ use ledgerline_protocol::archiving::Survey;
 use ledgerline_protocol::layout::MAX_GROUPS;
 use parking_lot::Mutex;
 
-use crate::objects::side_by_side;
 use crate::{Archive, Batch, Error, GroupLayers, Manifests};
 
 pub struct Catalog {
@@ -20,13 +19,13 @@ pub struct Catalog {
 }
 
 impl Archive {
-    /// Lists the archive. It takes a request for each group and for each manifest that has yet to be
-    /// collected, and reads no layer.
+    /// Lists the archive. It takes a request for each thousand layers and for each manifest that has
+    /// yet to be collected, and reads no layer.
     pub async fn catalog(&self) -> Result<Catalog, Error> {
         let manifests = self.manifests().await?;
         let count = manifests.newest().map_or(0, |it| it.tails.len().min(MAX_GROUPS as usize));
-        let listings = (0..count as u32).map(|group| self.layers(GroupId(group), &manifests));
-        let groups = side_by_side(listings.collect()).await?;
+        let groups = Vec::from_iter((0..count as u32).map(GroupId));
+        let groups = self.layers_of(&groups, &manifests).await?;
         Ok(Catalog { archive: self.clone(), manifests, groups, relisted_clock: Mutex::default() })
     }
 }

@@ -4,17 +4,21 @@
 //! gives the group as of any LSN from its base to its last slice, and beyond that for as long as a
 //! manifest shows that the group had no further slice.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::archiving::ManifestId;
 
 use crate::layer::{Kind, Layer, LayerId};
+use crate::objects::side_by_side;
 use crate::{Archive, Error, Manifests, names};
 
 /// A live archive merges and deletes objects under its readers. A read that misses one lists its
 /// group again, this many times at most.
 pub(crate) const RELISTINGS: usize = 6;
+/// About so many groups' layers fit in one page of a listing, once the archive has a week of log.
+const GROUPS_PER_PAGE: usize = 16;
 
 pub struct GroupLayers {
     pub(crate) group: GroupId,
@@ -60,10 +64,32 @@ impl Archive {
         group: GroupId,
         manifests: &Manifests,
     ) -> Result<GroupLayers, Error> {
-        let listed = self.0.objects.list(&self.id().layers(group)).await?;
-        let heads = listed.iter().filter_map(|it| names::parse_head(group, &it.name, it.bytes));
-        let parts = manifests.parts_of(group).map(|(lsn, part)| self.id().part(lsn, part));
-        Ok(GroupLayers::new(group, heads.collect(), parts, manifests))
+        Ok(self.layers_of(&[group], manifests).await?.pop().expect("one was asked for"))
+    }
+
+    /// Does so for several groups. Their folders are listed one by one only if that takes fewer requests
+    /// than listing every group's.
+    pub async fn layers_of(
+        &self,
+        groups: &[GroupId],
+        manifests: &Manifests,
+    ) -> Result<Vec<GroupLayers>, Error> {
+        let all_groups = manifests.newest().map_or(0, |newest| newest.tails.len());
+        let folders = match groups.len() > all_groups.div_ceil(GROUPS_PER_PAGE) {
+            true => vec![self.id().all_layers()],
+            false => groups.iter().map(|&group| self.id().layers(group)).collect(),
+        };
+        let listed =
+            side_by_side(folders.iter().map(|it| self.0.objects.list(it)).collect()).await?;
+        let mut heads: BTreeMap<GroupId, Vec<Layer>> = BTreeMap::new();
+        for head in listed.iter().flatten().filter_map(|it| names::parse_head(&it.name, it.bytes)) {
+            heads.entry(head.id.stretch.group).or_default().push(head);
+        }
+        let layers = |&group: &GroupId| {
+            let parts = manifests.parts_of(group).map(|(lsn, part)| self.id().part(lsn, part));
+            GroupLayers::new(group, heads.remove(&group).unwrap_or_default(), parts, manifests)
+        };
+        Ok(groups.iter().map(layers).collect())
     }
 
     pub(crate) async fn relist(&self, group: GroupId) -> Result<GroupLayers, Error> {

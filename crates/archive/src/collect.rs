@@ -23,8 +23,12 @@ impl Catalog {
             outcome => outcome?,
         };
         self.collect_manifests(horizon).await?;
-        side_by_side(self.groups.iter().map(|it| self.collect_layers(it, horizon)).collect())
-            .await?;
+        let swept = self.archive.host().random() as usize % self.groups.len().max(1);
+        let groups = self.groups.iter().enumerate();
+        side_by_side(
+            groups.map(|(at, it)| self.collect_layers(it, horizon, at == swept)).collect(),
+        )
+        .await?;
         Ok(())
     }
 
@@ -95,7 +99,13 @@ impl Catalog {
 
     /// Deletes a group's needless layers. Heads go first, so that no layer is ever seen with only
     /// some of its pieces. Pieces that have no head are judged as if they had, since it may yet come.
-    async fn collect_layers(&self, group: &GroupLayers, horizon: Lsn) -> Result<(), Error> {
+    /// Those are rare and cost a listing to find, so they are looked for only if the group `is_swept`.
+    async fn collect_layers(
+        &self,
+        group: &GroupLayers,
+        horizon: Lsn,
+        is_swept: bool,
+    ) -> Result<(), Error> {
         let (objects, volume) = (&self.archive.0.objects, self.archive.id());
         let oldest_base = group.chain_at(horizon).map_or(Lsn::ZERO, |chain| chain.start());
         // A part that a manifest still names would be wanted again if the run that has it went.
@@ -110,7 +120,11 @@ impl Catalog {
             has_expired || group.supersedes(id)
         };
         let heads = group.listed.iter().filter(|layer| is_needless(layer.id));
+        let has_pieces = heads.clone().any(|layer| layer.bytes > layer.head.end);
         objects.delete_all(heads.map(|layer| layer.object.to_string()).collect()).await?;
+        if !has_pieces && !is_swept {
+            return Ok(());
+        }
         let pieces = objects.list(&volume.pieces(group.group)).await?;
         let mut pieces: Vec<_> = pieces.into_iter().map(|it| it.name).collect();
         pieces.retain(|name| names::parse_piece(group.group, name).is_some_and(is_needless));

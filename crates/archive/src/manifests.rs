@@ -16,7 +16,7 @@ use crate::{Archive, Error, names};
 /// The listing is made again this many times if its newest manifest is gone before it is read.
 const LISTINGS: usize = 3;
 /// Only so many of the newest are read, which bounds a node's memory. That is an hour's worth, where a
-/// minute's is usual. A part that no run has taken in by then becomes a gap, so a node that cannot
+/// few minutes' is usual. A part that no run has taken in by then becomes a gap, so a node that cannot
 /// see to merges soon stops packing.
 const MOST_MANIFESTS: usize = 3600;
 

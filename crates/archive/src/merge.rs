@@ -7,9 +7,13 @@ use ledgerline_log::{Lsn, Page, PageId};
 use ledgerline_protocol::archiving::Stretch;
 
 use crate::chain::Link;
-use crate::layer::{Cursor, Entry, Kind, LayerId};
-use crate::objects::REQUESTS_AT_ONCE;
-use crate::{Archive, Error, LayerWriter, Merge, Tuning};
+use crate::layer::{Cursor, Entry, Kind, Layer, LayerId};
+use crate::objects::{REQUESTS_AT_ONCE, side_by_side};
+use crate::plan::MOST_PARTS;
+use crate::{Archive, Error, LayerWriter, Merge, Tuning, cache};
+
+/// So much of every pack of one merge fits in the cache.
+const READ_AHEAD_BYTES: u64 = (cache::CAPACITY_BYTES / MOST_PARTS) as u64;
 
 #[derive(Debug)]
 pub struct MergeError {
@@ -90,6 +94,33 @@ impl Merged {
 }
 
 impl Archive {
+    /// Brings the parts among these layers into the cache, with what follows each in its pack. Groups
+    /// are merged in the order in which they were packed, so one request serves many of them.
+    async fn read_ahead(&self, links: &[Link]) -> Result<(), Error> {
+        let parts = links.iter().map(|link| &link.layer).filter(|it| it.id.kind == Kind::Part);
+        let parts: Vec<_> = parts.filter(|part| part.bytes <= READ_AHEAD_BYTES).collect();
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.0.reading_ahead.lock().await;
+        let mut reads = Vec::new();
+        for Layer { object, head, .. } in parts {
+            if self.0.cache.lock().get(object, head).is_none() {
+                let range = head.start..head.start.saturating_add(READ_AHEAD_BYTES);
+                reads.push(async move {
+                    match self.0.objects.get_upto(object, range).await {
+                        Ok(bytes) => self.0.cache.lock().insert(object, head.start, bytes),
+                        // The merge's own read says which input is at fault.
+                        Err(error) if error.is_of_an_object() => {}
+                        Err(error) => return Err(error),
+                    }
+                    Ok(())
+                });
+            }
+        }
+        side_by_side(reads).await.map(drop)
+    }
+
     /// Writes one run with all that the merge's inputs have. It deletes nothing.
     pub async fn merge(&self, merge: &Merge, tuning: Tuning) -> Result<(), MergeError> {
         let (first, last) = (&merge.links[0], &merge.links[merge.links.len() - 1]);
@@ -98,6 +129,7 @@ impl Archive {
         if merge.is_long(&tuning) {
             writer = writer.paced();
         }
+        self.read_ahead(&merge.links).await?;
         let mut merged = Merged::open(self, merge.links.clone()).await?;
         while let Some(page) = merged.page() {
             let mut from = 0;

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! A layer's start is written with its bits inverted, so that a merged run sorts after all its
-//! inputs. A listing that runs while they are replaced therefore sees either them or it.
+//! inputs. A listing that runs while they are replaced therefore sees either them or it, if the
+//! store lists in order. Otherwise it may rarely show a gap that the next listing does not.
 
 use std::fmt;
 use std::str::FromStr;
@@ -69,8 +70,12 @@ impl VolumeId {
         format!("{}/{:016x}-{nonce:016x}-{number:08x}", self.packs(), lsn.0)
     }
 
+    pub(crate) fn all_layers(self) -> String {
+        format!("{self}/layers")
+    }
+
     pub(crate) fn layers(self, group: GroupId) -> String {
-        format!("{self}/layers/{:05x}", group.0)
+        format!("{}/{:05x}", self.all_layers(), group.0)
     }
 
     pub(crate) fn pieces(self, group: GroupId) -> String {
@@ -145,7 +150,8 @@ pub fn parse_pack(name: &str) -> Option<Lsn> {
     numbers(name).map(|[lsn, _, _]| Lsn(lsn))
 }
 
-pub fn parse_head(group: GroupId, name: &str, object_bytes: u64) -> Option<Layer> {
+pub fn parse_head(name: &str, object_bytes: u64) -> Option<Layer> {
+    let group = GroupId(u32::from_str_radix(name.rsplit('/').nth(1)?, 16).ok()?);
     let [id @ .., bytes, made_seconds] = numbers::<6>(name)?;
     let id = layer_id(group, id)?;
     Some(Layer { id, object: name.into(), head: 0..object_bytes, bytes, made_seconds })

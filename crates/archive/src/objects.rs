@@ -20,8 +20,6 @@ const FIRST_LIMIT: Duration = Duration::from_secs(2);
 /// An attempt is also given this long for each byte: 2 MB a second.
 const NANOS_PER_BYTE: u64 = 500;
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_secs(1));
-/// This is the most that S3 lists in one request.
-const LISTED_AT_ONCE: usize = 1000;
 
 #[derive(Clone)]
 pub struct Objects {
@@ -71,20 +69,18 @@ impl Objects {
     }
 
     pub async fn get(&self, name: &str) -> Result<Bytes, Error> {
-        let bytes = self.call(&self.gets, name, 0, || self.store.get(name, None)).await?;
-        self.read_bytes.inc_by(bytes.len() as u64);
-        Ok(bytes)
+        self.fetch(name, None).await
+    }
+
+    /// Reads a range, or as much of it as the object has.
+    pub async fn get_upto(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        if range.is_empty() { Ok(Bytes::new()) } else { self.fetch(name, Some(range)).await }
     }
 
     /// Reads exactly this range.
     pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
         let length = range.end.saturating_sub(range.start);
-        if length == 0 {
-            return Ok(Bytes::new());
-        }
-        let attempt = || self.store.get(name, Some(range.clone()));
-        let bytes = self.call(&self.gets, name, length, attempt).await?;
-        self.read_bytes.inc_by(bytes.len() as u64);
+        let bytes = self.get_upto(name, range).await?;
         if bytes.len() as u64 == length {
             Ok(bytes)
         } else {
@@ -92,16 +88,31 @@ impl Objects {
         }
     }
 
-    /// Lists a whole folder.
+    async fn fetch(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes, Error> {
+        let length = range.as_ref().map_or(0, |range| range.end - range.start);
+        let attempt = || self.store.get(name, range.clone());
+        let outcome = self.retry(&self.gets, length, attempt).await;
+        // S3 refuses a read of a missing object, unless the reader may list the whole bucket.
+        if let (Err(ObjectError::Refused(_)), Some((folder, _))) = (&outcome, name.rsplit_once('/'))
+            && self.list(folder).await.is_ok_and(|all| all.iter().all(|it| it.name != name))
+        {
+            return Err(Error::Missing(name.to_owned()));
+        }
+        let bytes = outcome.map_err(|failure| error_of(name, failure))?;
+        self.read_bytes.inc_by(bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Lists a whole folder, in the order of the names.
     pub async fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
-        let mut all: Vec<Listed> = Vec::new();
+        let (mut all, mut page) = (Vec::new(), None::<String>);
         loop {
-            let after = all.last().map(|it| it.name.as_str());
-            let attempt = || self.store.list(folder, after, LISTED_AT_ONCE);
-            let more = self.call(&self.lists, folder, 0, attempt).await?;
-            let is_last = more.len() < LISTED_AT_ONCE;
-            all.extend(more);
-            if is_last {
+            let attempt = || self.store.list(folder, page.as_deref());
+            let listing = self.call(&self.lists, folder, 0, attempt).await?;
+            all.extend(listing.objects);
+            page = listing.next;
+            if page.is_none() {
+                all.sort_unstable_by(|one: &Listed, other| one.name.cmp(&other.name));
                 return Ok(all);
             }
         }
@@ -121,6 +132,15 @@ impl Objects {
         bytes: u64,
         attempt: impl Fn() -> BoxFuture<'a, ObjectResult<T>>,
     ) -> Result<T, Error> {
+        self.retry(requests, bytes, attempt).await.map_err(|failure| error_of(name, failure))
+    }
+
+    async fn retry<'a, T>(
+        &self,
+        requests: &Counter,
+        bytes: u64,
+        attempt: impl Fn() -> BoxFuture<'a, ObjectResult<T>>,
+    ) -> ObjectResult<T> {
         let mut pauses = PAUSES;
         let mut limit = FIRST_LIMIT + Duration::from_nanos(bytes.saturating_mul(NANOS_PER_BYTE));
         let mut attempts = 0;
@@ -128,18 +148,24 @@ impl Objects {
             requests.inc();
             attempts += 1;
             let failure = match self.host.timeout(limit, attempt()).await {
-                Some(Ok(output)) => return Ok(output),
-                Some(Err(ObjectError::Missing)) => return Err(Error::Missing(name.to_owned())),
+                Some(outcome @ (Ok(_) | Err(ObjectError::Missing))) => return outcome,
                 Some(Err(failure)) => failure,
                 None => ObjectError::Unavailable(format!("no answer came in {limit:.0?}")),
             };
             self.failures.inc();
             if attempts == ATTEMPTS || matches!(failure, ObjectError::Refused(_)) {
-                return Err(Error::Unavailable(format!("{failure}, for {name}")));
+                return Err(failure);
             }
             self.host.sleep(pauses.pause(self.host.random())).await;
             limit *= 2;
         }
+    }
+}
+
+fn error_of(name: &str, failure: ObjectError) -> Error {
+    match failure {
+        ObjectError::Missing => Error::Missing(name.to_owned()),
+        failure => Error::Unavailable(format!("{failure}, for {name}")),
     }
 }
 

@@ -15,8 +15,9 @@ use crate::{GroupLayers, Settings, Tuning};
 
 /// So many runs of one level make one of the next.
 const FAN_IN: usize = 8;
-/// Bounds the memory of a merge of parts, of which there are many after upkeep has been held up.
-const MOST_PARTS: usize = 64;
+/// Bounds the memory of a merge of parts, of which there are many after upkeep has been held up. It is
+/// more than the longest period of upkeep brings.
+pub(crate) const MOST_PARTS: usize = 192;
 /// A run expires only when all of it has, so none spans more than this share of the retention.
 const RUNS_PER_RETENTION: u32 = 4;
 

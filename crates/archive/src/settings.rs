@@ -50,7 +50,8 @@ pub struct Tuning {
     pub object_bytes: usize,
     /// A page is given an image for about every so many bytes of its records.
     pub records_per_image_bytes: u64,
-    /// Parts are merged this often, and needless objects deleted half as often.
+    /// Parts are merged this often, and needless objects deleted half as often. Each merge costs
+    /// its group four requests in all, and each part that waits for one costs a reader a request.
     pub upkeep_period: Duration,
     /// A group gets a new base when its log since the last has outgrown both that and this.
     pub least_base_log_bytes: u64,
@@ -68,7 +69,7 @@ impl Default for Tuning {
             block_bytes: 32 << 10,
             object_bytes: 8 << 20,
             records_per_image_bytes: 64 << 10,
-            upkeep_period: Duration::from_secs(30),
+            upkeep_period: Duration::from_secs(120),
             least_base_log_bytes: 16 << 20,
             long_merge_bytes: 32 << 20,
             largest_run_bytes: 1 << 30,

@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     key: Option<Key>,
     geometry: Geometry,
     pub cache: Mutex<Cache>,
+    /// Held while packs are read ahead, so that merges side by side do not fetch the same ranges.
+    pub reading_ahead: futures::lock::Mutex<()>,
     /// The manifests that were listed last time, which need not be fetched again.
     pub manifests: Mutex<BTreeMap<ManifestId, Arc<Manifest>>>,
 }
@@ -64,7 +66,8 @@ impl Archive {
             return Err(Error::Key(format!("the archive of volume {id} {complaint}")));
         }
         let (key, cache, manifests) = (location.key.clone(), Mutex::default(), Mutex::default());
-        Ok(Self(Arc::new(Shared { objects, id, key, geometry, cache, manifests })))
+        let reading_ahead = futures::lock::Mutex::new(());
+        Ok(Self(Arc::new(Shared { objects, id, key, geometry, cache, reading_ahead, manifests })))
     }
 
     /// Returns a cluster's newest manifest that can be read, from the last timeline that has one.

@@ -25,7 +25,7 @@ pub use disk::{Birth, Disk, File, KernelCache, Memo, RandomReader};
 pub use futures::future::BoxFuture;
 pub use metrics::{Counter, Distribution, Gauge, Histogram, Metrics};
 pub use net::{HANDSHAKE_LIMIT, Inbox, Link, MAX_MESSAGE_BYTES, Network, Route};
-pub use objects::{Listed, ObjectError, ObjectResult, ObjectStore};
+pub use objects::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 pub use stages::{STAGE_SAMPLE, Stage};
 pub use temporary::write_temporary;
 pub use time::Instant;

@@ -24,20 +24,23 @@ pub trait ObjectStore: Send + Sync {
         name: &'a str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'a, ObjectResult<Bytes>>;
-    /// Lists, in the order of their names, the first `limit` objects at any depth under `folder`
-    /// whose whole names come after `after`. A listing is not a snapshot: it may show an object
-    /// that was put while it ran, and miss one that was put before that.
+    /// Lists some of the objects at any depth under `folder`, in any order: the first page, or the
+    /// one that an earlier page named as `next`. A listing is not a snapshot: it may show or miss an
+    /// object that was put or deleted while it ran.
     fn list<'a>(
         &'a self,
         folder: &'a str,
-        after: Option<&'a str>,
-        limit: usize,
-    ) -> BoxFuture<'a, ObjectResult<Vec<Listed>>>;
-    /// Lists the last parts of the names of the folders directly under `folder`, in order. It may
-    /// show a folder that has been emptied.
-    fn folders<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, ObjectResult<Vec<String>>>;
+        page: Option<&'a str>,
+    ) -> BoxFuture<'a, ObjectResult<Listing>>;
     /// Succeeds if the object is absent already.
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    pub objects: Vec<Listed>,
+    /// The store's own name for the next page, unless this is the last. Even an empty page may have one.
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,16 +3,19 @@
 use ledgerline_host::real::{check_object_store_url, object_store};
 use ledgerline_host::{ObjectError, ObjectStore};
 
-async fn names(store: &dyn ObjectStore, after: Option<&str>, limit: usize) -> Vec<String> {
-    store.list("a", after, limit).await.unwrap().into_iter().map(|one| one.name).collect()
+async fn names(store: &dyn ObjectStore) -> Vec<String> {
+    let listing = store.list("a", None).await.unwrap();
+    assert_eq!(listing.next, None);
+    let mut names = Vec::from_iter(listing.objects.into_iter().map(|one| one.name));
+    names.sort();
+    names
 }
 
 #[tokio::test]
-async fn objects_are_created_once_read_in_ranges_and_listed_in_order() {
+async fn objects_are_created_once_read_in_ranges_and_listed() {
     let folder = tempfile::tempdir().unwrap();
     let store = object_store(&format!("file://{}/new", folder.path().display())).unwrap();
-    assert!(names(&*store, None, 9).await.is_empty());
-    assert!(store.folders("").await.unwrap().is_empty());
+    assert!(names(&*store).await.is_empty());
     for name in ["a/3", "a/1", "ab/1", "a/2/x"] {
         store.put(name, "0123456789".into()).await.unwrap();
     }
@@ -20,9 +23,7 @@ async fn objects_are_created_once_read_in_ranges_and_listed_in_order() {
     assert_eq!(store.get("a/1", None).await.unwrap(), "0123456789");
     assert_eq!(store.get("a/1", Some(8..20)).await.unwrap(), "89");
     assert_eq!(store.get("a/1", Some(10..20)).await.unwrap(), "");
-    assert_eq!(names(&*store, None, 2).await, ["a/1", "a/2/x"]);
-    assert_eq!(names(&*store, Some("a/1"), 9).await, ["a/2/x", "a/3"]);
-    assert_eq!(store.folders("").await.unwrap(), ["a", "ab"]);
+    assert_eq!(names(&*store).await, ["a/1", "a/2/x", "a/3"]);
     for _ in 0..2 {
         store.delete("a/1").await.unwrap();
         assert_eq!(store.get("a/1", Some(0..1)).await, Err(ObjectError::Missing));

@@ -57,7 +57,8 @@ impl Site {
 
     pub(crate) fn settings(&self) -> Option<Settings> {
         let (location, retention) = (self.location(), self.plan.retention);
-        self.is_on.load(Relaxed).then(|| Settings { location, retention, tuning: Tuning::tiny() })
+        let tuning = if self.plan.is_full_size { Tuning::default() } else { Tuning::tiny() };
+        self.is_on.load(Relaxed).then_some(Settings { location, retention, tuning })
     }
 
     /// Counts the objects whose names have this in them.

@@ -42,6 +42,8 @@ pub struct ArchivePlan {
     pub begins_late: bool,
     /// The log that storage holds back for the archive, if that is so little that gaps are likely.
     pub little_held_bytes: Option<u64>,
+    /// Objects and periods are as in production, and not so small that seconds of log make merges.
+    pub is_full_size: bool,
 }
 
 impl ArchivePlan {
@@ -51,6 +53,7 @@ impl ArchivePlan {
         is_encrypted: false,
         begins_late: false,
         little_held_bytes: None,
+        is_full_size: false,
     };
 
     fn draw(rng: &mut Rng) -> Self {
@@ -65,6 +68,7 @@ impl ArchivePlan {
             is_encrypted: rng.chance(0.3),
             begins_late: rng.chance(0.2),
             little_held_bytes: rng.chance(0.3).then(|| *rng.pick(&[16 << 10, 128 << 10])),
+            is_full_size: false,
         }
     }
 }

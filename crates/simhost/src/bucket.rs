@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::BoxFuture;
-use ledgerline_host::{Listed, ObjectError, ObjectResult, ObjectStore};
+use ledgerline_host::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 use parking_lot::Mutex;
 
 use crate::Rng;
@@ -16,6 +16,9 @@ use crate::executor::Executor;
 
 /// How long a client waits for a lost request or reply before it reports a failure.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
+/// This is the most that S3 lists in one request.
+const PAGE: usize = 1000;
+const ODD_PAGE: usize = 7;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BucketConditions {
@@ -43,13 +46,25 @@ struct State {
     rng: Rng,
     conditions: BucketConditions,
     refuses_listings: bool,
+    lists_oddly: bool,
+    refuses_missing: bool,
+    requests: u64,
     objects: Objects,
 }
 
 impl Bucket {
     pub(crate) fn new(executor: Arc<Executor>, rng: Rng) -> Self {
         let (conditions, objects) = Default::default();
-        let state = State { rng, conditions, refuses_listings: false, objects };
+        let (refuses_listings, lists_oddly, refuses_missing, requests) = Default::default();
+        let state = State {
+            rng,
+            conditions,
+            refuses_listings,
+            lists_oddly,
+            refuses_missing,
+            requests,
+            objects,
+        };
         Self { executor, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -60,6 +75,21 @@ impl Bucket {
     /// Makes listings fail while all else works, as a mistake in a bucket's policy does.
     pub fn refuse_listings(&self, refuses: bool) {
         self.state.lock().refuses_listings = refuses;
+    }
+
+    /// Makes listings come in short pages, and not in the order of their names.
+    pub fn list_oddly(&self) {
+        self.state.lock().lists_oddly = true;
+    }
+
+    /// Answers a read of a missing object with 403, as S3 does to a role that may list only a prefix.
+    pub fn refuse_missing(&self) {
+        self.state.lock().refuses_missing = true;
+    }
+
+    /// Returns how many requests have been made, of any kind.
+    pub fn requests(&self) -> u64 {
+        self.state.lock().requests
     }
 
     /// Lets a test read, damage or remove objects behind the clients' backs.
@@ -73,7 +103,8 @@ impl Bucket {
     ) -> BoxFuture<'_, ObjectResult<T>> {
         Box::pin(async move {
             let (there, back, lost, failed, arrives) = {
-                let State { rng, conditions, .. } = &mut *self.state.lock();
+                let State { rng, conditions, requests, .. } = &mut *self.state.lock();
+                *requests += 1;
                 let lost = rng.chance(conditions.loss_chance);
                 let failed = rng.chance(conditions.fail_chance) || conditions.down;
                 let arrives = !conditions.down && (!(lost || failed) || rng.chance(0.5));
@@ -135,8 +166,12 @@ impl ObjectStore for Bucket {
     ) -> BoxFuture<'a, ObjectResult<Bytes>> {
         let (name, range) = (name.to_owned(), range.unwrap_or(0..u64::MAX));
         assert!(!range.is_empty(), "S3 has no empty ranges");
+        let missing = match self.state.lock().refuses_missing {
+            true => ObjectError::Refused("403 Forbidden".to_owned()),
+            false => ObjectError::Missing,
+        };
         self.request(move |objects| {
-            let object = objects.get(&name).ok_or(ObjectError::Missing)?;
+            let object = objects.get(&name).ok_or(missing)?;
             let within = |offset: u64| offset.min(object.len() as u64) as usize;
             Ok(object.slice(within(range.start)..within(range.end)))
         })
@@ -145,31 +180,28 @@ impl ObjectStore for Bucket {
     fn list<'a>(
         &'a self,
         folder: &'a str,
-        after: Option<&'a str>,
-        limit: usize,
-    ) -> BoxFuture<'a, ObjectResult<Vec<Listed>>> {
-        let (prefix, after) = (prefix_of(folder), after.unwrap_or("").to_owned());
-        let is_refused = self.state.lock().refuses_listings;
+        page: Option<&'a str>,
+    ) -> BoxFuture<'a, ObjectResult<Listing>> {
+        let (prefix, last) = (prefix_of(folder), page.map(str::to_owned));
+        let State { refuses_listings, lists_oddly, .. } = *self.state.lock();
         self.request(move |objects| {
-            if is_refused {
+            if refuses_listings {
                 return Err(ObjectError::Refused("403 Forbidden".to_owned()));
             }
-            let later = under(objects, &prefix).filter(|(name, _)| **name > after).take(limit);
-            Ok(later
+            let mut all = Vec::from_iter(under(objects, &prefix));
+            if lists_oddly {
+                all.reverse();
+            }
+            let is_due = |name: &String| {
+                last.as_ref().is_none_or(|last| if lists_oddly { name < last } else { name > last })
+            };
+            let mut due = all.into_iter().filter(|(name, _)| is_due(name));
+            let page = due.by_ref().take(if lists_oddly { ODD_PAGE } else { PAGE });
+            let objects: Vec<_> = page
                 .map(|(name, object)| Listed { name: name.clone(), bytes: object.len() as u64 })
-                .collect())
-        })
-    }
-
-    fn folders<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, ObjectResult<Vec<String>>> {
-        let prefix = prefix_of(folder);
-        self.request(move |objects| {
-            let parts = under(objects, &prefix)
-                .filter_map(|(name, _)| name[prefix.len()..].split_once('/'));
-            let mut names: Vec<String> = parts.map(|(folder, _)| folder.to_owned()).collect();
-            names.sort_unstable();
-            names.dedup();
-            Ok(names)
+                .collect();
+            let next = due.next().and(objects.last()).map(|last| last.name.clone());
+            Ok(Listing { objects, next })
         })
     }
 

@@ -2,4 +2,5 @@
 
 mod formats;
 mod model;
+mod stores;
 mod upkeep;

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Listed, ObjectError, ObjectResult, ObjectStore};
+use crate::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 
 /// Signing and encrypting a large upload takes milliseconds, which must not be spent on a thread
 /// that carries commits. So all requests run on threads of their own.
@@ -32,6 +33,8 @@ struct Store {
     objects: Arc<dyn object_store::ObjectStore>,
     /// Where the objects are, if they are files.
     folder: Option<PathBuf>,
+    /// The bucket and the prefix in it, otherwise. Only the bucket itself lists a page at a time.
+    bucket: Option<(AmazonS3, Path)>,
 }
 
 /// The settings that a URL's query may have. Credentials are not among them, since URLs are shown.
@@ -80,12 +83,14 @@ pub fn check_object_store_url(url: &str) -> Result<(), String> {
 pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
     let refused = |why: String| ObjectError::Refused(format!("{url}: {why}"));
     let Url { bucket, path, prefix, settings } = Url::parse(url).map_err(refused)?;
-    let objects: Arc<dyn object_store::ObjectStore> = match bucket {
-        Some(bucket) => Arc::new(s3(bucket, &settings).map_err(|it| refused(it.to_string()))?),
+    let bucket = bucket.map(|name| s3(name, &settings)).transpose();
+    let bucket = bucket.map_err(|it| refused(it.to_string()))?.map(|it| (it, prefix.clone()));
+    let objects: Arc<dyn object_store::ObjectStore> = match &bucket {
+        Some((bucket, _)) => Arc::new(bucket.clone()),
         None => Arc::new(LocalFileSystem::new().with_fsync(true)),
     };
     let folder = bucket.is_none().then(|| path.into());
-    Ok(Arc::new(Store { objects: Arc::new(PrefixStore::new(objects, prefix)), folder }))
+    Ok(Arc::new(Store { objects: Arc::new(PrefixStore::new(objects, prefix)), folder, bucket }))
 }
 
 fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
@@ -160,34 +165,27 @@ impl ObjectStore for Store {
     fn list<'a>(
         &'a self,
         folder: &'a str,
-        after: Option<&'a str>,
-        limit: usize,
-    ) -> BoxFuture<'a, ObjectResult<Vec<Listed>>> {
-        let (folder, after) = (Path::from(folder), after.map(Path::from));
-        // S3 lists in order, and a folder in any order.
-        let enough = if self.folder.is_some() { usize::MAX } else { limit };
-        self.run(|objects| async move {
-            let found = match &after {
-                Some(after) => objects.list_with_offset(Some(&folder), after),
-                None => objects.list(Some(&folder)),
-            };
-            let found = found.take(enough);
-            let found = found.map_ok(|one| Listed { name: one.location.into(), bytes: one.size });
-            let mut listed: Vec<Listed> = found.try_collect().await.map_err(without_object)?;
-            listed.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-            listed.truncate(limit);
-            Ok(listed)
-        })
-    }
-
-    fn folders<'a>(&'a self, folder: &'a str) -> BoxFuture<'a, ObjectResult<Vec<String>>> {
-        let folder = Path::from(folder);
-        self.run(|objects| async move {
-            let found = objects.list_with_delimiter(Some(&folder)).await.map_err(without_object)?;
-            let names = found.common_prefixes.iter().filter_map(Path::filename);
-            let mut names: Vec<String> = names.map(str::to_owned).collect();
-            names.sort_unstable();
-            Ok(names)
+        page: Option<&'a str>,
+    ) -> BoxFuture<'a, ObjectResult<Listing>> {
+        let (folder, page_token) = (Path::from(folder), page.map(str::to_owned));
+        let Some((bucket, prefix)) = self.bucket.clone() else {
+            return self.run(|objects| async move {
+                let found = objects.list(Some(&folder));
+                let found = found.map_ok(|it| Listed { name: it.location.into(), bytes: it.size });
+                let objects = found.try_collect().await.map_err(without_object)?;
+                Ok(Listing { objects, next: None })
+            });
+        };
+        self.run(|_| async move {
+            let within = format!("{}/", Path::from_iter(prefix.parts().chain(folder.parts())));
+            let options = PaginatedListOptions { page_token, ..Default::default() };
+            let found = bucket.list_paginated(Some(&within), options).await;
+            let found = found.map_err(without_object)?;
+            let objects = found.result.objects.iter().filter_map(|it| {
+                let name = Path::from_iter(it.location.prefix_match(&prefix)?).into();
+                Some(Listed { name, bytes: it.size })
+            });
+            Ok(Listing { objects: objects.collect(), next: found.page_token })
         })
     }
 

@@ -337,6 +337,21 @@ async fn commits_go_on_while_s3_is_paused_or_gone_and_none_is_missed_afterwards(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_listing_of_s3_goes_on_past_its_first_page() {
+    let site = Site::reserve().await;
+    let s3 = S3::start(&site).await;
+    // These sort before any volume's name.
+    std::fs::create_dir_all(s3.folder.join("volumes")).unwrap();
+    for number in 0..1100 {
+        std::fs::write(s3.folder.join(format!("volumes/-{number}")), "").unwrap();
+    }
+    let cluster = Cluster::up_at(site, &format!("--archive {} {SMALL}", s3.url)).await;
+    let client = cluster.writer().await;
+    ask(&client, "CREATE TABLE t ()").await;
+    until_archived(&client, &format!("--from {}", s3.url)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row() {
     let (cluster, url, folder) = archived(&format!("{SMALL} --groups 4")).await;
     let client = cluster.writer().await;

@@ -25,7 +25,13 @@ pub enum ArchiveTask {
     Resume,
     /// Put these slices in the archive, and see to these groups' upkeep. `durable` is a durable
     /// point, and each stretch ends with its group's last slice there (R18).
-    Pack { timeline: u32, durable: DurablePoint, stretches: Vec<Stretch> },
+    Pack {
+        timeline: u32,
+        durable: DurablePoint,
+        stretches: Vec<Stretch>,
+        /// Some group cannot be restored, so upkeep must look at idle ones too.
+        has_gap: bool,
+    },
     /// Put the manifest in the archive, and see to collection.
     Publish { timeline: u32, manifest: Manifest },
 }

@@ -27,8 +27,9 @@ use crate::{DurablePoint, History, Layout, NodeId};
 
 /// Rounds begin this far apart. Each costs a request of the store from every node that archives.
 const ROUND: Duration = Duration::from_secs(1);
-/// A round with no new slices only says that there were none, which is less pressing.
-const IDLE_ROUND: Duration = Duration::from_secs(2);
+/// A round with no new slices only says that there were none, which is less pressing. It costs two
+/// requests, and a clone or an orderly stop waits for one.
+const IDLE_ROUND: Duration = Duration::from_secs(4);
 /// A step that has taken this long is worth explaining.
 const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 /// An archive that is less far behind is not what fills the disks, and a gap would gain nothing.
@@ -185,7 +186,10 @@ impl Archiving {
             match self.choose(now, group, facts) {
                 Some(node) => shares.entry(node).or_default().push(group),
                 None if self.problem.is_none() => {
-                    let why = format!("no copy of group {} is ready to archive it", group.0);
+                    let why = match self.able(now, group, facts).is_empty() {
+                        true => format!("no copy of group {} is ready to archive it", group.0),
+                        false => "the object store is slow, or does not answer".to_owned(),
+                    };
                     self.problem = Some(why);
                 }
                 None => {}
@@ -197,7 +201,7 @@ impl Archiving {
                     let stretches = groups.iter().map(|&it| stretch(&self.archived, manifest, it));
                     let stretches = stretches.collect();
                     let durable = DurablePoint::of(&manifest.to_tails());
-                    ArchiveTask::Pack { timeline, durable, stretches }
+                    ArchiveTask::Pack { timeline, durable, stretches, has_gap: self.has_open_gap() }
                 }
                 Step::Publishing { manifest } => {
                     ArchiveTask::Publish { timeline, manifest: manifest.clone() }
@@ -208,18 +212,23 @@ impl Archiving {
         }
     }
 
-    /// Chooses a group's archiver. Each group prefers its members in an order of its own, so that
-    /// the work is spread, and stays with one node for as long as that does it well.
+    /// Chooses a group's archiver. Every node that archives costs requests in each round, so all groups
+    /// prefer nodes in one order, zone by zone. While all is well, part of one zone then does the work.
     fn choose(&self, now: Instant, group: GroupId, facts: Facts<'_>) -> Option<NodeId> {
-        let members = facts.layout.groups.get(group.index())?;
-        let first = (u64::from(group.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        let voters = (0..members.len()).map(|at| members[(first + at) % members.len()].voter);
-        let able = voters.filter(|voter| {
+        let mut able = self.able(now, group, facts);
+        able.sort_unstable_by_key(|&node| (&facts.layout.nodes[&node].zone, node));
+        self.calls.least_suspect(now, group, able.into_iter())
+    }
+
+    /// Returns the nodes that could archive a group's next stretch.
+    fn able(&self, now: Instant, group: GroupId, facts: Facts<'_>) -> Vec<NodeId> {
+        let members = facts.layout.groups.get(group.index()).into_iter().flatten();
+        let able = members.map(|member| member.voter).filter(|voter| {
             self.nodes.contains(&voter.node)
                 && facts.roster.answers(now, voter.node)
                 && facts.quorum.complete(voter.id) >= self.archived.of(group)
         });
-        self.calls.least_suspect(now, group, able.map(|voter| voter.node))
+        able.map(|voter| voter.node).collect()
     }
 
     pub fn handle_outcome(
@@ -303,14 +312,18 @@ impl Archiving {
         now.since(self.step_began) > HELD_UP_AFTER
     }
 
-    pub fn status(&self, now: Instant) -> ArchiveStatus {
+    fn has_open_gap(&self) -> bool {
         let is_unsurveyed = |gap| self.survey.is_none_or(|survey| survey.upto < gap);
+        self.last_gap.is_some_and(is_unsurveyed)
+            || self.survey.is_some_and(|survey| survey.groups_without_base > 0)
+    }
+
+    pub fn status(&self, now: Instant) -> ArchiveStatus {
         ArchiveStatus {
             archived: self.archived.lsn,
             lag: self.lag(now),
             published_as_of: self.published_as_of,
-            has_open_gap: self.last_gap.is_some_and(is_unsurveyed)
-                || self.survey.is_some_and(|survey| survey.groups_without_base > 0),
+            has_open_gap: self.has_open_gap(),
             survey: self.survey,
             problem: self.problem.clone().filter(|_| self.is_held_up(now)),
         }

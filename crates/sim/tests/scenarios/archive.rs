@@ -176,6 +176,23 @@ fn an_absent_store_delays_no_commit_and_loses_nothing_even_across_a_failover_and
 }
 
 #[test]
+fn a_store_that_never_answers_is_named_as_the_cause() {
+    play_times(2, archived, async |stage| {
+        stage.until_archived(stage.commit().await).await;
+        stage.site().bucket.set_conditions(BucketConditions { loss_chance: 1.0, ..FAIR_WEATHER });
+        let mut complaints = 0;
+        for _ in 0..40 {
+            stage.longest_commit(SECOND).await;
+            if let Some(problem) = stage.archive_status().unwrap().problem {
+                assert!(problem.contains("store"), "{problem}");
+                complaints += 1;
+            }
+        }
+        assert!(complaints > 20, "{complaints}");
+    });
+}
+
+#[test]
 fn a_long_outage_holds_back_bounded_log_and_leaves_a_gap_that_is_shown() {
     let holding_little = |plan: &mut Plan| {
         plan.archive =

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod archive;
+mod archive_costs;
 mod archive_veto;
 mod bulk;
 mod client;

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledgerline_archive::{Archive, Settings};
 use ledgerline_host::{Instant, Priority};
-use ledgerline_log::GroupId;
+use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::archiving::Survey;
 pub use orders::Order;
 use parking_lot::Mutex;
@@ -43,8 +43,11 @@ struct Archiver {
 struct Duties {
     /// The archive that the last order was for.
     archive: Option<Archive>,
-    /// When an order last named each group, and when one last had this node publish.
-    groups: BTreeMap<GroupId, Instant>,
+    /// When an order last named each group, and the group's last slice then.
+    groups: BTreeMap<GroupId, (Instant, Lsn)>,
+    /// An order has told of a gap since upkeep last looked at every group.
+    has_gap: bool,
+    /// When an order last had this node publish.
     published: Option<Instant>,
     /// When this node first packed after it last read the manifests.
     unread_since: Option<Instant>,
@@ -73,11 +76,11 @@ impl Archiver {
         self.store.host.now().since(named) < DUTY_LAPSES_AFTER
     }
 
-    /// Returns the archive, and the groups whose upkeep falls to this node.
-    fn kept_groups(&self) -> Option<(Archive, Vec<GroupId>)> {
+    /// Returns the archive, and the groups whose upkeep falls to this node, with their last slices.
+    fn kept_groups(&self) -> Option<(Archive, BTreeMap<GroupId, Lsn>)> {
         let mut duties = self.duties.lock();
-        duties.groups.retain(|_, named| self.is_current(*named));
-        let groups: Vec<_> = duties.groups.keys().copied().collect();
+        duties.groups.retain(|_, (named, _)| self.is_current(*named));
+        let groups = BTreeMap::from_iter(duties.groups.iter().map(|(&it, &(_, tail))| (it, tail)));
         duties.archive.clone().filter(|_| !groups.is_empty()).zip(Some(groups))
     }
 }

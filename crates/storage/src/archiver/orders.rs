@@ -83,7 +83,8 @@ impl Archiver {
                 let geometry = order.geometry.expect("only an admitted node is passed this order");
                 self.resume(geometry, &order.history).await
             }
-            ArchiveTask::Pack { timeline, durable, stretches } => {
+            ArchiveTask::Pack { timeline, durable, stretches, has_gap } => {
+                self.duties.lock().has_gap |= has_gap;
                 self.pack(*timeline, durable.lsn, stretches).await
             }
             ArchiveTask::Publish { timeline, manifest } => self.publish(*timeline, manifest).await,
@@ -130,7 +131,9 @@ impl Archiver {
     ) -> Result<ArchiveOutcome, Error> {
         let (store, tuning) = (&*self.store, self.settings.tuning);
         let archive = self.archive(timeline).await?;
-        self.check_upkeep(&archive).await?;
+        if stretches.iter().any(|it| it.after < it.upto) {
+            self.check_upkeep(&archive).await?;
+        }
         let mut pack = PackWriter::new(&archive, durable, tuning);
         let deadline = store.host.now() + SLICE_PATIENCE;
         for &stretch in stretches.iter().filter(|it| it.after < it.upto && it.upto <= durable) {
@@ -158,7 +161,7 @@ impl Archiver {
         let now = store.host.now();
         let mut duties = self.duties.lock();
         let is_first = duties.groups.is_empty();
-        duties.groups.extend(stretches.iter().map(|stretch| (stretch.group, now)));
+        duties.groups.extend(stretches.iter().map(|stretch| (stretch.group, (now, stretch.upto))));
         if is_first || !folded.is_empty() {
             self.upkeep_wanted.notify_one();
         }

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use ledgerline_archive::{Archive, Error, LayerId, Manifests, Merge, MergeError};
-use ledgerline_host::{Backoff, jitter};
+use ledgerline_archive::{Archive, Error, GroupLayers, LayerId, Manifests, Merge, MergeError};
+use ledgerline_host::{Backoff, Instant, jitter};
 use ledgerline_log::{GroupId, Lsn};
+use ledgerline_protocol::archiving::Manifest;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -23,19 +24,21 @@ const FIRST_RETRY: Duration = Duration::from_millis(400);
 const GROUPS_AT_ONCE: usize = 4;
 /// An input that was listed afresh, and yet could not be read, in so many merges is given up.
 const FAILURES_BEFORE_LOST: u32 = 3;
-/// A group that had nothing to do, and has had no slice since, is listed in one of so many passes.
-const PASSES_PER_IDLE_LOOK: u64 = 16;
+/// A group that had nothing to do, and has had no slice since, is left alone for so many periods, or
+/// for this share of the retention if that is less. Then its base may be due, so that old log can expire.
+const PERIODS_PER_IDLE_LOOK: u32 = 64;
+const IDLE_LOOKS_PER_RETENTION: u32 = 4;
 const PERIODS_PER_SURVEY: u32 = 2;
-/// All six copies of a group, one after another, then pack for half the time that manifests are read for.
-const MOST_UNREAD_PERIODS: u32 = 10;
+/// All six copies of a group, one after another, then pack for less time than manifests are read for.
+const MOST_UNREAD_PERIODS: u32 = 3;
 
 /// What a task remembers of a group from one pass to the next. All of it may be forgotten.
 #[derive(Default)]
 struct Notes {
     /// The input that the last merges failed on, and how many did.
     bad_input: Option<(LayerId, u32)>,
-    /// The group's last slice, if there was nothing to do with that.
-    settled_at: Option<Lsn>,
+    /// The group's last slice and the time, if there was nothing to do then.
+    settled: Option<(Lsn, Instant)>,
 }
 
 type Notebook = Mutex<BTreeMap<GroupId, Notes>>;
@@ -82,11 +85,16 @@ impl Archiver {
     /// Makes the short merges that are due, and queues the long jobs. Says whether every group can
     /// be restored.
     async fn tend_groups(&self, notebook: &Notebook) -> Result<bool, Error> {
-        let Some((archive, groups)) = self.kept_groups() else { return Ok(true) };
+        let Some((archive, kept)) = self.kept_groups() else { return Ok(true) };
+        let groups = self.unsettled(kept, notebook);
+        if groups.is_empty() {
+            return Ok(true);
+        }
         let manifests = self.read_manifests(&archive).await?;
+        let Some(newest) = manifests.newest() else { return Ok(false) };
         let mut passes = Vec::new();
-        for group in groups {
-            passes.push(self.tend(&archive, &manifests, group, notebook));
+        for (group, layers) in groups.iter().zip(archive.layers_of(&groups, &manifests).await?) {
+            passes.push(self.tend(&archive, newest, (*group, layers), notebook));
         }
         let mut outcomes = stream::iter(passes).buffer_unordered(GROUPS_AT_ONCE);
         let mut is_done = true;
@@ -97,6 +105,22 @@ impl Archiver {
             };
         }
         Ok(is_done)
+    }
+
+    /// Returns the groups that may need something. An idle cluster has none, and asks nothing of the store.
+    fn unsettled(&self, kept: BTreeMap<GroupId, Lsn>, notebook: &Notebook) -> Vec<GroupId> {
+        let (now, mut notebook) = (self.store.host.now(), notebook.lock());
+        let rest = (self.settings.tuning.upkeep_period * PERIODS_PER_IDLE_LOOK)
+            .min(self.settings.retention / IDLE_LOOKS_PER_RETENTION);
+        let mut times = kept.keys().filter_map(|group| notebook.get(group)?.settled);
+        // They are all looked at together, since one listing then does for many.
+        let is_look_due = times.any(|(_, at)| now.since(at) > rest);
+        if std::mem::take(&mut self.duties.lock().has_gap) || is_look_due {
+            notebook.values_mut().for_each(|notes| notes.settled = None);
+        }
+        let settled_at = |group| Some(notebook.get(&group)?.settled?.0);
+        let unsettled = kept.into_iter().filter(|&(group, tail)| settled_at(group) != Some(tail));
+        unsettled.map(|(group, _)| group).collect()
     }
 
     async fn read_manifests(&self, archive: &Archive) -> Result<Manifests, Error> {
@@ -119,21 +143,11 @@ impl Archiver {
     async fn tend(
         &self,
         archive: &Archive,
-        manifests: &Manifests,
-        group: GroupId,
+        newest: &Manifest,
+        (group, layers): (GroupId, GroupLayers),
         notebook: &Notebook,
     ) -> Result<bool, Error> {
-        let Some(newest) = manifests.newest() else { return Ok(false) };
         let (host, tail) = (&self.store.host, newest.tail_of(group));
-        let is_settled = notebook.lock().entry(group).or_default().settled_at == Some(tail);
-        if is_settled && !host.random().is_multiple_of(PASSES_PER_IDLE_LOOK) {
-            return Ok(true);
-        }
-        let layers = archive.layers(group, manifests).await?;
-        if is_settled && layers.lacks_base(newest.id.lsn) {
-            // Something else has deleted from the archive, and will not have stopped at one group.
-            notebook.lock().values_mut().for_each(|notes| notes.settled_at = None);
-        }
         let (long, short): (Vec<_>, Vec<_>) = (layers.merges(&self.settings).into_iter())
             .partition(|merge| merge.is_long(&self.settings.tuning));
         let has_long_job = !long.is_empty()
@@ -141,8 +155,8 @@ impl Archiver {
         if has_long_job {
             self.queue_long_job(group);
         }
-        notebook.lock().entry(group).or_default().settled_at =
-            (!has_long_job && short.is_empty()).then_some(tail);
+        notebook.lock().entry(group).or_default().settled =
+            (!has_long_job && short.is_empty()).then(|| (tail, host.now()));
         for merge in &short {
             self.merge(archive, group, merge, notebook).await?;
         }
@@ -189,7 +203,8 @@ impl Archiver {
     pub(super) async fn do_long_jobs(self: Arc<Self>) {
         let notebook = Notebook::default();
         while let Some(group) = self.long_jobs.pop().await {
-            if let Some((archive, _)) = self.kept_groups().filter(|(_, kept)| kept.contains(&group))
+            if let Some((archive, _)) =
+                self.kept_groups().filter(|(_, kept)| kept.contains_key(&group))
                 && let Err(error) = self.do_long_job(&archive, group, &notebook).await
             {
                 self.report(&error);

@@ -48,7 +48,7 @@ async fn archive_all(fleet: &Fleet) {
         |group| Stretch { group, after: Lsn::ZERO, upto: fleet.model.tail(group, durable.lsn) };
     let stretches = Vec::from_iter(groups().map(stretch));
     let tails = stretches.iter().map(|it| it.upto).collect();
-    let pack = ArchiveTask::Pack { timeline, durable, stretches };
+    let pack = ArchiveTask::Pack { timeline, durable, stretches, has_gap: false };
     let ArchiveOutcome::Packed { parts, folded } = carry_out(fleet, 2, pack).await else {
         panic!("nothing was packed")
     };

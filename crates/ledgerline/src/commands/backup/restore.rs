@@ -20,7 +20,7 @@ use crate::status::Observer;
 /// A target that was a moment ago may still be on its way to the archive, for this long.
 const ARCHIVE_LAG: Duration = Duration::from_secs(10);
 /// A running cluster adds to its archive at least this often, unless the store holds it up.
-const NEXT_ROUND: Duration = Duration::from_secs(3);
+const NEXT_ROUND: Duration = Duration::from_secs(5);
 const ARCHIVE_POLL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]

@@ -1,0 +1,60 @@
+//! What an archive asks of its store, which bills by the request.
+
+use std::time::Duration;
+
+use ledgerline_sim::plan::{ArchivePlan, Plan};
+
+use crate::stage::{SECOND, Stage, play_times};
+
+const MINUTE: Duration = Duration::from_secs(60);
+/// Each second's commit has so many groups, in turn. So every group has log for each of its merges.
+const GROUPS_PER_COMMIT: u64 = 8;
+
+fn fleet(nodes_in_a_zone: usize, groups: u32) -> impl Fn(&mut Plan) {
+    move |plan| {
+        (plan.nodes_by_zone, plan.groups) = ([nodes_in_a_zone; 3], groups);
+        plan.archive = Some(ArchivePlan { is_full_size: true, ..ArchivePlan::LASTING });
+    }
+}
+
+impl Stage {
+    /// Returns the requests a second over `time`, with a commit in each second or with none.
+    async fn request_rate(&self, time: Duration, is_busy: bool) -> f64 {
+        let (before, groups) = (self.site().bucket.requests(), u64::from(self.plan.groups));
+        for _ in 0..time.as_secs() {
+            if is_busy {
+                let first = self.sim.now().as_secs() * GROUPS_PER_COMMIT;
+                self.append((first..first + GROUPS_PER_COMMIT).map(|page| page % groups));
+            }
+            self.wait(SECOND).await;
+            let status = self.archive_status().unwrap();
+            assert!(status.lag < 2 * SECOND && status.problem.is_none(), "{status:?}");
+        }
+        (self.site().bucket.requests() - before) as f64 / time.as_secs_f64()
+    }
+}
+
+#[test]
+fn nine_nodes_with_400_groups_make_under_30_requests_a_second_and_under_one_when_idle() {
+    play_times(1, fleet(3, 400), async |stage| {
+        stage.request_rate(4 * MINUTE, true).await;
+        // This takes in one merge of every group's runs, which comes every sixteen minutes.
+        let busy = stage.request_rate(18 * MINUTE, true).await;
+        // The last parts are merged, and what they replace is collected.
+        stage.request_rate(8 * MINUTE, false).await;
+        let idle = stage.request_rate(6 * MINUTE, false).await;
+        println!("{busy:.1} requests a second, and {idle:.2} when idle");
+        assert!(busy < 30.0 && idle < 1.0);
+    });
+}
+
+#[test]
+fn a_larger_fleet_costs_no_more_when_idle_and_only_part_of_one_zone_archives() {
+    play_times(1, fleet(10, 40), async |stage| {
+        let busy = stage.request_rate(4 * MINUTE, true).await;
+        stage.request_rate(8 * MINUTE, false).await;
+        let idle = stage.request_rate(6 * MINUTE, false).await;
+        println!("{busy:.1} requests a second, and {idle:.2} when idle");
+        assert!(busy < 30.0 && idle < 1.0);
+    });
+}
