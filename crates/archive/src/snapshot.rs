@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use ledgerline_log::items::Key;
 use ledgerline_log::{GroupId, Lsn, Page, PageId};
+use ledgerline_protocol::Geometry;
 use parking_lot::Mutex;
 
 use crate::chain::{Link, RELISTINGS};
@@ -38,6 +39,10 @@ impl Snapshot {
 
     pub fn batch(&self) -> Batch {
         self.batch
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.archive.geometry()
     }
 
     /// Returns the number of groups. No later group has a page.

@@ -113,6 +113,8 @@ impl Archive {
                     "a later leader writes to the archive".to_owned(),
                 ));
             }
+            let end = manifest.id.lsn;
+            tracing::warn!(%id, %end, "the volume does not go on from its archive; beginning a new timeline");
         }
         let id = VolumeId { cluster, timeline: last.map_or(1, |last| last.timeline + 1) };
         let objects = Objects::new(host, location.store.clone());

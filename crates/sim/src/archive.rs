@@ -208,7 +208,7 @@ impl World {
             self.check_restored_page(id, lsn, &page);
             given.push(id);
         }
-        let geometry = self.recorded().expect("there is a volume").layout.geometry;
+        let geometry = snapshot.geometry();
         let referee = self.referee();
         let written =
             referee.log.pages_written_by(lsn).filter(|&id| geometry.group_of(id) == group);

@@ -32,29 +32,33 @@ impl Stage {
         }
         (self.site().bucket.requests() - before) as f64 / time.as_secs_f64()
     }
+
+    /// Returns the rates under load and at rest.
+    async fn request_rates(&self) -> (f64, f64) {
+        self.request_rate(MINUTE, true).await;
+        let busy = self.request_rate(6 * MINUTE, true).await;
+        // The last parts are merged, and what they replace is collected.
+        self.request_rate(6 * MINUTE, false).await;
+        let idle = self.request_rate(4 * MINUTE, false).await;
+        println!("{busy:.1} requests a second, and {idle:.2} when idle");
+        (busy, idle)
+    }
 }
 
 #[test]
 fn nine_nodes_with_400_groups_make_under_30_requests_a_second_and_under_one_when_idle() {
+    /// The run ends before any eight runs are merged. That reads and deletes each, every twelve minutes.
+    const MERGES_OF_RUNS: f64 = 400.0 * (8.0 + 8.0 + 1.0) / 720.0;
     play_times(1, fleet(3, 400), async |stage| {
-        stage.request_rate(4 * MINUTE, true).await;
-        // This takes in one merge of every group's runs, which comes every sixteen minutes.
-        let busy = stage.request_rate(18 * MINUTE, true).await;
-        // The last parts are merged, and what they replace is collected.
-        stage.request_rate(8 * MINUTE, false).await;
-        let idle = stage.request_rate(6 * MINUTE, false).await;
-        println!("{busy:.1} requests a second, and {idle:.2} when idle");
-        assert!(busy < 30.0 && idle < 1.0);
+        let (busy, idle) = stage.request_rates().await;
+        assert!(busy + MERGES_OF_RUNS < 30.0 && idle < 1.0);
     });
 }
 
 #[test]
-fn a_larger_fleet_costs_no_more_when_idle_and_only_part_of_one_zone_archives() {
+fn thirty_nodes_keep_to_the_same_rates() {
     play_times(1, fleet(10, 40), async |stage| {
-        let busy = stage.request_rate(4 * MINUTE, true).await;
-        stage.request_rate(8 * MINUTE, false).await;
-        let idle = stage.request_rate(6 * MINUTE, false).await;
-        println!("{busy:.1} requests a second, and {idle:.2} when idle");
+        let (busy, idle) = stage.request_rates().await;
         assert!(busy < 30.0 && idle < 1.0);
     });
 }
