@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_sim::plan::{ArchivePlan, Plan};
+use ledgerline_storage::Limits;
 
 use crate::stage::{SECOND, Stage, play_times};
 
@@ -14,6 +15,15 @@ fn fleet(nodes_in_a_zone: usize, groups: u32) -> impl Fn(&mut Plan) {
     move |plan| {
         (plan.nodes_by_zone, plan.groups) = ([nodes_in_a_zone; 3], groups);
         plan.archive = Some(ArchivePlan { is_full_size: true, ..ArchivePlan::LASTING });
+        // Flushing and scrubbing thousands of tiny layers would take most of the test's time.
+        plan.limits = Limits {
+            journal_bytes: 32 << 20,
+            flush_bytes: 16 << 20,
+            flush_age: 60 * MINUTE,
+            scrub_pause: 60 * MINUTE,
+            ..plan.limits
+        };
+        plan.databases = 1;
     }
 }
 
