@@ -54,6 +54,9 @@ disk changed seats on a restored store, though its successor had been witnessed 
 **The cost.** On six nodes, a node under a new name no longer ends the stall by itself. Twelve scenarios of ordinary faults, on six nodes or on one group, now need `declare-lost`.
 A group with two copies waits until all its other voters are back or known to be lost, where one used to do, and meanwhile no other group changes voters.
 
+The tie is wider than we first wrote. It arises whenever the lost node is in every group, and in a zone of three that is so from the repair of one node until segments have spread back.
+The outside checker's `long-absence` met it on nine nodes, where 0.1.0 had gone on by itself. `status` forecast a wait of seconds there, and now names the node.
+
 **The limit.** If the disk that stood in as lost runs again, the store is put back, and one of the three real witnesses is put back or emptied too, the volume opens without the
 later commits. The watch refused that when it saw the restore. Those four disks are also what is left after a zone is lost and a machine reboots, which must open.
 

@@ -11,7 +11,7 @@ assert os.readlink("/proc/self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns
 subprocess.run("ip link set lo mtu 1500 up".split(), check=True)
 subprocess.run("tc qdisc add dev lo root tbf rate 100mbit burst 256k latency 20ms".split(), check=True)
 
-with Cluster(storage_nodes=9, replicas=0, groups=1, no_tls=True, journal_mb=16) as cluster:
+with Cluster(storage_nodes=9, replicas=0, groups=3, no_tls=True, journal_mb=16) as cluster:
     sql = cluster.session()
     sql.must("CREATE TABLE t (id int PRIMARY KEY, body bytea)")
     row = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(14))

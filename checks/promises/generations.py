@@ -17,6 +17,21 @@ def await_advice(run: "Run", words: str) -> None:
         raise Failure(f"status does not say {words!r}: {run.cluster.status()['problems']}")
 
 
+def is_tied(cluster: Cluster) -> bool:
+    """Whether no group has more than three copies, so that none can witness a change of voters."""
+    return not any(groups and int(copies) > 3 for copies, groups in cluster.status()["groups"]["by_copies"].items())
+
+
+def break_tie(run: "Run", cluster: Cluster, since: float, dead: str) -> float:
+    """The volume must have stayed closed, and `status` must ask for `declare-lost`. Returns when that was run."""
+    await_advice(run, "`ledgerline declare-lost")
+    run.window("closed", since, now(), writable=cluster.status()["writable"])
+    cluster.empty_disk(dead)  # so that the word is true
+    declared = cluster.note("declare lost")
+    cluster.call("declare-lost", dead, wait=run.deadline)
+    return declared
+
+
 def declare_lost(run: "Run", cluster: Cluster) -> None:
     """Three of six nodes are lost. A new node alone must not resume commits: the other three could do the same on a clone of the store."""
     lost = ["store-b1", "store-c1", "store-c2"]
