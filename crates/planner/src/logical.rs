@@ -55,6 +55,8 @@ pub enum Logical {
         left: Box<Logical>,
         right: Box<Logical>,
         on: Vec<Expr>,
+        /// Whether it is all that a view or a subquery in `FROM` does, apart from computing outputs.
+        is_subquery: bool,
     },
     /// Groups rows and computes aggregates. Of its input's columns it passes on only its keys.
     Aggregate {
@@ -324,7 +326,16 @@ impl Logical {
         if kind == JoinKind::Inner && self.is_unit() {
             return right.filter(on);
         }
-        Logical::Join { kind, left: Box::new(self), right: Box::new(right), on }
+        Logical::Join { kind, left: Box::new(self), right: Box::new(right), on, is_subquery: false }
+    }
+
+    /// Notes that this is all of a view or a subquery in `FROM`, where its shape would not show that.
+    pub(crate) fn mark_as_subquery(&mut self) {
+        match self {
+            Logical::Compute { input, .. } => input.mark_as_subquery(),
+            Logical::Join { is_subquery, .. } => *is_subquery = true,
+            _ => {}
+        }
     }
 
     pub fn inputs(&self) -> Vec<&Logical> {

@@ -143,7 +143,7 @@ impl Logical {
             Expand { input, calls, .. } => {
                 input.is_one_row() && !calls.iter().any(|it| it.call.returns_set())
             }
-            Join { kind: JoinKind::Inner, left, right, on } => {
+            Join { kind: JoinKind::Inner, left, right, on, .. } => {
                 on.is_empty() && left.is_one_row() && right.is_one_row()
             }
             _ => false,

@@ -600,6 +600,7 @@ impl Binder<'_> {
                 copies.push((id, std::mem::replace(expr, expr.stored_in(id))));
             }
         }
+        query.logical.mark_as_subquery();
         self.branch(Query { logical: query.logical.compute(copies), ..query })
     }
 

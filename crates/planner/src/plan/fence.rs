@@ -7,7 +7,7 @@
 //! Only [`Planner::lower_once`] fences a call. Operators use it for what they compute exactly once for
 //! each input row, and it does nothing unless [`Planner::is_fenced`] still holds. The ordinary planning
 //! of joins gives that up, and so does any operator that keeps a guard above a call. Joins and filters
-//! that have calls are planned here instead, in the order that `call_order.rs` finds.
+//! that have calls are planned here instead, in the order that `call_order/` finds.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicUsize;
 use ledgerline_value::{Result, Type};
 
 use super::call_order::{Action, Item, Step, Work};
-use super::{Call, Callee, Need, Op, PlanNode, Planner, owes_calls};
+use super::{Call, CallKey, Callee, Need, Op, PlanNode, Planner, owes_calls};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Branch, Cte, JoinKind, Logical, WhenBusy};
 
@@ -219,7 +219,12 @@ impl Planner<'_> {
         };
         // The arguments count too, since an outer join may have made some of them null.
         let arguments = (0..input.layout.len()).filter(|&at| read.contains(input.layout[at]));
-        let keys = keys.map(|keys| input.slots(&keys).into_iter().chain(arguments).collect());
+        let arguments = arguments.map(|column| CallKey { column, unless: None });
+        let placed = |CallKey { column, unless }| CallKey {
+            column: input.slot(column),
+            unless: unless.map(|id| input.slot(id)),
+        };
+        let keys = keys.map(|keys| keys.into_iter().map(placed).chain(arguments).collect());
         let lasting = is_lasting.then(|| self.fresh_id());
         let call = |input: Box<PlanNode>| Box::new(Call { input: *input, callee, keys, lasting });
         let mut node = input.wrap(|input| Op::Call(call(input)));
@@ -271,7 +276,8 @@ fn needed_after(actions: &mut Vec<Action>, wanted: &ColumnSet) -> Vec<ColumnSet>
             Action::Filter(terms) => ColumnSet::read_by(terms),
             Action::Join(item) => item.query.free().and_read_by(&item.on),
             Action::Step(Step { work, keys, .. }) => {
-                let keys: ColumnSet = keys.iter().flatten().copied().collect();
+                let keys = keys.iter().flatten().flat_map(|key| [Some(key.column), key.unless]);
+                let keys: ColumnSet = keys.flatten().collect();
                 match work {
                     Work::Value(id, value) if !needed.contains(*id) && !value.must_run() => {
                         return false;

@@ -115,7 +115,7 @@ fn merge_order<'e>(keys: impl Iterator<Item = &'e Expr>) -> Vec<SortKey> {
 /// Lists the sides and the conditions of a tree of inner joins, which may be joined in any order.
 fn flatten<'q>(query: &'q Logical, sides: &mut Vec<Side<'q>>, terms: &mut Vec<Expr>) {
     match query {
-        Logical::Join { kind: JoinKind::Inner, left, right, on }
+        Logical::Join { kind: JoinKind::Inner, left, right, on, .. }
             if !on.iter().any(Expr::is_volatile) =>
         {
             ledgerline_value::stack::with_stack(|| flatten(left, sides, terms));

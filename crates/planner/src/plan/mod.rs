@@ -291,7 +291,7 @@ impl<'c> Planner<'c> {
                 (self.plan_batch(query, need.columns)?, above)
             }
             Logical::Scan(table) => return self.plan_table(table, &need),
-            Logical::Join { kind, left, right, on } => {
+            Logical::Join { kind, left, right, on, .. } => {
                 return self.with_fence(false, |it| it.plan_join(*kind, left, right, on, need));
             }
             Logical::Filter { input, terms } => {

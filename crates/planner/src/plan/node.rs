@@ -238,9 +238,17 @@ pub struct Call {
     pub input: PlanNode,
     pub callee: Callee,
     /// Input rows that are equal in these share one call. With `None` each has its own.
-    pub keys: Option<Vec<usize>>,
+    pub keys: Option<Vec<CallKey>>,
     /// Set if all its runs share those calls. The statement keeps the results under this id.
     pub lasting: Option<usize>,
+}
+
+/// A column that tells calls apart. Once planned, a column is a position.
+#[derive(Clone, Copy)]
+pub struct CallKey<Column = usize> {
+    pub column: Column,
+    /// It counts only where this is null, which is where an outer join has found no partner.
+    pub unless: Option<Column>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]

@@ -55,13 +55,13 @@ impl Planner<'_> {
                 steps.extend(computes(exprs.iter().map(|(id, expr)| (*id, expr)), changing));
                 steps
             }
-            Logical::Join { kind: JoinKind::Inner, left, right, on } => {
+            Logical::Join { kind: JoinKind::Inner, left, right, on, .. } => {
                 let mut steps = of(left);
                 steps.extend(of(right));
                 steps.extend(tests(on, changing));
                 steps
             }
-            Logical::Join { kind: JoinKind::Left, left, right, on } => {
+            Logical::Join { kind: JoinKind::Left, left, right, on, .. } => {
                 let (mut steps, mut side) = (of(left), of(right));
                 side.extend(tests(on, changing));
                 if side.iter().any(|step| matches!(step, Recheck::Unchanged { .. })) {
@@ -82,7 +82,13 @@ impl Planner<'_> {
                 }
                 steps
             }
-            Logical::Join { kind: kind @ (JoinKind::Semi | JoinKind::Anti), left, right, on } => {
+            Logical::Join {
+                kind: kind @ (JoinKind::Semi | JoinKind::Anti),
+                left,
+                right,
+                on,
+                ..
+            } => {
                 let mut steps = of(left);
                 let exists = self.exists(Logical::clone(right).filter(on.clone()));
                 let term = if *kind == JoinKind::Semi { exists } else { exists.negated() };

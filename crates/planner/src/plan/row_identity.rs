@@ -1,7 +1,8 @@
 //! Telling apart the rows that a volatile call is made for, once a join has multiplied them.
 //!
 //! Equal arguments do not make two calls one, since two bills may have the same payee. So a row is
-//! known by its table's key, by its group's keys, or else by its number.
+//! known by its table's key, by its group's keys, or else by its number. The nulls that an outer join gives
+//! for a missing partner are known by the row that lacks one.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -9,14 +10,15 @@ use std::sync::atomic::AtomicUsize;
 use ledgerline_value::Type;
 use ledgerline_value::stack::with_stack;
 
-use super::Planner;
-use super::call_order::{Action, Step, Work};
+use super::call_order::{Action, Nullable, Step, Work};
+use super::{CallKey, Planner};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{
     Branch, Cte, Exclude, Frame, FrameBound, FrameUnit, JoinKind, Logical, WindowCall,
     WindowFunction,
 };
 
+#[derive(Default)]
 struct Search {
     /// The columns of the rows that are to be told apart. It grows by those that they are made from.
     read: ColumnSet,
@@ -25,45 +27,78 @@ struct Search {
     repeats: bool,
     /// Whether to number the rows that have no key. That can cost a plan its indexes.
     numbers: bool,
+    /// The nullable sides of outer joins that have been found to be read.
+    nullable: Vec<Nullable>,
+}
+
+impl Search {
+    fn note(&mut self, side: &Logical, nullable: Option<&Nullable>) {
+        if let Some(nullable) = nullable
+            && side.made().intersects(&self.read)
+            && self.nullable.iter().all(|known| known.presence != nullable.presence)
+        {
+            self.nullable.push(nullable.clone());
+        }
+    }
 }
 
 impl Planner<'_> {
     /// The columns that tell apart the rows for which a step is done, which it adds to the `earlier`
     /// actions where they are lacking. `None` if each such row comes only once.
-    pub(super) fn row_keys(&mut self, earlier: &mut [Action], step: &Step) -> Option<Vec<ColId>> {
-        let repeats = step.is_lasting || self.search(earlier, &step.once_for, false).repeats;
-        repeats.then(|| self.search(earlier, &step.once_for, true).keys)
+    pub(super) fn row_keys(
+        &mut self,
+        earlier: &mut [Action],
+        step: &Step,
+    ) -> Option<Vec<CallKey<ColId>>> {
+        let mut trial = Search { read: step.rows(), ..Search::default() };
+        self.search(earlier, &mut trial);
+        if !trial.repeats && !step.is_lasting {
+            return None;
+        }
+        let mut search = Search { read: step.rows(), numbers: true, ..Search::default() };
+        let (mut keys, mut unless) = (Vec::new(), None);
+        for next in 0.. {
+            self.search(earlier, &mut search);
+            keys.extend(search.keys.drain(..).map(|column| CallKey { column, unless }));
+            let Some(side) = search.nullable.get(next) else { break };
+            (unless, search.read) = (Some(side.presence), side.sought_for.clone());
+        }
+        Some(keys)
     }
 
-    fn search(&mut self, actions: &mut [Action], columns: &ColumnSet, numbers: bool) -> Search {
-        let mut search =
-            Search { read: columns.clone(), keys: Vec::new(), repeats: false, numbers };
+    fn search(&mut self, actions: &mut [Action], search: &mut Search) {
         for action in actions.iter_mut().rev() {
+            if let Action::Join(item) | Action::Step(Step { work: Work::Rows { item, .. }, .. }) =
+                action
+            {
+                search.note(&item.query, item.nullable.as_ref());
+            }
             match action {
-                Action::Start(query) => self.identify(query, &mut search),
+                Action::Start(query) => self.identify(query, search),
                 Action::Join(item) if matches!(item.kind, JoinKind::Inner | JoinKind::Left) => {
-                    self.identify(&mut item.query, &mut search)
+                    self.identify(&mut item.query, search)
                 }
                 Action::Join(_) | Action::Require(_) | Action::Filter(_) => {}
-                Action::Step(step) => match &mut step.work {
+                Action::Step(Step { work, once_for, also_for, .. }) => match work {
                     Work::Value(id, _) if !search.read.contains(*id) => {}
-                    Work::Value(..) => search.read = search.read.union(&step.once_for),
+                    Work::Value(..) => search.read = search.read.union(once_for).union(also_for),
                     Work::Rows { item, .. } if !item.query.made().intersects(&search.read) => {
                         search.repeats |= !item.query.is_one_row();
                     }
                     Work::Rows { item, inside } => {
-                        search.read = search.read.union(&step.once_for);
-                        if numbers && !item.query.is_one_row() {
+                        search.read = search.read.union(once_for).union(also_for);
+                        if matches!(item.query, Logical::Join { .. }) {
+                            self.identify(&mut item.query, search);
+                        } else if search.numbers && !item.query.is_one_row() {
                             // No condition can reach its calls through the numbering.
                             let query = std::mem::replace(&mut item.query, Logical::unit());
                             item.query = query.filter(std::mem::take(inside));
-                            self.number(&mut item.query, &mut search);
+                            self.number(&mut item.query, search);
                         }
                     }
                 },
             }
         }
-        search
     }
 
     fn identify(&mut self, query: &mut Logical, search: &mut Search) {
@@ -79,7 +114,13 @@ impl Planner<'_> {
             Filter { input, .. } | Sort { input, .. } | Barrier { input } | Lock { input, .. } => {
                 self.identify(input, search)
             }
-            Join { kind, left, right, .. } => {
+            Join { kind, left, right, on, .. } => {
+                if matches!(kind, JoinKind::Left | JoinKind::Full) {
+                    search.note(right, Nullable::new(right, left, on).as_ref());
+                }
+                if *kind == JoinKind::Full {
+                    search.note(left, Nullable::new(left, right, on).as_ref());
+                }
                 if !matches!(kind, JoinKind::Semi | JoinKind::Anti) {
                     self.identify(right, search);
                 }
@@ -126,8 +167,7 @@ impl Planner<'_> {
     fn identify_branches(&mut self, branches: &mut [Branch]) -> Vec<ColId> {
         let mut keys = Vec::new();
         for Branch { query, .. } in &mut *branches {
-            let (read, numbers) = (query.made(), true);
-            let mut search = Search { read, keys: Vec::new(), repeats: false, numbers };
+            let mut search = Search { read: query.made(), numbers: true, ..Search::default() };
             self.identify(query, &mut search);
             keys.push(search.keys);
         }

@@ -87,8 +87,101 @@ async fn a_join_does_not_repeat_a_call() {
         ("SELECT FROM unnest('{7,7}'::int[]) n, line, pay(n) WHERE line.id < n", "7 7"),
         ("SELECT FROM bill b JOIN line l ON l.bill = b.id LEFT JOIN pay(b.id) ON l.id > 13", "1 3"),
         ("SELECT FROM line l WHERE EXISTS (SELECT FROM (SELECT id, pay(id) FROM bill) q WHERE id = l.bill)", "1 2 3"),
+        (
+            "SELECT FROM bill b FULL JOIN line l ON l.bill = b.id AND looks_due(l.id) IS NOT NULL
+                WHERE pay(b.id) > 0",
+            "1 2 3",
+        ),
         ("SELECT FROM line l LEFT JOIN pay(2) p ON p = l.bill", "2"),
         ("SELECT FROM bill b, pay(b.id) p, line l, pay(-p) WHERE l.bill = b.id", "-3 -2 -1 1 2 3"),
+    ])
+    .await;
+}
+
+/// Bills 2 and 3 are not settled, and each needs its own call.
+#[tokio::test]
+async fn rows_that_lack_a_partner_do_not_share_a_call() {
+    let (left, call) = ("bill b LEFT JOIN settled s ON s.id = b.id", "pay(coalesce(s.id, 0))");
+    let lines = "JOIN line l ON l.bill = b.id";
+    assert_calls(&[
+        (&format!("SELECT FROM {left}, LATERAL (SELECT coalesce(s.id, pay(0))) q"), "0 0"),
+        (&format!("SELECT FROM {left} {lines} WHERE {call} >= 0"), "0 0 1"),
+        (&format!("SELECT FROM settled s FULL JOIN bill b USING (id) {lines}, {call}"), "0 0 1"),
+        (
+            &format!(
+                "SELECT FROM {left} {lines} LEFT JOIN receipt r ON r.id = s.id,
+                pay(coalesce(r.id, 0))"
+            ),
+            "0 0 1",
+        ),
+        (
+            &format!(
+                "SELECT FROM bill b CROSS JOIN pay(-b.id) p {lines}
+                LEFT JOIN settled s ON s.id = -p, {call}"
+            ),
+            "-3 -2 -1 0 0 1",
+        ),
+        (&format!("SELECT FROM bill b LEFT JOIN settled s ON s.id = 9, {call}"), "0 0 0"),
+        (
+            &format!(
+                "SELECT FROM bill b LEFT JOIN (SELECT id, looks_due(id) FROM settled) s USING (id)
+                {lines}, {call}"
+            ),
+            "0 0 1",
+        ),
+        // Those that have the same partner still do.
+        (
+            &format!(
+                "SELECT FROM line l LEFT JOIN settled s ON s.id = l.bill AND l.id < 7,
+            {call} WHERE l.bill = 1"
+            ),
+            "0 0 0 1",
+        ),
+    ])
+    .await;
+}
+
+/// Bill 1 has two of these lines, and bill 2 has one.
+#[tokio::test]
+async fn a_lateral_call_is_made_for_each_row_of_the_subquery_that_it_reads() {
+    let join = "FROM bill b JOIN line l ON l.bill = b.id AND l.id IN (1, 3, 6)";
+    let (plain, looked_up) = (format!("SELECT b.id {join}"), "looks_due(l.id) IS NOT NULL");
+    assert_calls(&[
+        (&format!("SELECT FROM ({plain}) q, pay(q.id)"), "1 1 2"),
+        (&format!("SELECT FROM ({plain} WHERE l.id > 0) q, LATERAL (SELECT pay(q.id)) p"), "1 1 2"),
+        (&format!("SELECT FROM ({plain} WHERE {looked_up}) q, pay(q.id)"), "1 1 2"),
+        (&format!("SELECT FROM (SELECT -b.id n, {looked_up} {join}) q, pay(n)"), "-2 -1 -1"),
+        (&format!("SELECT FROM (SELECT -b.id n {join}) q, abs(n) m, pay(m)"), "1 1 2"),
+        (
+            &format!("WITH q AS ({plain}) SELECT FROM q, receipt r, pay(q.id) WHERE r.id > q.id"),
+            "1 1 2",
+        ),
+        (&format!("CREATE VIEW v AS {plain}; SELECT FROM v, pay(id)"), "1 1 2"),
+        ("SELECT FROM (SELECT id FROM settled, generate_series(1, 2)) q, pay(id)", "1 1"),
+        ("SELECT FROM (SELECT id, generate_series(1, 2) FROM settled) q, pay(id)", "1 1"),
+        // A condition reads through the subquery to its tables, as in PostgreSQL.
+        (&format!("SELECT FROM ({plain}) q WHERE pay(q.id) > 0"), "1 2"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_in_a_lateral_subquery_is_made_for_each_outer_row() {
+    let lateral = |subquery| format!("SELECT FROM bill b, LATERAL ({subquery}) q");
+    assert_calls(&[
+        (&lateral("SELECT FROM receipt r WHERE r.id = b.payee AND pay(r.id) > 0"), "7 7 7"),
+        (&lateral("SELECT FROM receipt r, pay(r.id) WHERE r.id = b.payee"), "7 7 7"),
+        (&lateral("SELECT pay(b.id) WHERE b.id > 1"), "2 3"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn each_row_of_a_subquery_has_its_own_constant() {
+    let fees = "(SELECT 5 fee, looks_due(id) FROM bill) q";
+    assert_calls(&[
+        (&format!("SELECT FROM {fees}, pay(fee)"), "5 5 5"),
+        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), "5 5 5"),
     ])
     .await;
 }

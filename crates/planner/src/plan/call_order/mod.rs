@@ -5,10 +5,12 @@
 //! calls. Each step is then put after every table and condition that does not depend on it. If some
 //! such condition has to come later all the same, the step is not fenced, and so may not write.
 
-use super::{MAX_COPIED_NODES, Planner, fence};
+mod take_apart;
+
+use super::recheck::presence;
+use super::{CallKey, MAX_COPIED_NODES, Planner};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{JoinKind, Logical};
-use ledgerline_value::stack::with_stack;
 
 /// Planning cannot be cancelled, and ordering takes time that grows with the cube of the parts.
 const MAX_PARTS: usize = 300;
@@ -19,9 +21,27 @@ pub(super) struct Item {
     pub kind: JoinKind,
     pub query: Logical,
     pub on: Vec<Expr>,
+    pub nullable: Option<Nullable>,
     made: ColumnSet,
     /// The other items' columns that it or `on` reads.
     reads: ColumnSet,
+}
+
+/// A side for which an outer join may give nulls.
+#[derive(Clone)]
+pub(super) struct Nullable {
+    /// It is null only where the side is missing.
+    pub presence: ColId,
+    /// The columns of the rows that each have their own nulls.
+    pub sought_for: ColumnSet,
+}
+
+impl Nullable {
+    pub fn new(side: &Logical, other: &Logical, on: &[Expr]) -> Option<Nullable> {
+        let (read, other) = (side.free().and_read_by(on).without(&side.made()), other.made());
+        let sought_for = if read.intersects(&other) { read } else { other };
+        Some(Nullable { presence: presence(side)?.as_column()?, sought_for })
+    }
 }
 
 #[allow(clippy::large_enum_variant, reason = "a join has few steps, and only while it is planned")]
@@ -38,8 +58,10 @@ pub(super) struct Step {
     pub work: Work,
     /// It is done once for each row of the items that make these columns.
     pub once_for: ColumnSet,
+    /// The same for items that it does not read, and so does not depend on.
+    pub also_for: ColumnSet,
     /// The columns that tell those rows apart, if one of them may come several times.
-    pub keys: Option<Vec<ColId>>,
+    pub keys: Option<Vec<CallKey<ColId>>>,
     pub is_fenced: bool,
     /// Whether its results are kept from one run of its subquery to the next.
     pub is_lasting: bool,
@@ -63,6 +85,8 @@ struct Pending {
     items: Vec<Item>,
     terms: Vec<Expr>,
     steps: Vec<Step>,
+    /// What each subquery, view or `WITH` query makes, and that with what it reads.
+    subqueries: Vec<(ColumnSet, ColumnSet)>,
     /// What the whole join makes, and the parts of that which have been joined or required.
     all: ColumnSet,
     joined: ColumnSet,
@@ -72,9 +96,14 @@ struct Pending {
 
 impl Item {
     fn new(kind: JoinKind, query: Logical, on: Vec<Expr>) -> Item {
-        let made = query.made();
-        let reads = query.free().and_read_by(&on).without(&made);
-        Item { kind, query, on, made, reads }
+        let (made, reads) = (query.made(), ColumnSet::default());
+        let mut item = Item { kind, query, on, nullable: None, made, reads };
+        item.find_reads();
+        item
+    }
+
+    fn find_reads(&mut self) {
+        self.reads = self.query.free().and_read_by(&self.on).without(&self.made);
     }
 
     fn drops_rows(&self) -> bool {
@@ -83,8 +112,14 @@ impl Item {
 }
 
 impl Step {
-    fn new(work: Work, once_for: ColumnSet) -> Step {
-        Step { work, once_for, keys: None, is_fenced: false, is_lasting: false, is_test: false }
+    fn new(work: Work, once_for: ColumnSet, also_for: ColumnSet) -> Step {
+        let (keys, is_fenced, is_lasting, is_test) = Default::default();
+        Step { work, once_for, also_for, keys, is_fenced, is_lasting, is_test }
+    }
+
+    /// The columns of all the items for whose rows it is done.
+    pub fn rows(&self) -> ColumnSet {
+        self.once_for.union(&self.also_for)
     }
 
     fn made(&self) -> ColumnSet {
@@ -123,8 +158,8 @@ impl Planner<'_> {
     /// The actions that give the rows of `query` that pass `filters`. `None` if it cannot be ordered.
     pub(super) fn order_calls(&mut self, query: &Logical, filters: &[Expr]) -> Option<Vec<Action>> {
         let mut pending = Pending::default();
-        self.take_apart(query, &mut pending);
-        self.add_terms(filters, query, &mut pending);
+        self.take_apart(query, &ColumnSet::default(), &mut pending);
+        self.add_terms(filters, query, &ColumnSet::default(), &mut pending);
         // An item is known by its columns.
         let is_unnamed = pending.items.iter().any(|it| it.made.is_empty());
         if pending.items.len() + pending.terms.len() + pending.steps.len() > MAX_PARTS || is_unnamed
@@ -141,78 +176,9 @@ impl Planner<'_> {
         pending.join(rest);
         Some(pending.actions)
     }
-
-    fn take_apart(&mut self, query: &Logical, pending: &mut Pending) {
-        let has_calls = query.has_calls();
-        let opens = has_calls && !self.runs_again_unchanged(query);
-        // An `EXISTS` acts as a join, so its outer rows share the outputs of a subquery inside it.
-        let is_lasting = has_calls
-            && !opens
-            && self.stores_batches
-            && matches!(query, Logical::Compute { input, .. } if input.is_repeatable());
-        with_stack(|| match query {
-            Logical::Join { kind: JoinKind::Inner, left, right, on } if opens || !has_calls => {
-                self.take_apart(left, pending);
-                self.take_apart(right, pending);
-                self.add_terms(on, query, pending);
-            }
-            Logical::Join { kind, left, right, on } if opens && *kind != JoinKind::Full => {
-                self.take_apart(left, pending);
-                pending.add_item(Item::new(*kind, Logical::clone(right), on.clone()));
-            }
-            Logical::Filter { input, terms } if opens => {
-                self.take_apart(input, pending);
-                self.add_terms(terms, query, pending);
-            }
-            Logical::Compute { input, exprs }
-                if (opens || is_lasting) && !fence::is_limited(query) =>
-            {
-                let earlier = pending.steps.len();
-                self.take_apart(input, pending);
-                let beneath = pending.steps[earlier..].iter().map(Step::made);
-                let rows = beneath.fold(input.made().union(&query.free()), |a, b| a.union(&b));
-                for (id, value) in exprs {
-                    let varies = value.is_volatile() || value.has_calls();
-                    let once_for = if varies { rows.clone() } else { value.columns() };
-                    let step = Step::new(Work::Value(*id, value.clone()), once_for);
-                    pending.steps.push(Step { is_lasting, ..step });
-                }
-            }
-            _ if query.is_unit() => {}
-            _ => pending.add_item(Item::new(JoinKind::Inner, query.clone(), Vec::new())),
-        })
-    }
-
-    /// A volatile condition on the rows of `query` becomes a step, and a plain condition on its value.
-    fn add_terms(&mut self, terms: &[Expr], query: &Logical, pending: &mut Pending) {
-        for term in terms {
-            if !term.is_volatile() && !term.has_calls() {
-                pending.terms.push(term.clone());
-                continue;
-            }
-            let (id, made, read) = (ColId(self.fresh_id()), query.made(), term.columns());
-            let once_for = if read.intersects(&made) { read } else { made.union(&query.free()) };
-            let step = Step::new(Work::Value(id, term.clone()), once_for.and_read_by([term]));
-            pending.steps.push(Step { is_test: true, ..step });
-            pending.terms.push(term.stored_in(id));
-        }
-    }
 }
 
 impl Pending {
-    fn add_item(&mut self, item: Item) {
-        let once_for = item.query.free();
-        let earlier = self.items.iter().map(|it| it.made.clone());
-        let is_lateral =
-            earlier.chain(self.steps.iter().map(Step::made)).any(|it| it.intersects(&once_for));
-        let gives_rows = matches!(item.kind, JoinKind::Inner | JoinKind::Left);
-        if gives_rows && (item.query.has_calls() || is_lateral && !item.query.is_repeatable()) {
-            self.steps.push(Step::new(Work::Rows { item, inside: Vec::new() }, once_for));
-        } else {
-            self.items.push(item);
-        }
-    }
-
     /// Makes the conditions read the tables in place of a subquery's plain outputs, so that they can
     /// join those tables and use their indexes.
     fn read_through_outputs(&mut self) {
@@ -229,24 +195,15 @@ impl Pending {
             }
         }
         for item in &mut self.items {
-            item.reads = item.query.free().and_read_by(&item.on).without(&item.made);
+            item.find_reads();
         }
     }
 
     /// These columns, and those that must be made before them.
     fn with_inputs(&self, columns: &ColumnSet) -> ColumnSet {
-        let mut found = columns.clone();
-        loop {
-            let items = self.items.iter().map(|it| (it.made.clone(), &it.reads));
-            let makers = items.chain(self.steps.iter().map(|it| (it.made(), it.reads())));
-            let more = makers
-                .filter(|(made, _)| made.intersects(&found))
-                .fold(ColumnSet::default(), |more, (_, reads)| more.union(reads));
-            if more.without(&found).is_empty() {
-                return found;
-            }
-            found = found.union(&more);
-        }
+        let items = self.items.iter().map(|it| (it.made.clone(), it.reads.clone()));
+        let steps = self.steps.iter().map(|it| (it.made(), it.reads().clone()));
+        with_sources(columns, &Vec::from_iter(items.chain(steps)))
     }
 
     fn waits_for_step(&self, columns: &ColumnSet) -> bool {
@@ -351,6 +308,14 @@ impl Pending {
         let terms: Vec<_> =
             self.terms.iter().filter(|it| !self.waits_for_step(&it.columns())).cloned().collect();
         let mut near = connected(self.joined.union(self.steps[at].reads()), &links);
+        // Some of those for whose rows a step is done may be tied to it by nothing else. One that is
+        // not fenced goes without them, since their conditions may be yet to come.
+        let nullable = free.iter().filter(|it| it.made.intersects(self.steps[at].reads()));
+        let sought = nullable.filter_map(|it| Some(&it.nullable.as_ref()?.sought_for));
+        let also_for = sought.fold(self.steps[at].also_for.clone(), |all, it| all.union(it));
+        for item in free.iter().filter(|it| must_have_rows && it.made.intersects(&also_for)) {
+            near = connected(near.union(&item.made), &links);
+        }
         for item in &free {
             if !item.query.is_repeatable() || item.on.iter().any(Expr::is_volatile) {
                 near = connected(near.union(&item.made), &links);
@@ -408,6 +373,19 @@ impl Pending {
     fn take_ready_terms(&mut self) -> Vec<Expr> {
         let missing = self.all.without(&self.joined);
         self.terms.extract_if(.., |term| !term.columns().intersects(&missing)).collect()
+    }
+}
+
+/// These columns, with the sources of everything that makes one of them, and their sources in turn.
+fn with_sources(columns: &ColumnSet, makers: &[(ColumnSet, ColumnSet)]) -> ColumnSet {
+    let mut found = columns.clone();
+    loop {
+        let used = makers.iter().filter(|(made, _)| made.intersects(&found));
+        let more = used.fold(ColumnSet::default(), |more, (_, sources)| more.union(sources));
+        if more.without(&found).is_empty() {
+            return found;
+        }
+        found = found.union(&more);
     }
 }
 
