@@ -312,6 +312,13 @@ async fn no_handler_and_no_other_function_hides_the_refusal() {
         (&plpgsql("EXECUTE 'TRUNCATE calls'; RETURN true"), REFUSED),
         (&with("LANGUAGE sql AS 'WITH w AS (DELETE FROM calls) SELECT true'"), REFUSED),
         (&with("STABLE LANGUAGE sql AS 'SELECT pay(n) > 0'"), REFUSED),
+        ("UPDATE bill SET id = (SELECT pay(9)) WHERE id = 1", "9"),
+        // A key's new value is computed once more beforehand, to choose the lock.
+        (
+            "CREATE FUNCTION f(n int) RETURNS int STABLE LANGUAGE sql AS 'SELECT pay(n)';
+            UPDATE bill SET id = f(id) + 10",
+            REFUSED,
+        ),
         (&format!("{}; SELECT pay(1)", with("LANGUAGE sql AS 'SELECT true'")), "1"),
     ])
     .await;

@@ -7,6 +7,7 @@
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_engine::RowLock;
+use ledgerline_planner::expr::{Expr, Kind};
 use ledgerline_planner::logical::Assignments;
 use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value};
@@ -54,8 +55,12 @@ async fn would_change_key(
             let Ok(value) = value.eval(&run.scope(&old)) else { return Ok(false) };
             new[*id] = value;
         } else if key_columns.contains(id) && !value.is_volatile() {
+            // The update computes it again, so a stable function must not write through another here.
+            let was_unfenced = run.cx.exec.enter_call(value.find(&runs_each_time).is_none());
+            let value = run.eval(value, &old).await;
+            run.cx.exec.is_unfenced = was_unfenced;
             // Only a rollback can tidy up after a routine that fails, so this error stands.
-            new[*id] = run.eval(value, &old).await?;
+            new[*id] = value?;
         } else {
             // A volatile function may have effects, so it must run only once, under the lock.
             is_whole = false;
@@ -73,6 +78,14 @@ async fn would_change_key(
         return Ok(false);
     }
     Ok(key_columns.into_iter().any(|id| old[id] != new[id]))
+}
+
+/// A subquery that reads no outer value keeps its result for the statement.
+fn runs_each_time(expr: &Expr) -> bool {
+    match expr.kind {
+        Kind::Subplan(_) => !expr.args.is_empty(),
+        _ => matches!(expr.kind, Kind::Routine(_)),
+    }
 }
 
 /// Whether the row breaks a constraint that can be tested without calling a routine.
