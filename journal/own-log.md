@@ -49,3 +49,6 @@ all log counts, against 256 MB, and a load can then end itself.
 **What each rule gains.** With neither, all three tests get `72000`. With only the count, the pass beside other commits still does.
 With both, and the limit at 32 MB, the statements above succeed, and so does `pg_restore -j 4` of a Farepath with three million payments; a payment that is then sent twice is posted once.
 The cost in speed was not measured.
+
+**A second reading** looked for rows that a renewal misses or repeats, and found none. Six kinds of slow DDL (rewrites, index builds, new checks and keys, `CREATE TABLE AS`) each read 100,000 rows, some with long values,
+for 4 to 14 s beside a session that logged all the time, with the limit at 32 MB and transactions going to disk at 200 KB. The table was committed, or had the transaction's own uncommitted writes, or was its own new table. Sums over all columns were the same before and after in all 18 runs.

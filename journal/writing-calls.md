@@ -27,7 +27,7 @@ Only the last was built. The others were rejected by argument, so they have no n
 | **Join first, then call, and remember each result by the identity of the rows that it reads** | Chosen |
 
 ## How it works
-- `plan/call_order.rs` takes a join apart, through its subqueries, into tables, conditions and volatile steps. The ordinary planner joins the tables that are tied to a step's input, with all
+- `plan/call_order/` takes a join apart, through its subqueries, into tables, conditions and volatile steps. The ordinary planner joins the tables that are tied to a step's input, with all
   their conditions. A table that only the result finds, or that nothing ties, is joined afterwards, and is first only asked whether it has a row.
 - `plan/row_identity.rs` gives the rows an identity: a table's key, a group's keys, or a number. If no other table can repeat them, nothing is remembered.
 - A call is unfenced unless `lower_once` marks it, and rewriting an expression drops the mark. The ordinary planning of joins marks nothing, nor does an operator that
@@ -77,6 +77,31 @@ The main job gains a flag at each call and a counter at each write. The fourth r
 - The calls seemed to be all in the planner's hands. The binder copied the subject of `BETWEEN` and `IN`, the planner copied an aggregate's `FILTER` for each argument, and the executor
   restarted a correlated `WITH` query for each row of a subquery that read it. Each repeated a write. The mark cannot notice a copy that is made before planning.
 - An output beside a set-returning one was computed once more at the end of each set, on purpose, because PostgreSQL does. That is a write for no row, and it went.
+
+## A second reading
+A second generator shares nothing with the first. It nests joins of every kind, lateral items, views, `WITH`, groups, windows and set operations under thirteen kinds of statement.
+PostgreSQL computes, in plain SQL without any call, which rows reach the result. Each of those must have had its call, none twice, and the answers must equal PostgreSQL's.
+In some 65,000 statements, a quarter of them with functions that only read, no answer differed and no such row was skipped. The repeats that were looked into were rows of a lateral subquery under different outer rows, but for one. That is the fifth fault below.
+It could not find the first four, because its calls take each row's key and its oracle had the planner's idea of a row. Those came from 310 written statements, and from comparing the calls with both PostgreSQL's and 0.1.0's.
+
+| Statement | What happened | Mend |
+|---|---|---|
+| `signup LEFT JOIN customer c …, LATERAL (SELECT coalesce(c.id, open_account()))` | All new customers got one account, since every missing row has a null key | Where the side is missing, the key also has the row that it was sought for |
+| `FROM (SELECT b.id FROM bill b JOIN line …) q, pay(q.id)`, also through a view or `WITH` | One call for each bill. The manual (7.2.1.5) gives one to each row of `q` | The binder marks where a subquery ends, and a lateral item takes all of it as one table |
+| `bill b, LATERAL (SELECT FROM account a WHERE a.id = b.payee AND debit(a.id))` | One call for each account, and not for each bill | A step is also done for the rows that its subquery reads |
+| `FROM (SELECT 5 fee, look_up(id) FROM bill) q WHERE pay(fee)` | One call in all | A constant output belongs to each row |
+| `bill b FULL JOIN line ON … AND look_up(…) WHERE pay(b.id)` | One call for each line, since the whole join was numbered | Its rows are known by their tables' keys |
+| `UPDATE … SET id = f(id)`, where a stable `f` calls a function that writes | Two writes, since the value is first computed to choose the lock | That first computation is unfenced |
+| `bill b, LATERAL (SELECT pay(b.id) WHERE b.ok)` | Refused, since the inner query has no column to be known by | It is taken as a condition |
+
+A simpler mend for the first was to call once for each row of the outer join. But `line LEFT JOIN bill b … WHERE b.ok AND pay(b.id)` would then pay once for each line, where PostgreSQL makes the join an inner one and pays once.
+A condition still reads through a subquery to its tables for the same reason.
+
+54 statements were also made to wait for a row that was then paid, changed, deleted or only locked. No condition, `SET` or select list kept a write for a row that was then left out,
+except through a subquery that reads no outer column, or a `MERGE` that does nothing and so takes no lock.
+Of 83 statements with a volatile function that only reads, three were far slower than in 0.1.0. One still is: a function's rows joined to a `GROUP BY` of 100,000 rows take 44 ms instead of 2, since the groups are first asked whether they have a row.
+One generated statement took 8.8 s instead of 0.05: `UPDATE t … FROM a, LATERAL (SELECT f(…) … ORDER BY …) q WHERE t.id = q.id`, on 300 rows. The ordinary planner pairs all of `t` with all of `a`
+before the lateral item, as 0.1.0 does without the call. Neither was mended.
 
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
