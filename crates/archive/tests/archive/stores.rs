@@ -1,8 +1,8 @@
 //! The ways in which object stores differ, and what upkeep asks of one.
 
-use ledgerline_archive::{Error, Target};
+use ledgerline_archive::{Archive, Error, Target};
 
-use crate::model::{GROUPS, run};
+use crate::model::{GROUPS, lsn, run};
 
 #[test]
 fn a_store_that_lists_out_of_order_and_in_short_pages_hides_nothing() {
@@ -13,6 +13,9 @@ fn a_store_that_lists_out_of_order_and_in_short_pages_hides_nothing() {
             model.merge(1).await;
         }
         model.rounds(9).await;
+        let cluster = model.archive().await.id().cluster;
+        let end = Archive::find_end(&model.host, &model.settings.location, cluster).await.unwrap();
+        assert_eq!(end.unwrap().1.id.lsn, lsn(model.batch));
         model.check(1..=model.batch).await;
         model.merge(1).await;
         model.collect().await;
