@@ -1,7 +1,8 @@
 //! A volume in memory, for tests of the engine and of the layers above it. Needs a tokio runtime.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ struct Nodes {
     /// It stalls once so many more batches are durable.
     batches_until_stall: Option<usize>,
     batch_bytes: Option<usize>,
+    snapshot_batches: Option<u64>,
     room: Option<Room>,
     largest_batch_bytes: usize,
     outgrown: bool,
@@ -63,6 +65,8 @@ struct Store {
     pages: Mutex<BTreeMap<PageId, Stored>>,
     /// No read is answered while this is true. Each unanswered one has a receiver.
     holds_reads: watch::Sender<bool>,
+    /// Reads before this LSN are too old.
+    floor: AtomicU64,
 }
 
 struct SlowStore {
@@ -236,6 +240,11 @@ impl MemoryVolume {
         self.nodes.lock().batch_bytes = Some(bytes);
     }
 
+    /// Refuses reads that are more than so many batches behind the durable point (R6).
+    pub fn set_snapshot_batches(&self, batches: u64) {
+        self.nodes.lock().snapshot_batches = Some(batches);
+    }
+
     pub fn largest_batch_bytes(&self) -> usize {
         self.nodes.lock().largest_batch_bytes
     }
@@ -268,6 +277,9 @@ impl MemoryVolume {
                 stored.records.push((lsn, change.clone()));
             }
             nodes.durable = lsn;
+            if let Some(batches) = nodes.snapshot_batches {
+                self.store.floor.store(lsn.0.saturating_sub(batches), Release);
+            }
             if let Some(Room { for_growth, for_upkeep }) = &mut nodes.room {
                 let bytes = records.iter().map(|(_, change)| change.len() as u64).sum();
                 *for_growth = for_growth.saturating_sub(bytes);
@@ -346,6 +358,9 @@ impl Stored {
 
 impl Pages for Store {
     fn read(&self, id: PageId, at: ReadPoint) -> BoxFuture<'static, Result<Page, ReadError>> {
+        if at.lsn().0 < self.floor.load(Acquire) {
+            return Box::pin(async { Err(ReadError::TooOld) });
+        }
         let page =
             self.pages.lock().get(&id).map_or_else(Page::zeroed, |stored| stored.at(at.lsn()));
         let mut holds = self.holds_reads.subscribe();

@@ -215,3 +215,26 @@ async fn the_writes_on_disk_of_a_dropped_tree_are_not_logged() {
     commit(loader).await;
     assert!(writer.stats().log_bytes < 100_000);
 }
+
+/// The first tree's one leaf takes all of the load, and the second's changes all the while.
+#[tokio::test]
+async fn a_commit_from_disk_may_log_more_than_a_snapshot_can_hold_back() {
+    let volume = MemoryVolume::new();
+    let writer = spilling_writer(&volume, 1 << 20);
+    let (loaded, busy) = (tree_with(&writer, &[]).await, tree_with(&writer, &["other"]).await);
+    let mut loader = begin(&writer);
+    for number in 0..20_000 {
+        loader.put(loaded, &key(number), &[7; 1500]).await.unwrap();
+    }
+    loader.put(busy, b"own", b"").await.unwrap();
+    volume.set_snapshot_batches(50);
+    let committing = tokio::spawn(loader.commit());
+    while volume.pages() < 100 {
+        tokio::task::yield_now().await;
+    }
+    for letter in ["a", "b"].into_iter().cycle().take_while(|_| !committing.is_finished()) {
+        put(&writer, busy, "other", &letter.repeat(2000)).await;
+    }
+    committing.await.unwrap().unwrap().wait().await.unwrap();
+    assert_eq!(all_rows(&mut begin(&writer), busy).await.unwrap().len(), 2);
+}

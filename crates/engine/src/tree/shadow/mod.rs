@@ -152,18 +152,16 @@ impl Shadower {
         while search.rows.is_some() {
             self.supply.steps.client.pause().await?;
             let base = handle.newest_base()?;
-            for Due { index, end, ahead } in self.next_window(&mut search, &base).await? {
-                let Replacement { tree, leaf, ref first_key, .. } = self.replacements[index];
+            let window = self.next_window(&mut search, &base).await?;
+            let (leaves, columns) =
+                (self.read_leaves(window, &base).await?, base.cache.first_column);
+            drop(base);
+            for (index, end, page) in leaves {
+                let Replacement { tree, ref first_key, .. } = self.replacements[index];
                 if rows.record().is_none_or(|row| (row.tree, row.key) > (tree, first_key)) {
                     rows = Merged::new(spill)?;
                 }
                 rows.skip_to(tree, first_key)?;
-                let page = match ahead {
-                    Some(ahead) => ahead.page().await?,
-                    None => base.read(leaf, Page::clone).await?,
-                };
-                tree.check(&page, (leaf != tree.root()).then_some(1))?;
-                let columns = base.cache.first_column;
                 self.replace(index, &page, end.as_deref(), &mut rows, columns).await?;
             }
         }
@@ -223,6 +221,26 @@ impl Shadower {
             search.rows.as_mut().expect("there was a row").skip_to(beyond.0, &beyond.1)?;
         }
         Ok(window)
+    }
+
+    /// Reads all of a window's leaves before any is replaced. One of them may take so many rows that
+    /// `base` would be too old for the next (R6).
+    async fn read_leaves(
+        &self,
+        window: Vec<Due>,
+        base: &Base,
+    ) -> Result<Vec<(usize, Option<Key>, Page)>> {
+        let mut leaves = Vec::new();
+        for Due { index, end, ahead } in window {
+            let Replacement { tree, leaf, .. } = self.replacements[index];
+            let page = match ahead {
+                Some(ahead) => ahead.page().await?,
+                None => base.read(leaf, Page::clone).await?,
+            };
+            tree.check(&page, (leaf != tree.root()).then_some(1))?;
+            leaves.push((index, end, page));
+        }
+        Ok(leaves)
     }
 
     /// Passes over the rows whose earlier replacements are still good. Returns the next row's key.
