@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use ledgerline_log::{PAGE_SIZE, PageId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use super::rows::{Demand, retained_leaves};
@@ -23,6 +23,9 @@ const COMMIT_READS: usize = 64;
 /// is not staged.
 const MIN_STAGED_BYTES: usize = 2 << 20;
 const MIN_STAGED_LEAVES: usize = 1024;
+/// A commit stages one leaf for so many of the bytes at which it would spill. By default that comes to
+/// [`MAX_STAGED_LEAVES`].
+const SPILL_BYTES_PER_STAGED_LEAF: usize = 512;
 /// A commit is also staged if its leaves would take this fraction of the cache.
 const STAGED_CACHE_SHARE: usize = 4;
 /// The leaves of a spill may take this fraction of the cache. Each may split, and two spills are in flight.
@@ -80,6 +83,17 @@ impl Transaction {
         self.retain_leaves_again(writes);
         self.charge_for_unstaged(large)?;
         Ok((Need::of(commit, unstaged, steps.logged_bytes()).with_blind(blind), turn))
+    }
+
+    /// Whether the rows go to so many leaves that they must commit from disk, though they fit in memory.
+    #[inline]
+    pub(super) fn has_too_many_leaves_to_stage(&self) -> bool {
+        let writes = self.writes.all();
+        writes.len() > MIN_STAGED_LEAVES && {
+            let most = self.client.engine().spill_bytes() / SPILL_BYTES_PER_STAGED_LEAF;
+            let most = most.clamp(MIN_STAGED_LEAVES, MAX_STAGED_LEAVES);
+            writes.len() > most && count_leaves_that_can_be_shadowed(writes) > most
+        }
     }
 
     /// Another commit's batch may have ended a leaf's hold since it was written.
@@ -338,6 +352,11 @@ fn long_writes<'w>(
         Some((write, row.value.filter(|value| External::is_needed(row.key, value))?))
     };
     some.filter_map(if_long).collect()
+}
+
+fn count_leaves_that_can_be_shadowed(writes: &[Write]) -> usize {
+    let movable = writes.iter().filter(|write| !write.tree.is_built_in());
+    FxHashSet::from_iter(movable.filter_map(|write| write.hint.leaf())).len()
 }
 
 /// The leaves that the writes go to, each once and sorted. Those that can be written blind are left out,

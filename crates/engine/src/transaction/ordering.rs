@@ -81,9 +81,9 @@ impl Transaction {
             return Ok(self.ticket());
         }
         // Take a commit number. Once that succeeds, the commit can no longer be refused.
-        let ordered = match self.writes.spilled() {
-            Some(_) => Box::pin(self.order_spilled()).await,
-            None => self.order_buffered().await,
+        let ordered = match self.writes.spilled().is_some() || self.has_too_many_leaves_to_stage() {
+            true => Box::pin(self.order_spilled()).await,
+            false => self.order_buffered().await,
         };
         if matches!(ordered, Err(Error::Serialization)) {
             self.note_lost_reads(row_locks);

@@ -197,7 +197,7 @@ impl Transaction {
         (self.is_spill_due, self.locked_trees) = Default::default();
     }
 
-    /// Orders a commit that has rows on disk, and returns once it is in the pages.
+    /// Moves the last of the rows to disk, orders the commit from there, and returns once it is in the pages.
     pub(super) async fn order_spilled(&mut self) -> Result<CommitNumber> {
         self.spill_writes(0).await?;
         let spill = self.writes.spilled().expect("it has rows on disk").clone();

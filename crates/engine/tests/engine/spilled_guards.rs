@@ -238,3 +238,19 @@ async fn a_commit_from_disk_may_log_more_than_a_snapshot_can_hold_back() {
     committing.await.unwrap().unwrap().wait().await.unwrap();
     assert_eq!(all_rows(&mut begin(&writer), busy).await.unwrap().len(), 2);
 }
+
+/// Staging has a bound on leaves, which must not fail a transaction that a larger one would pass.
+#[tokio::test]
+async fn rows_that_fit_in_memory_commit_from_disk_if_their_leaves_are_too_many_to_stage() {
+    let volume = MemoryVolume::new();
+    let writer = spilling_writer(&volume, 512 << 10);
+    let tree = tree_with(&writer, &[]).await;
+    fill(&writer, tree, 0..6_000, 2000).await;
+    for (step, spilled_commits) in [(12, 1), (3, 2)] {
+        fill(&writer, tree, (0..6_000).step_by(step), 0).await;
+        assert_eq!(writer.stats().spilled_commits, spilled_commits);
+    }
+    let rows = all_rows(&mut begin(&volume.replica()), tree).await.unwrap();
+    let lengths = (0..6_000).map(|number| if number % 3 == 0 { 0 } else { 2000 });
+    assert!(rows.iter().map(|(_, value)| value.len()).eq(lengths));
+}
