@@ -10,6 +10,7 @@ mod erasing;
 mod isolation;
 mod large;
 mod locks;
+mod mixed;
 mod model;
 mod pacing;
 mod probes;
