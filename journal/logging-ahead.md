@@ -38,7 +38,8 @@ scattered deletion commit on nearly full disks. But it needs the rows in memory,
 spoil. So neither loses: the threshold chooses, and the guards are shared.
 
 The other line also sent a commit to disk whenever staging left the applier much to do. That is gone. Long values are now logged
-ahead from memory, and spoiled leaves are staged again, which covers both of its causes without copying every leaf.
+ahead from memory, and spoiled leaves are staged again, which covers two of its causes without copying every leaf. We
+overlooked a third, which is [below](#what-a-second-reading-found).
 
 ## Room for a deletion on disk
 A commit in memory knows its cost before it is ordered. One on disk learns it leaf by leaf. Its rows' bytes are known, so
@@ -65,6 +66,23 @@ None of these showed as a conflict or a compiler's error. All but the last were 
 
 A commit in memory that the gate holds back would find its staged leaves replaced, and leave them all to the applier,
 uncounted. It now prepares them anew.
+
+## What a second reading found
+Someone who had written none of this read each guard of `f064343c` against the paths from disk, the probes and the filters.
+No guard was missing, and no wrong answer was found. These three faults were, all by reading.
+
+- **A commit outlived its own snapshot.** A pass lists 32 leaves as of one batch, and read each when it came to it. A load puts all its rows
+  into one leaf, so the next was read gigabytes of log later. If others had changed that one, the commit failed with `72000` beyond
+  `snapshot_log_mb`. The leaves are now read first. The volume in memory had no floor, so no test of the engine could have shown it.
+- **A smaller transaction failed where a larger one passed.** A million scattered rows fit in memory, but staging stops at 4 GB of leaves and
+  pinning at 2 GB more, and then the commit failed with `54000`. It now goes to disk if it has more leaves than can be staged. The bound follows
+  `spill_bytes`, so that a test reaches it. Nobody has run it at 4 GB.
+- **An old snapshot kept temporary files almost without bound.** The history counted only their indexes, and long values have none: a
+  gigabyte of them counted for some 2 kB. A file now counts for a 64th of its size, and for 256 kB at least. Counting all of its bytes
+  would have made every commit from disk fail every older `SERIALIZABLE` writer.
+
+Wrong guesses: that a stale first key of an inner page would trip the check of new pages (it is skipped), and that storage would make a
+filter from an erased page with no LSN, and deny old keys with it (an erased page keeps its LSN).
 
 ## Locks on disk
 They are filed by hash, so a scan that skips locked rows read and decoded a block of 16 kB for each row, and then entered

@@ -22,6 +22,7 @@ use super::{Chunk, Commit, CommitNumber, Seen, Unsettled, Writes, reclaim};
 use crate::cache::Base;
 use crate::counters::Counters;
 use crate::escrow::Escrow;
+use crate::spill::Spill;
 use crate::transaction::Sequences;
 use crate::tree::{
     Backlog, ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Shares, Watch,
@@ -390,11 +391,15 @@ impl Writer {
         task_bytes: usize,
         first: impl FnOnce(&mut Pending) -> Result<()>,
     ) -> Result<Ordered> {
-        let bytes = size_of::<Commit>() + commit.writes.memory() + commit.writes.spill_memory();
+        let bytes = size_of::<Commit>() + commit.writes.memory();
         let writes = commit.writes.all().len();
-        let weight = (1 + writes + (bytes + task_bytes) / BYTES_PER_WEIGHT) as u64;
+        let in_flight_bytes = bytes + commit.writes.spill_memory() + task_bytes;
+        let weight = (1 + writes + in_flight_bytes / BYTES_PER_WEIGHT) as u64;
         let large = commit.large.is_some();
-        let has_stand_in = commit.spilled_tree.is_some();
+        let history_bytes = match commit.spilled_tree {
+            Some(_) => STAND_IN_BYTES,
+            None => bytes + commit.writes.spilled().map_or(0, Spill::history_bytes),
+        };
         let changes_catalog = commit.changes_catalog;
 
         let mut order = self.order.lock();
@@ -413,7 +418,7 @@ impl Writer {
         if order.pending.rows <= SMALL_ROUND_ROWS {
             commit.writes.all().iter().for_each(|write| order.pending.rows_by_tree.add(write.tree));
         }
-        order.pending.bytes += if has_stand_in { STAND_IN_BYTES } else { bytes };
+        order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
         let number = order.last_commit.next();
         if number.0.is_multiple_of(STAGE_SAMPLE) {

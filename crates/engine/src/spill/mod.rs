@@ -27,6 +27,11 @@ const FAN_IN: usize = 8;
 /// A merge lets other tasks run, and looks for a cancel, after so many bytes.
 const BYTES_BETWEEN_YIELDS: u64 = 64 << 10;
 
+/// What a commit's files count for in the history, which an old snapshot keeps up to a bound in bytes of
+/// memory. With these it keeps at most 8 GB of the writer's disk, and 512 files open.
+const DISK_BYTES_PER_HISTORY_BYTE: u64 = 64;
+const MIN_HISTORY_BYTES_PER_FILE: usize = 256 << 10;
+
 /// Cheap to clone, as the files are shared and never change.
 #[derive(Clone, Default)]
 pub(crate) struct Spill {
@@ -50,6 +55,12 @@ impl Spill {
 
     pub fn memory(&self) -> usize {
         self.parts.iter().map(|part| part.file.memory).sum()
+    }
+
+    /// Its memory, or more if its files are many or have long values, which take next to none.
+    pub fn history_bytes(&self) -> usize {
+        let for_disk = (self.bytes() / DISK_BYTES_PER_HISTORY_BYTE) as usize;
+        self.memory().max(for_disk).max(self.parts.len() * MIN_HISTORY_BYTES_PER_FILE)
     }
 
     /// Bounds the bytes of the rows that it puts. A key counts once for each file that has it.
@@ -221,6 +232,11 @@ impl Spill {
             keys.extend(found);
         }
         Ok(())
+    }
+
+    #[cfg(test)]
+    pub fn is_shared(&self) -> bool {
+        self.parts.iter().any(|part| Arc::strong_count(&part.file) > 1)
     }
 
     #[cfg(test)]

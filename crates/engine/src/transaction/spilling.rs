@@ -298,6 +298,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_old_snapshot_does_not_keep_the_files_of_every_later_commit() {
+        let engine = testing::writer();
+        let mut idler = engine.connect(0).begin(Isolation::RepeatableRead);
+        idler.statement().unwrap();
+        let mut first = None;
+        for (commits, is_kept) in [(256, true), (264, false)] {
+            for _ in 0..commits {
+                let (_, writer) = spilled_write(&engine).await;
+                first.get_or_insert_with(|| writer.writes.spilled().unwrap().clone());
+                writer.commit().await.unwrap();
+            }
+            assert_eq!(first.as_ref().unwrap().is_shared(), is_kept);
+        }
+    }
+
+    #[tokio::test]
     async fn one_who_does_not_wait_brings_no_lock_back_from_disk() {
         let engine = testing::writer();
         let (tree, writer) = spilled_write(&engine).await;
