@@ -144,6 +144,7 @@ fn sources_that_fold_at_different_times_under_load_give_right_pages() {
 
 #[test]
 fn a_resumed_copy_is_right_after_its_sources_have_restarted_folded_and_changed_epoch() {
+    let resumed_after_restarts = std::cell::Cell::new(0);
     for seed in 0..8 {
         let [has_start, sources_restart, sources_fold] = [1, 2, 4].map(|bit| seed & bit != 0);
         simulate(seed, 4, async |fleet| {
@@ -184,9 +185,14 @@ fn a_resumed_copy_is_right_after_its_sources_have_restarted_folded_and_changed_e
             let oldest = if sources_fold { fleet.floor } else { fleet.model.batches[1500].lsn() };
             fleet.check_pages(LEARNER, oldest).await;
             // A source that has restarted has lost its pins, and may have merged their layers away.
-            assert!(sources_restart || fleet.metric(LEARNER, "storage_copies_resumed") > 0);
+            let resumed = fleet.metric(LEARNER, "storage_copies_resumed");
+            match sources_restart {
+                true => resumed_after_restarts.update(|count| count + resumed),
+                false => assert!(resumed > 0),
+            }
         });
     }
+    assert!(resumed_after_restarts.get() > 0);
 }
 
 #[test]
