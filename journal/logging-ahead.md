@@ -81,6 +81,12 @@ No guard was missing, and no wrong answer was found. These three faults were, al
   gigabyte of them counted for some 2 kB. A file now counts for a 64th of its size, and for 256 kB at least. Counting all of its bytes
   would have made every commit from disk fail every older `SERIALIZABLE` writer.
 
+| Also run | Found |
+|---|---|
+| `mixed.rs`, about 100 seeds: small, staged and spilled commits in the same leaves, through failovers, against a model | Nothing |
+| A cluster with `spill_bytes = 30000` and six kills of the writer: 826 commits with upserts, triggers, foreign keys, savepoints, timeouts and all three isolation levels. Then `verify`, and a restore | Nothing. The copy had the same rows |
+| The server's suites, and 60 seeds of the simulator, with every transaction on disk | Nothing |
+
 Wrong guesses: that a stale first key of an inner page would trip the check of new pages (it is skipped), and that storage would make a
 filter from an erased page with no LSN, and deny old keys with it (an erased page keeps its LSN).
 
