@@ -1027,7 +1027,7 @@ fn four_full_disks_are_replaced() {
     play(six_nodes, async |stage| replace_four_full_disks(stage, false).await);
 }
 
-/// A known limit (W245): three voters must store the learners' names before any is seated.
+/// A known limit (W245): four voters must store the new generation before any learner votes.
 #[test]
 #[should_panic(expected = "never happened: the batch is durable")]
 fn four_full_disks_are_replaced_though_they_have_no_room_to_overwrite() {
