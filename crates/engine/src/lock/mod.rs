@@ -91,6 +91,8 @@ impl Owner {
 
     pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
         set.add_arc(self);
+        // Each write sets a bit at random in it, and the transaction's end clears all of it.
+        set.add(&*self.written);
         let named = &self.state.lock().named;
         set.add_buffer(named, named.capacity());
     }
