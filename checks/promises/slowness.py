@@ -6,13 +6,14 @@ from cluster import Failure, until
 from network import shell
 from partitions import COLD, NET, flowing, others, settle, storm
 
-SLOW_SYNC = 0.1  # what scripts/bad_disk.c adds to each fsync
+SLOW_SYNC = 0.1  # what bad_disk.c adds to each fsync
+LIBRARIES = {"bad_disk": "crates/testbed/src/disk/bad_disk.c", "bad_clock": "scripts/bad_clock.c"}
 
 
 def preload(run, cluster, library, settings):
-    """Restarts the nodes of {name: environment} with a library of scripts/."""
+    """Restarts the nodes of {name: environment} with one of LIBRARIES."""
     built = cluster.root / f"{library}.so"
-    shell("cc", "-O2", "-shared", "-fPIC", "-o", built, Path(__file__).resolve().parents[2] / f"scripts/{library}.c", "-ldl")
+    shell("cc", "-O2", "-shared", "-fPIC", "-o", built, Path(__file__).resolve().parents[2] / LIBRARIES[library], "-ldl")
     for zone in "abc":
         names = [name for name in run.zone(zone) if name in settings]
         cluster.environments |= {name: {"LD_PRELOAD": built, **settings[name]} for name in names}
