@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::layout::COPIES;
 use crate::repair::URGENT_GRACE;
 use crate::status::{StorageState, StorageStatus};
 
@@ -17,6 +18,9 @@ pub enum Outlook {
     Wait { time: Duration, node: String, bytes: u64, bytes_per_second: u64 },
     /// This zone has no third node to copy to, so commits would wait for a node to return.
     NoSpare { zone: String },
+    /// This node is in every group, so none would keep the four voters that witness a repair (R13).
+    /// Commits would wait for a node to return, or to be declared lost.
+    NoWitnesses { node: String },
     /// No node has written enough to know its speed.
     Unmeasured,
 }
@@ -45,6 +49,10 @@ pub fn after_zone_and_node(fleet: &[StorageStatus]) -> Outlook {
         let bytes = lost.health.live_bytes / segments * segments.div_ceil(heirs.len() as u64);
         let copying = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
         waits.push((URGENT_GRACE + OVERHEAD + copying, &lost.name, bytes, bytes_per_second));
+    }
+    let groups = fleet.iter().map(|node| node.segments).sum::<u32>() / COPIES as u32;
+    if let Some(node) = up().find(|node| groups > 0 && node.segments == groups) {
+        return Outlook::NoWitnesses { node: node.name.clone() };
     }
     waits.into_iter().max().map_or(Outlook::Unmeasured, |(time, node, bytes, bytes_per_second)| {
         Outlook::Wait { time, node: node.clone(), bytes, bytes_per_second }
@@ -108,5 +116,15 @@ mod tests {
     fn no_time_is_given_without_a_spare_node_or_a_measurement() {
         assert!(matches!(after_zone_and_node(&fleet(2, GB)), Outlook::NoSpare { .. }));
         assert_eq!(after_zone_and_node(&fleet(3, 0)), Outlook::Unmeasured);
+    }
+
+    #[test]
+    fn no_time_is_given_while_a_node_is_in_every_group() {
+        let mut fleet = fleet(3, GB);
+        // The first node has returned after its segments were rebuilt on the others of its zone.
+        [fleet[0].segments, fleet[3].segments, fleet[6].segments] = [0, 400, 400];
+        assert_eq!(after_zone_and_node(&fleet), Outlook::NoWitnesses { node: "store-3".into() });
+        [fleet[0].segments, fleet[3].segments, fleet[6].segments] = [2, 399, 399];
+        assert!(matches!(after_zone_and_node(&fleet), Outlook::Wait { .. }));
     }
 }

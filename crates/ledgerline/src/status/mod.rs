@@ -157,6 +157,10 @@ impl From<Outlook> for ZoneAndNode {
             Outlook::NoSpare { zone } => {
                 (None, format!("until a node returned (zone {zone} has none to spare)"))
             }
+            Outlook::NoWitnesses { node } => (
+                None,
+                format!("until a node returned or was declared lost ({node} is in every group)"),
+            ),
             Outlook::Unmeasured => (None, "for a copy, whose speed is not known yet".to_owned()),
         };
         Self {
