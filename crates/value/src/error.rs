@@ -69,6 +69,19 @@ pub struct ErrorFields {
     pub routine: Option<&'static str>,
     /// Whether no `EXCEPTION` block may catch it.
     pub escapes_handlers: bool,
+    /// Set on the few errors that the server itself acts on. A client never sees it.
+    pub reason: Option<Reason>,
+}
+
+/// Tells an error from others with the same SQLSTATE, and from one that a routine raises in its words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// No index matches an upsert's `ON CONFLICT`.
+    NoArbiter,
+    /// A `WITH` query reads another of its list that is not bound yet.
+    UnboundWithQuery,
+    /// An immutable function has reached a `NULLIF` of two kinds of date or timestamp.
+    MixedNullIf,
 }
 
 impl SqlError {
@@ -87,6 +100,7 @@ impl SqlError {
             constraint: None,
             routine: None,
             escapes_handlers: false,
+            reason: None,
         }))
     }
 
@@ -108,6 +122,11 @@ impl SqlError {
 
     pub fn with_hint(mut self, hint: impl Into<String>) -> SqlError {
         self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn with_reason(mut self, reason: Reason) -> SqlError {
+        self.reason = Some(reason);
         self
     }
 
@@ -153,6 +172,7 @@ impl ErrorFields {
             position: _,
             routine: _,
             escapes_handlers: _,
+            reason: _,
             detail,
             hint,
             context,

@@ -35,7 +35,7 @@ pub use builtin::{Body, Builtin, Comparison, IntOp, Rows, ScalarFn, SetFn, Volat
 pub use cast::{Cast, Coercion};
 pub use context::{Context, ObjectNames, TimeZone};
 pub use datetime::Interval;
-pub use error::{ErrorFields, Result, SqlError, SqlState};
+pub use error::{ErrorFields, Reason, Result, SqlError, SqlState};
 pub use holdings::{Holdings, LARGE_BYTES};
 pub use inet::Inet;
 pub use json::Jsonb;

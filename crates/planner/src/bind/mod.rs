@@ -48,14 +48,12 @@ pub use choices::{Choices, Location, Read, RoutineCall};
 pub use coerce::involves_time;
 pub use deparse::{deparse, deparse_stored};
 pub use naming::output_name;
-pub use operator::MIXED_NULL_IF;
 pub use parameterize::{Candidate, Parameterization};
 pub use scope::ExprContext;
 pub use select::Query;
 pub use stored_sql::{
     bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition,
 };
-pub use write::lacks_arbiter;
 
 pub use group::is_subquery;
 pub(crate) use shared_keys::varies;

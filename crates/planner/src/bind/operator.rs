@@ -1,7 +1,7 @@
 //! Binding operators, and the syntax that stands for them.
 
 use ledgerline_value::{
-    Builtin, Coercion, Comparison, Result, SqlError, Type, bail, builtin, common_type,
+    Builtin, Coercion, Comparison, Reason, Result, SqlError, Type, bail, builtin, common_type,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AExpr, AExprKind, Node, SubLinkType};
@@ -11,10 +11,6 @@ use super::coerce::require_known_fields;
 use super::expr::{as_operand, row_of, sharing};
 use super::{Binder, inner, malformed, required, strings};
 use crate::expr::{Expr, Kind};
-
-/// How the refusal of a `NULLIF` whose meaning has changed begins.
-pub const MIXED_NULL_IF: &str =
-    "a NULLIF of two kinds of date or timestamp in an immutable function";
 
 fn items(node: &Option<Box<Node>>) -> Result<&[Node]> {
     match inner(required(node)?)? {
@@ -154,8 +150,10 @@ impl Binder<'_> {
         let left = args.remove(0);
         let is_widened = is_moment && left.ty != written;
         if is_widened && !is_stored {
-            let hint = "Cast the first operand to the second's type, as earlier versions did.";
-            return Err(SqlError::unsupported(MIXED_NULL_IF).with_hint(hint));
+            let form = "a NULLIF of two kinds of date or timestamp in an immutable function";
+            return Err(SqlError::unsupported(form)
+                .with_hint("Cast the first operand to the second's type.")
+                .with_reason(Reason::MixedNullIf));
         }
         if let Some(choices) = self.choices().filter(|_| is_widened) {
             choices.meanings.push(Meaning::WidenedNullIf);

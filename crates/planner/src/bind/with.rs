@@ -3,15 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_value::{Reason, Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CommonTableExpr, CteMaterialize, SelectStmt, SetOperation, WithClause};
 
 use super::{Binder, Query, each, inner, required, strings};
 use crate::expr::{ColId, Expr};
 use crate::logical::{Cte, Logical};
-
-const MUTUAL: &str = "mutual recursion between WITH items is not implemented";
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Nesting {
@@ -97,7 +95,11 @@ impl Binder<'_> {
                     self.level().ctes.push(named);
                     waiting.remove(std::mem::take(&mut at));
                 }
-                Err(error) if error.message == MUTUAL && at + 1 < waiting.len() => at += 1,
+                Err(error)
+                    if error.reason == Some(Reason::UnboundWithQuery) && at + 1 < waiting.len() =>
+                {
+                    at += 1
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -272,7 +274,11 @@ impl Binder<'_> {
                 cte.mentions.fetch_add(1 + here.subqueries, Ordering::Relaxed);
                 Logical::Cte { cte, columns }
             }
-            Meaning::Later => bail!(FEATURE_NOT_SUPPORTED, "{MUTUAL}"),
+            Meaning::Later => {
+                let message = "mutual recursion between WITH items is not implemented";
+                return Err(error!(FEATURE_NOT_SUPPORTED, "{message}")
+                    .with_reason(Reason::UnboundWithQuery));
+            }
             Meaning::WriteWithoutReturning => {
                 bail!(
                     FEATURE_NOT_SUPPORTED,

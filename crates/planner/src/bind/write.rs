@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{
     Column, ColumnId, Identity, LockMode, Privileges, Relation, RelationKind, TreeId,
 };
-use ledgerline_value::{Result, SqlError, Type, bail, error};
+use ledgerline_value::{Reason, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     InferClause, InsertStmt, Node, OnConflictAction, OnConflictClause, OverridingKind, RangeVar,
@@ -25,15 +25,6 @@ use crate::logical::{
     Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
 };
 use crate::write_rules::Target;
-
-const NO_ARBITER: &str =
-    "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-
-/// Whether an upsert found no index. PostgreSQL looks for one only when the statement is to run, so a
-/// function may be made before the index.
-pub fn lacks_arbiter(error: &SqlError) -> bool {
-    error.message == NO_ARBITER
-}
 
 /// The named outputs of a write, which are `None` without `RETURNING`.
 type Returned = Option<Vec<(String, Expr)>>;
@@ -639,7 +630,11 @@ impl Binder<'_> {
         let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
         // A dump makes a routine before the indexes that its body will find when it runs.
         if arbiters.is_empty() && self.found.references.is_none() {
-            bail!(INVALID_COLUMN_REFERENCE, "{NO_ARBITER}");
+            let error = error!(
+                INVALID_COLUMN_REFERENCE,
+                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+            );
+            return Err(error.with_reason(Reason::NoArbiter));
         }
         Ok(arbiters)
     }

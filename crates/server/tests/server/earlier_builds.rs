@@ -146,6 +146,17 @@ async fn an_index_that_reaches_such_a_nullif_indirectly_admits_no_duplicate() {
 }
 
 #[tokio::test]
+async fn a_routines_own_error_in_the_words_of_that_refusal_is_caught() {
+    let node = Node::writer();
+    let sql = "CREATE FUNCTION f() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            RAISE feature_not_supported USING MESSAGE =
+                'a NULLIF of two kinds of date or timestamp in an immutable function is not supported';
+            EXCEPTION WHEN OTHERS THEN RETURN 1; END $$;
+        SELECT f()";
+    assert_eq!(node.raw().await.query(sql).await, "CREATE FUNCTION, T, (1), SELECT 1, ready I");
+}
+
+#[tokio::test]
 async fn a_nullif_that_would_change_its_type_is_not_stored() {
     let node = Node::writer();
     let mut raw = node.raw().await;

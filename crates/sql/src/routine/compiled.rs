@@ -10,7 +10,7 @@ use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{Function, Language, Oid, ParameterMode, Relation};
 use ledgerline_memory::meter::Footprint;
 use ledgerline_value::panics::metered;
-use ledgerline_value::{Result, SqlError, Type, Value, Volatility, bail, state};
+use ledgerline_value::{Reason, Result, SqlError, Type, Value, Volatility, bail, state};
 use pg_query::NodeEnum;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -225,7 +225,8 @@ impl Routine {
             | Op::Run { query: Query::Static(fragment), .. } = &step.op
                 && let Err(error) = fragment.variant(cx, namespace, &mut frame)
                 && error.state != state::INSUFFICIENT_PRIVILEGE
-                && !ledgerline_planner::bind::lacks_arbiter(&error)
+                // PostgreSQL looks for an upsert's index only when the statement is to run.
+                && error.reason != Some(Reason::NoArbiter)
             {
                 return Err(in_body(error, self.title.clone()));
             }

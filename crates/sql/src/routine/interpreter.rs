@@ -5,9 +5,8 @@ use std::sync::Arc;
 use ledgerline_catalog::{Catalog, Language, altered_concurrently};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_memory::Charge;
-use ledgerline_planner::bind::MIXED_NULL_IF;
 use ledgerline_value::{
-    CompositeType, Field, Record, Result, SqlError, Type, Value, bail, datetime, state,
+    CompositeType, Field, Reason, Record, Result, SqlError, Type, Value, bail, datetime, state,
 };
 
 use super::assign::{convert, is_same_row_type};
@@ -429,11 +428,9 @@ impl<'a> Frame<'a> {
     /// handler's first step. Gives the error back if nothing handles it.
     #[cold]
     fn catch(&mut self, cx: &mut Context, error: SqlError) -> Result<StepIndex> {
-        // The handler's result would be another key than an earlier build put in an index.
-        if cx.exec.in_immutable && error.message.starts_with(MIXED_NULL_IF) {
-            self.protected.clear();
-        }
-        if error.escapes_handlers {
+        // After that refusal, a handler's result would be another key than the one that an index holds.
+        let spoils_key = cx.exec.in_immutable && error.reason == Some(Reason::MixedNullIf);
+        if spoils_key || error.escapes_handlers {
             self.protected.clear();
         }
         // As in PostgreSQL, `WHEN OTHERS` catches neither a cancel nor a failed assertion.
