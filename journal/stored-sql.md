@@ -34,3 +34,23 @@ that they named when they were stored.
 
 **Later still: choices are recorded by location.** Rewriting by spelling gave [wrong answers](bugs/Q4-stored-sql-calls-another-function.md).
 The binder now says what each call, qualifier and literal meant where it stood, and the text is bound again before it is stored.
+
+## What is kept for definitions from before 0.1.0
+Release 0.1.0 read some stored SQL by older rules, though it stored none such itself. A volume of
+0.1.0 may carry those definitions along, and nothing in the catalog tells them from others. An older
+rule was deleted only if its definitions then fail with an error. This was decided by argument, and
+by the bugs below.
+
+| Older rule | Without it | Decision |
+|---|---|---|
+| A view may have a set-returning function in `BETWEEN` | Reading it fails with `42804` | Deleted |
+| A view may read a whole row whose columns are all grouping keys | Reading it fails with `42803` | Deleted |
+| A stored `NULLIF` of a date and a timestamp is a timestamp | `nullif(d, at) - since` is an integer where the index holds intervals, so a unique index [admits duplicates](bugs/W383-stored-nullif-changed-its-meaning.md) | Kept, and so is the refusal to store a new one |
+| Such a `NULLIF` is refused under an immutable function | [The same](bugs/W461-nullif-in-an-indexed-function.md), also [through other functions](bugs/W462-an-index-that-reaches-a-nullif-indirectly.md) and `EXECUTE` | Kept |
+| A column under a join's aliases cannot be dropped, even if the view lacks the dependency | The aliases shift, and the view reads other columns | Kept. It refuses nothing that is valid |
+
+The two rules for `NULLIF` refuse valid SQL, which is a real cost. But a duplicate could come with the
+first write after an upgrade, before anyone has run `verify`, so a step in the changelog would be no
+guard. `verify` now names each such definition of a table or a view. It does not examine routines,
+and cannot know what one will `EXECUTE`. The rules can go once the catalog records which meaning a
+text has, or stores bound expressions. Either needs a new version of the catalog.

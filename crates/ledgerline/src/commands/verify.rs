@@ -1,4 +1,4 @@
-//! `ledgerline verify`: has a database node check every table, a step at a time.
+//! `ledgerline verify`: has a database node check every table and view, a step at a time.
 //!
 //! Each step is a statement of its own (`ledgerline_verify_step`), so no snapshot is held for long,
 //! and a run goes on from where it was if its node restarts or falls behind.
@@ -28,7 +28,7 @@ const UNDEFINED_TABLE: &str = "42P01";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Check only this table; may be repeated [default: every table and materialized view]
+    /// Check only this table or view; may be repeated [default: every table and view]
     #[arg(long = "table", short = 't', value_name = "NAME")]
     tables: Vec<String>,
     /// Where to check [default: a replica of the cluster, or the writer if it has none]
@@ -44,6 +44,8 @@ pub struct Args {
 struct Table {
     oid: String,
     name: String,
+    /// Only its definition is checked.
+    is_view: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -90,7 +92,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let summary = format!(
         "{} tables, {} rows and index entries, in {:.1} s",
-        tables.len(),
+        tables.iter().filter(|table| !table.is_view).count(),
         HumanCount(progress.checked),
         started.elapsed().as_secs_f64()
     );
@@ -115,8 +117,9 @@ async fn replicas_first(cluster: Locate) -> anyhow::Result<Target> {
 async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<Vec<Table>> {
     let literal = |name: &String| format!("'{}'::regclass", name.replace('\'', "''"));
     let wanted = match names {
-        [] => "c.relkind IN ('r', 'm') AND c.relpersistence <> 't' \
-               AND n.nspname NOT IN ('pg_catalog', 'information_schema')"
+        [] => "(c.relkind IN ('r', 'm') \
+               OR c.relkind = 'v' AND pg_catalog.pg_has_role(c.relowner, 'USAGE')) \
+               AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema')"
             .to_owned(),
         names => format!("c.oid IN ({})", Vec::from_iter(names.iter().map(literal)).join(", ")),
     };
@@ -126,7 +129,9 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
          WHERE {wanted} ORDER BY 2"
     );
     let table = |row: Vec<String>| match <[String; 3]>::try_from(row) {
-        Ok([oid, name, kind]) if kind == "r" || kind == "m" => Ok(Table { oid, name }),
+        Ok([oid, name, kind]) if matches!(&*kind, "r" | "m" | "v") => {
+            Ok(Table { oid, name, is_view: kind == "v" })
+        }
         Ok([_, name, _]) => bail!("{name} is not a table; to check an index, name its table"),
         Err(_) => Err(Error::Protocol.into()),
     };

@@ -15,6 +15,7 @@ async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
     let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 1 --cache-mb 64").await;
     let writer = cluster.writer().await;
     query(&writer, SCHEMA).await.unwrap();
+    query(&writer, "CREATE VIEW tags AS SELECT tag FROM things").await.unwrap();
     let status = cluster.until_healthy().await;
     let replica = status.with_role("replica")[0];
 
@@ -53,7 +54,7 @@ async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
         "public.things (id)=(70001): missing_entry: by_bucket: the index has no entry for the row\n\
          public.things (id)=(70001): wrong_entry: by_bucket: the index has an entry that differs from the row\n"
     );
-    succeed(on_writer().args(["--table", "owners"])).await;
+    succeed(on_writer().args(["--table", "owners", "--table", "tags"])).await;
     let by_index = run(on_writer().args(["--table", "by_bucket"])).await;
     let told = String::from_utf8_lossy(&by_index.stderr);
     assert!(!by_index.status.success() && told.contains("is not a table"), "{told}");

@@ -429,9 +429,9 @@ impl Binder<'_> {
     }
 
     /// A whole row that is no key needs its table's primary key among the keys, even if all its columns
-    /// are there. Earlier builds did not ask for that, so their views are still read.
+    /// are there.
     fn check_whole_row(&mut self, row: &Expr, keys: &[ColId]) -> Result<()> {
-        if self.stored_uses.is_some() || !self.level().whole_rows.contains(&row.location) {
+        if !self.level().whole_rows.contains(&row.location) {
             return Ok(());
         }
         let item = self.level().items.iter().find(|it| !it.is_join && it.whole_row() == *row);

@@ -125,10 +125,10 @@ impl Binder<'_> {
     /// Its value is the left operand as `=` takes it. In PostgreSQL that takes dates and timestamps
     /// of any two kinds as they are, so those are converted only for the test.
     ///
-    /// Earlier builds converted the value too, and built indexes from that. So stored SQL is still read
-    /// their way, and new SQL that would mean something else by it is not stored. An immutable
-    /// function's quoted body may be of either age, and an index may hold its results, so that is refused,
-    /// and so is whatever such a function calls or executes.
+    /// In stored SQL the value is converted too, since a volume may have indexes that were built so, and
+    /// other keys would admit duplicates (`journal/stored-sql.md`). New SQL that would mean something else
+    /// by it is not stored. An index may hold an immutable function's results of either kind, so there it
+    /// is refused, and in whatever such a function calls or executes.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
         let unless = |test, left: Expr| {
             left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
@@ -200,7 +200,6 @@ impl Binder<'_> {
             AexprBetween | AexprBetweenSym => ([">=", "<="], Kind::And, Kind::Or),
             _ => (["<", ">"], Kind::Or, Kind::And),
         };
-        let is_stored = self.stored_uses.is_some();
         let mut range = |[low, high]: [&Node; 2]| -> Result<Expr> {
             let first = self.as_if_written_again(&left)?;
             let above = self.binary(names[0], first, is_row, low)?;
@@ -208,8 +207,7 @@ impl Binder<'_> {
             Ok(Expr::test(inner.clone(), vec![above, self.binary(names[1], second, is_row, high)?]))
         };
         let forwards = range(bounds)?;
-        // Earlier builds accepted a set, so their views are still read.
-        if forwards.find(&Expr::returns_set).is_some() && !is_stored {
+        if forwards.find(&Expr::returns_set).is_some() {
             let construct = if matches!(inner, Kind::And) { "AND" } else { "OR" };
             bail!(DATATYPE_MISMATCH, "argument of {construct} must not return a set");
         }

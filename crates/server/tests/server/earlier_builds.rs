@@ -1,4 +1,5 @@
-//! SQL that an earlier build stored keeps the meaning that its indexes and rows were made by.
+//! SQL that an earlier build stored keeps the meaning that its indexes and rows were made by, or fails
+//! with an error. `ledgerline_verify` names it either way.
 
 use std::sync::Arc;
 
@@ -15,6 +16,11 @@ const INSERT: &str = "INSERT INTO t VALUES ('2020-01-05', NULL, '2020-01-01')";
 
 /// A server on `schema` as an earlier build would have stored it without its casts.
 async fn upgraded(schema: &str) -> Node {
+    rewritten((CAST, ""), schema).await
+}
+
+/// A server on `schema`, with `part` replaced in each of its definitions behind SQL's back.
+async fn rewritten((part, by): (&str, &str), schema: &str) -> Node {
     let node = Node::writer();
     node.client().await.batch_execute(schema).await.unwrap();
     let mut transaction = node.engine.connect(0).begin(Isolation::ReadCommitted);
@@ -23,8 +29,8 @@ async fn upgraded(schema: &str) -> Node {
         .refresh(&mut transaction, &mut catalog)
         .await
         .unwrap();
-    for function in catalog.functions().filter(|it| it.body.contains(CAST)) {
-        let function = Function { body: function.body.replace(CAST, ""), ..(**function).clone() };
+    for function in catalog.functions().filter(|it| it.body.contains(part)) {
+        let function = Function { body: function.body.replace(part, by), ..(**function).clone() };
         let key = function.oid.to_be_bytes();
         let value = encode(&Object::Function(Arc::new(function)));
         transaction.put(TreeId::CATALOG, &key, &value).await.unwrap();
@@ -45,8 +51,8 @@ async fn upgraded(schema: &str) -> Node {
         }
         // A call of `age_of` has its cast in the function's body.
         for text in texts.into_iter().filter(|text| !text.contains("age_of(")) {
-            assert!(text.contains(CAST), "{text}");
-            *text = text.replace(CAST, "");
+            assert!(text.contains(part), "{text}");
+            *text = text.replace(part, by);
         }
         let key = relation.oid.to_be_bytes();
         let value = encode(&Object::Relation(Arc::new(relation)));
@@ -79,10 +85,68 @@ async fn a_stored_nullif_of_a_date_is_still_a_timestamp() {
         ("INSERT INTO t VALUES (2, '2020-02-06', NULL, '2020-02-01')", "INSERT 0 1"),
         ("ALTER TABLE t RENAME d TO due", "ALTER TABLE"),
         ("SELECT max(age) FROM ages", "T, (5 days), SELECT 1"),
-        ("SELECT count(*) FROM ledgerline_verify('t')", "T, (0), SELECT 1"),
     ] {
         let replies = raw.query(sql).await;
         assert!(replies.contains(answer), "{sql}: {replies}");
+    }
+    // The rows and entries are sound, so only the definitions are named.
+    for (relation, count) in [("t", 4), ("ages", 1)] {
+        let problems = problems(&node, relation).await;
+        assert_eq!(problems.len(), count, "{problems:?}");
+        let is_named =
+            |it: &String| it.starts_with("bad_definition") && it.contains("operand cast");
+        assert!(problems.iter().all(is_named), "{problems:?}");
+    }
+}
+
+/// What `ledgerline_verify` finds, which one step over the whole relation must find too.
+async fn problems(node: &Node, relation: &str) -> Vec<String> {
+    let client = node.client().await;
+    let find = async |call: String| -> Vec<String> {
+        let sql =
+            format!("SELECT concat_ws(': ', kind, object, detail) FROM {call} WHERE kind <> ''");
+        client.query(&sql, &[]).await.unwrap().iter().map(|row| row.get(0)).collect()
+    };
+    let whole = find(format!("ledgerline_verify('{relation}')")).await;
+    assert_eq!(find(format!("ledgerline_verify_step('{relation}', '', 1000)")).await, whole);
+    whole
+}
+
+#[tokio::test]
+async fn a_stored_view_that_is_not_valid_fails_and_is_named_until_it_is_replaced() {
+    for (query, part, state) in [
+        (
+            "SELECT (coalesce(a, 7) BETWEEN 1 AND 2)::text AS x FROM t",
+            ("COALESCE(", "generate_series("),
+            "42804",
+        ),
+        ("SELECT t::text AS x FROM t GROUP BY a, b, t", ("a, b, t", "a, b"), "42803"),
+    ] {
+        let view = format!("CREATE OR REPLACE VIEW v AS {query}");
+        let node = rewritten(part, &format!("CREATE TABLE t (a int, b int); {view}")).await;
+        let mut raw = node.raw().await;
+        assert_eq!(raw.query("SELECT * FROM v").await, format!("ERROR {state}, ready I"));
+        let found = problems(&node, "v").await;
+        let start = "bad_definition: view public.v: it cannot be read";
+        assert!(matches!(&found[..], [only] if only.starts_with(start)), "{found:?}");
+
+        assert_eq!(raw.query("ALTER TABLE t ADD c int").await, "ALTER TABLE, ready I");
+        assert_eq!(raw.query(&view).await, "CREATE VIEW, ready I");
+        assert_eq!(problems(&node, "v").await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_view_of_whole_rows_grouped_by_their_key_is_read_after_its_table_changes() {
+    let node = Node::writer();
+    let client = node.client().await;
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, a int); INSERT INTO t VALUES (1, 2);
+        CREATE VIEW v AS SELECT t::text AS x FROM t GROUP BY id, a";
+    for change in [schema, "ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME a TO b"] {
+        client.batch_execute(change).await.unwrap();
+        let row = client.query_one("SELECT x FROM v", &[]).await.unwrap();
+        assert_eq!(row.get::<_, &str>(0), "(1,2)", "{change}");
+        assert_eq!(problems(&node, "v").await, [""; 0]);
     }
 }
 

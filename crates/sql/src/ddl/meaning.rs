@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_catalog::parse::{parse, parse_expression};
-use ledgerline_catalog::{Catalog, Function, Namer, Object, Oid, StoredSql};
+use ledgerline_catalog::{Catalog, Function, Namer, Object, Oid, Relation, StoredSql};
 use ledgerline_planner::Variables;
-use ledgerline_planner::bind::{Binder, Read};
+use ledgerline_planner::bind::{Binder, Choices, Read};
 use ledgerline_value::{Result, SqlError, state};
 
 use super::bound_body::Parameters;
@@ -119,6 +119,19 @@ struct Sense {
 }
 
 fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
+    let (choices, outputs) = bind_text(cx, item, stored)?;
+    if !matches!(item, Item::Relation(_)) {
+        return Ok(Sense { reads: choices.reads, outputs });
+    }
+    let mut reads = choices.traced_reads();
+    // `view.rs` keeps these as they were, by subqueries that read more of them.
+    reads.retain(|read| !matches!(read, Read::Column { .. }));
+    Ok(Sense { reads, outputs })
+}
+
+/// Binds a text as its readers will. Returns the binder's choices, and the types of a query's outputs.
+fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choices>, Vec<Oid>)> {
+    let unnoted = || SqlError::internal("the binder noted no choices");
     let table = item.relation().and_then(|oid| cx.catalog.relation(oid)).map(|it| &**it);
     let versions =
         table.filter(|_| matches!(item, Item::Trigger(..))).map(|it| Versions(it.row_type()));
@@ -127,16 +140,38 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let binder = binder.for_stored_sql(&stored.uses);
     if let Item::Relation(_) = item {
         let plan = compile_bound(cx, binder, &required(&parse(&stored.sql)?.pop())?.node)?;
-        let mut reads = required(&plan.choices)?.traced_reads();
-        // `view.rs` keeps these as they were, by subqueries that read more of them.
-        reads.retain(|read| !matches!(read, Read::Column { .. }));
         let outputs = plan.columns.iter().flatten().map(|column| column.ty.oid()).collect();
-        return Ok(Sense { reads, outputs });
+        return Ok((plan.choices.ok_or_else(unnoted)?, outputs));
     }
     let row = table.filter(|_| !matches!(item, Item::Trigger(..) | Item::Default(..)));
     let node = parse_expression(&stored.sql)?;
     let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
-    Ok(Sense { reads: required(&scalar.choices)?.reads.clone(), outputs: Vec::new() })
+    Ok((scalar.choices.ok_or_else(unnoted)?, Vec::new()))
+}
+
+/// Describes each of a relation's definitions that could not be created as it stands, and gives its
+/// fault with the remedy.
+pub(crate) fn bad_definitions(
+    cx: &Context,
+    relation: &Arc<Relation>,
+) -> Result<Vec<(String, String)>> {
+    let mut found = Vec::new();
+    for (item, stored) in texts(&Object::Relation(relation.clone())) {
+        let fault = match bind_text(cx, item, stored) {
+            Ok((choices, _)) if choices.widens_null_if() => {
+                "it has a NULLIF of two kinds of date or timestamp, so its dump cannot be restored; \
+                 create it again with the first operand cast to the second's type"
+                    .to_owned()
+            }
+            Ok(_) => continue,
+            Err(error) if is_passing(&error) => return Err(error),
+            Err(error) => format!("it cannot be read: {}; replace it or drop it", error.message),
+        };
+        found.push((item.describe(&Namer::qualifying(&cx.catalog)), fault));
+    }
+    // An index may have several expressions.
+    found.dedup();
+    Ok(found)
 }
 
 /// What a view's query reads by name or by a star.

@@ -23,7 +23,7 @@ pub(crate) mod index;
 pub(crate) mod large_load;
 mod maintenance;
 mod materialized;
-mod meaning;
+pub(crate) mod meaning;
 pub(crate) mod nested;
 mod old_snapshot;
 mod owner;

@@ -282,7 +282,7 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
         let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
         let source = *required(&view.sources.iter().find(named))?;
         let now = *required(&to.catalog.relation(source.relation))?;
-        // A view that an earlier build stored does not depend on all the columns under a join's aliases.
+        // A stored view may lack its dependency on a column under a join's aliases, which would then shift.
         let was = from.catalog.relation(source.relation).unwrap_or(now);
         let has_gone = |(id, _): &(usize, _)| now.columns[*id].dropped && !was.columns[*id].dropped;
         if *renames_columns && source.columns.iter().any(has_gone) {

@@ -1,5 +1,5 @@
 //! `ledgerline_verify` and `ledgerline_verify_step`, which check a table against its indexes and
-//! its constraints, as PostgreSQL's amcheck does.
+//! its constraints, as PostgreSQL's amcheck does, and the stored SQL of a table or a view.
 //!
 //! Every check is of one row or one index entry, against the other trees of the same snapshot. So a
 //! large table can be checked in steps that each have a snapshot of their own, and damage that
@@ -17,6 +17,7 @@ use ledgerline_value::{Field, Result, Type, Value, bail};
 use self::checker::Checker;
 use self::report::{Kind, Problem};
 use crate::Context;
+use crate::ddl::meaning::bad_definitions;
 use crate::system_object::{Function, builtins, row};
 
 /// How many rows or entries `ledgerline_verify` takes at a time, and the most that a step may.
@@ -53,11 +54,9 @@ struct Position {
 }
 
 impl Position {
-    /// Decodes a position. An empty one stands for the beginning of the table.
     fn decode(bytes: &[u8]) -> Result<Position> {
         match bytes.split_first_chunk() {
             Some((tree, key)) => Ok(Position { tree: u64::from_be_bytes(*tree), key: key.into() }),
-            None if bytes.is_empty() => Ok(Position::default()),
             None => bail!(INVALID_PARAMETER_VALUE, "this is not a position that a step returned"),
         }
     }
@@ -70,7 +69,8 @@ impl Position {
 /// Gives a row for each problem in the table, as of one snapshot.
 async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
     let (table, snapshot) = open(cx, &args[0]).await?;
-    let problems = with_checker(cx, &table, snapshot, async |cx, checker| {
+    let mut problems = check_definitions(cx, &table)?;
+    with_checker(cx, &table, snapshot, async |cx, checker| {
         let mut next = Some(Position::default());
         while let Some(position) = next {
             next = advance(cx, checker, position, MAX_STEP_ENTRIES).await?;
@@ -80,10 +80,12 @@ async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
                 break;
             }
         }
-        Ok(std::mem::take(&mut checker.problems))
-    });
+        problems.append(&mut checker.problems);
+        Ok(())
+    })
+    .await?;
     let fields: Arc<[Field]> = problem_fields().into();
-    let records = problems.await?.into_iter().map(|it| Value::record(fields.clone(), it.row()));
+    let records = problems.into_iter().map(|it| Value::record(fields.clone(), it.row()));
     Ok(Value::array(records))
 }
 
@@ -91,34 +93,43 @@ async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
 /// the entries checked, a guess at how many the table and its indexes have, and where to resume.
 async fn verify_step(cx: &mut Context, args: &[Value]) -> Result<Value> {
     let (table, snapshot) = open(cx, &args[0]).await?;
-    let position = match &args[1] {
-        Value::Bytea(bytes) => Position::decode(bytes)?,
-        _ => Position::default(),
+    let (position, mut problems) = match &args[1] {
+        Value::Bytea(bytes) if !bytes.is_empty() => (Position::decode(bytes)?, Vec::new()),
+        _ => (Position::default(), check_definitions(cx, &table)?),
     };
     let entries = args[2].as_int().unwrap_or(0).clamp(1, MAX_STEP_ENTRIES as i64) as usize;
+    let (mut checked, mut estimate, mut next) = (0, 0u64, None);
     with_checker(cx, &table, snapshot, async |cx, checker| {
-        let next = advance(cx, checker, position, entries).await?;
-        let mut estimate = 0u64;
+        next = advance(cx, checker, position, entries).await?;
         for tree in checker.trees() {
             // Damage that spoils the guess is reported by the step that comes to it.
             estimate =
                 estimate.saturating_add(cx.txn.tree_size(tree).await.map_or(0, |it| it.rows));
         }
-        let fields = step_fields();
-        let record = |problem: Vec<Value>, progress: Vec<Value>| {
-            Value::record(fields.clone(), [problem, progress].concat())
-        };
-        let mut records: Vec<_> =
-            checker.problems.drain(..).map(|it| record(it.row(), vec![Value::Null; 3])).collect();
-        let progress = row![
-            checker.checked as i64,
-            i64::try_from(estimate).unwrap_or(i64::MAX),
-            next.map(|next| next.encode())
-        ];
-        records.push(record(vec![Value::Null; 4], progress));
-        Ok(Value::array(records))
+        checked = checker.checked;
+        problems.append(&mut checker.problems);
+        Ok(())
     })
-    .await
+    .await?;
+    let fields = step_fields();
+    let record = |problem: Vec<Value>, progress: Vec<Value>| {
+        Value::record(fields.clone(), [problem, progress].concat())
+    };
+    let mut records: Vec<_> =
+        problems.into_iter().map(|it| record(it.row(), vec![Value::Null; 3])).collect();
+    let progress = row![
+        checked as i64,
+        i64::try_from(estimate).unwrap_or(i64::MAX),
+        next.map(|next| next.encode())
+    ];
+    records.push(record(vec![Value::Null; 4], progress));
+    Ok(Value::array(records))
+}
+
+fn check_definitions(cx: &Context, relation: &Arc<Relation>) -> Result<Vec<Problem>> {
+    let problem =
+        |(object, fault): (String, _)| Problem::new(Kind::BadDefinition, &object, None, fault);
+    Ok(bad_definitions(cx, relation)?.into_iter().map(problem).collect())
 }
 
 /// Finds the table in a snapshot that agrees with the catalog, and checks the caller's right to it.
@@ -134,8 +145,8 @@ async fn open(cx: &mut Context, table: &Value) -> Result<(Arc<Relation>, Snapsho
     let Some(table) = cx.catalog.relation(oid).cloned() else {
         bail!(UNDEFINED_TABLE, "there is no table with OID {oid}");
     };
-    if table.table().is_none() {
-        bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table or a materialized view", table.name);
+    if table.table().is_none() && table.definition().is_none() {
+        bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table or a view", table.name);
     }
     cx.catalog.require_owner(cx.path.role, &*table)?;
     cx.refuse_foreign_temporary(table.schema)?;
@@ -143,12 +154,16 @@ async fn open(cx: &mut Context, table: &Value) -> Result<(Arc<Relation>, Snapsho
 }
 
 /// Runs `work` as the table's owner, whose functions the checks may call, and lets it write nothing.
-async fn with_checker<T>(
+/// A view has no rows to check, so for one it does nothing.
+async fn with_checker(
     cx: &mut Context,
     table: &Arc<Relation>,
     snapshot: Snapshot,
-    work: impl AsyncFnOnce(&mut Context, &mut Checker) -> Result<T>,
-) -> Result<T> {
+    work: impl AsyncFnOnce(&mut Context, &mut Checker) -> Result<()>,
+) -> Result<()> {
+    if table.table().is_none() {
+        return Ok(());
+    }
     let was_read_only = std::mem::replace(&mut cx.exec.read_only, true);
     let as_owner = cx.as_owner(table.owner, async |cx| {
         let mut checker = Checker::new(cx, table, snapshot)?;

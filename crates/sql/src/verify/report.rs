@@ -21,6 +21,7 @@ pub(super) enum Kind {
     Check,
     ForeignKey,
     Generated,
+    BadDefinition,
     Incomplete,
 }
 
@@ -37,6 +38,7 @@ impl Kind {
             Kind::Check => "check",
             Kind::ForeignKey => "foreign_key",
             Kind::Generated => "generated",
+            Kind::BadDefinition => "bad_definition",
             Kind::Incomplete => "incomplete",
         }
     }
