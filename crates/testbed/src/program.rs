@@ -10,6 +10,13 @@ use tokio::process::Command;
 
 /// Only a hang takes this long, even on two busy cores.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// Every `ledgerline` that the testbed runs is given these, in place of any of the user's own.
+pub(crate) const ENVIRONMENT: [(&str, &str); 4] = [
+    ("AWS_ACCESS_KEY_ID", "testbed"),
+    ("AWS_SECRET_ACCESS_KEY", "not-a-secret"),
+    ("AWS_REGION", "us-east-1"),
+    ("NO_PROXY", "127.0.0.1"),
+];
 
 static BINARY: OnceLock<PathBuf> = OnceLock::new();
 
@@ -69,7 +76,7 @@ pub async fn complaint(command: &mut Command) -> String {
 /// The binary, with arguments that are separated by spaces.
 pub fn ledgerline(arguments: &str) -> Command {
     let mut command = Command::new(binary());
-    command.args(arguments.split_whitespace()).envs(crate::s3::ENVIRONMENT);
+    command.args(arguments.split_whitespace()).envs(ENVIRONMENT);
     command
 }
 

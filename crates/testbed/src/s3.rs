@@ -7,16 +7,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
-use crate::program::until;
+use crate::program::{ENVIRONMENT, until};
 use crate::site::Site;
 
-/// Every `ledgerline` that the testbed runs is given these, in place of any of the user's own.
-pub(crate) const ENVIRONMENT: [(&str, &str); 4] = [
-    ("AWS_ACCESS_KEY_ID", "testbed"),
-    ("AWS_SECRET_ACCESS_KEY", "not-a-secret"),
-    ("AWS_REGION", "us-east-1"),
-    ("NO_PROXY", "127.0.0.1"),
-];
 /// The first six are etcd's.
 const SPARE_PORT: u16 = 6;
 

@@ -52,6 +52,10 @@ enum Pace {
     Straggler,
 }
 
+fn is_straggler(payer: usize) -> bool {
+    payer % 3 == 2
+}
+
 struct Shared {
     target: Target,
     history: Arc<HistoryWriter>,

@@ -8,16 +8,12 @@ use std::time::Duration;
 use rand::{random_range, random_ratio};
 
 use super::link::{Failure, Link};
-use super::{Pace, Shared, readers};
+use super::{Pace, Shared, is_straggler, readers};
 use crate::history::{Attempt, CallId, Event, Outcome, Transfer};
 
 const UNIQUE_VIOLATION: &str = "23505";
 /// How long a twin rests inside its call: time for the first attempt to commit.
 const TWIN_LATE_MS: Range<u64> = 10..60;
-
-pub fn is_straggler(payer: usize) -> bool {
-    payer % 3 == 2
-}
 
 pub async fn pay(shared: Arc<Shared>, payer: usize) {
     let pace = if is_straggler(payer) { Pace::Straggler } else { Pace::Busy };

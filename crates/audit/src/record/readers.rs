@@ -6,9 +6,8 @@ use std::time::Duration;
 use rand::{random_range, random_ratio};
 
 use super::link::{Failure, Link};
-use super::payers::is_straggler;
 use super::tables::{ASK_ROLE, parse_snapshot};
-use super::{Pace, Shared};
+use super::{Pace, Shared, is_straggler};
 use crate::history::{CallId, Event, Level, PointRead, Snapshot};
 
 #[derive(Clone, Copy, Default)]

@@ -9,7 +9,7 @@ use ledgerline_protocol::origin::Origin;
 use ledgerline_protocol::outlook;
 use ledgerline_volume::status::{FleetStatus, Role as VolumeRole, StorageState, StorageStatus};
 
-use super::observer::{Observation, Records};
+use super::observation::{Observation, Records};
 use super::render::{count, size};
 use super::{
     DbReport, Event, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble,
@@ -398,7 +398,7 @@ mod tests {
     use ledgerline_protocol::{BootNumber, NodeId};
 
     use super::super::Report;
-    use super::super::observer::KnownNode;
+    use super::super::observation::KnownNode;
     use super::*;
 
     fn disk() -> StorageStatus {

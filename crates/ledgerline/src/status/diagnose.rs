@@ -10,7 +10,7 @@ use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
 use ledgerline_volume::status::{Blockage, OldestSnapshot, Reason, StorageState, StorageStatus};
 
-use super::observer::Records;
+use super::observation::Records;
 use super::render::count;
 use super::{DbReport, NodeRole, NodeView, Problem, Report, Status, Trouble};
 use crate::config::Cluster;

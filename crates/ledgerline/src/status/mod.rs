@@ -5,6 +5,7 @@ mod archive;
 mod assemble;
 pub mod control;
 mod diagnose;
+mod observation;
 mod observer;
 mod render;
 

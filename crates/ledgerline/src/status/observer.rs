@@ -8,50 +8,20 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use ledgerline_host::{Host, real};
 use ledgerline_meta::{self as meta, Store};
-use ledgerline_protocol::metadata::{
-    DATABASE_PREFIX, DatabaseNode, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
-};
+use ledgerline_protocol::metadata::{DATABASE_PREFIX, STORAGE_PREFIX, VOLUME_KEY};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::control::{ControlClient, ControlReply, ControlRequest};
+use super::observation::{KnownNode, Observation, Records};
 use super::{Report, Status, assemble};
-use crate::config::{Address, Cluster, Node, Role, metadata};
+use crate::config::{Address, Cluster, metadata};
 use crate::process::Process;
 
 /// There are at most two rounds, and `status` promises an answer within two seconds.
 const ROUND_LIMIT: Duration = Duration::from_millis(800);
 /// However many consoles are open, the fleet is asked no more often than this.
 const REUSE_FOR: Duration = Duration::from_millis(500);
-
-/// A node that the configuration lists, or that has registered.
-#[derive(Clone)]
-pub(super) struct KnownNode {
-    pub name: String,
-    pub role: Role,
-    pub zone: Option<String>,
-    pub address: Address,
-    pub sql: Option<Address>,
-    pub http: Option<String>,
-    pub data: Option<PathBuf>,
-}
-
-pub(super) struct Observation {
-    pub known: KnownNode,
-    pub report: Option<Report>,
-    /// Known even for a node that does not answer, if the cluster is local.
-    pub pid: Option<u32>,
-    /// This is true if the cluster is local. Then a node without a `pid` is surely not running.
-    pub is_local: bool,
-    /// The folder of what answered in the node's place.
-    pub other_home: Option<String>,
-}
-
-pub(super) struct Records {
-    pub volume: Option<VolumeState>,
-    pub storage: BTreeMap<String, Registration>,
-    databases: BTreeMap<String, DatabaseNode>,
-}
 
 pub struct Observer {
     pub cluster: Cluster,
@@ -161,49 +131,5 @@ impl Observer {
             storage: storage.into_iter().map(|(name, it)| (name, it.value)).collect(),
             databases: databases.into_iter().map(|(name, it)| (name, it.value)).collect(),
         })
-    }
-}
-
-impl Records {
-    pub fn known_nodes(&self) -> Vec<KnownNode> {
-        let known = |name: &String, role, zone: &String, address: &str, http: &Option<String>| {
-            let (name, zone, http) = (name.clone(), Some(zone.clone()), http.clone());
-            Some(KnownNode {
-                name,
-                role,
-                zone,
-                address: address.parse().ok()?,
-                sql: None,
-                http,
-                data: None,
-            })
-        };
-        let storage = self.storage.iter().filter_map(|(name, it)| {
-            known(name, Role::Storage, &it.zone, &it.address, &it.http_address)
-        });
-        let databases = self.databases.iter().filter_map(|(name, it)| {
-            let known = known(name, Role::Db, &it.zone, &it.address, &it.http_address)?;
-            Some(KnownNode { sql: it.sql_address.parse().ok(), ..known })
-        });
-        storage.chain(databases).collect()
-    }
-}
-
-impl KnownNode {
-    fn listed(node: &Node, cluster: &Cluster) -> Self {
-        let http = node.http_listen();
-        Self {
-            name: node.name.clone(),
-            role: node.role,
-            zone: node.zone.clone(),
-            address: node.advertised().clone(),
-            sql: (node.role == Role::Db).then(|| node.public(&node.sql_listen())),
-            http: Some(node.public(&http).http_url(cluster.uses_tls() && !http.is_loopback())),
-            data: node.data.clone(),
-        }
-    }
-
-    fn is(&self, other: &Self) -> bool {
-        self.name == other.name && self.address == other.address
     }
 }

@@ -89,7 +89,7 @@ impl Cluster {
 
     /// Points a subcommand at this cluster, and gives the nodes that it starts the site's disks.
     fn aim(&self, mut command: Command) -> Command {
-        command.arg("--dir").arg(&self.dir).envs(crate::s3::ENVIRONMENT);
+        command.arg("--dir").arg(&self.dir).envs(crate::program::ENVIRONMENT);
         command.envs(self.site.bad_disk_library().map(|library| ("LD_PRELOAD", library)));
         command
     }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::series::rows;
-use super::{Args, MAX_SCANNED, Registry, text};
+use super::{Args, MAX_SCANNED, Registry, rows, text};
 use crate::array::{MAX_ITEMS, too_large};
 use crate::interrupt::checkpoint;
 use crate::{Array, Dimension, Result, Value, bail, wire};

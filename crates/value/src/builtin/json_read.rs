@@ -2,8 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use super::series::rows;
-use super::{Args, Registry, Rows};
+use super::{Args, Registry, Rows, rows};
 use crate::json::{Quoted, Raw};
 use crate::{Context, Field, Jsonb, Result, SqlError, Text, Type, Value, apply_typmod, bail, wire};
 

@@ -55,6 +55,10 @@ pub type SetFn = fn(&Context, &[Value]) -> Result<Rows>;
 /// A set, made as it is read. Each item is a record if [`Builtin::columns`] has several.
 pub type Rows = Box<dyn Iterator<Item = Result<Value>> + Send + Sync>;
 
+fn rows(values: Vec<Value>) -> Rows {
+    Box::new(values.into_iter().map(Ok))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volatility {
     Immutable,

@@ -4,8 +4,7 @@ use std::rc::Rc;
 
 use super::array::collect;
 use super::regex::{Flags, Match, Regex, compile};
-use super::series::rows;
-use super::{Args, Registry};
+use super::{Args, Registry, rows};
 use crate::interrupt::checkpoint;
 use crate::value::check_size;
 use crate::{Result, Value, bail, error};

@@ -37,10 +37,6 @@ pub(super) fn register(r: &mut Registry) {
     });
 }
 
-pub(super) fn rows(values: Vec<Value>) -> Rows {
-    Box::new(values.into_iter().map(Ok))
-}
-
 fn check_step(direction: Ordering) -> Result<()> {
     if direction.is_eq() {
         bail!(INVALID_PARAMETER_VALUE, "step size cannot equal zero");
