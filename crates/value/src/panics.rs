@@ -6,7 +6,7 @@
 //!
 //! 1. The thread is polling a client's request, inside [`contain`]. Or it computes for one, and for
 //!    nothing else: under [`spawn_pure`] or `in_background`, which count as [`pure`].
-//! 2. The panic was raised in one of [`STATEMENT_CRATES`], or by a library inside [`pure`].
+//! 2. The panic was raised in one of `STATEMENT_CRATES`, or by a library inside [`pure`].
 //! 3. The thread holds no [`Mutex`]. What sessions share without one, the newest catalog and the
 //!    caches of compiled statements, is only ever given finished values.
 //!

@@ -94,7 +94,7 @@ pub struct RunState {
     /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
-    /// By [`crate::plan::Call::lasting`].
+    /// By [`ledgerline_planner::plan::Call::lasting`].
     calls: Vec<(usize, Box<call::Kept>)>,
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
