@@ -15,7 +15,7 @@ with Cluster(storage_nodes=9, replicas=0, groups=3, no_tls=True, journal_mb=16) 
     sql = cluster.session()
     sql.must("CREATE TABLE t (id int PRIMARY KEY, body bytea)")
     row = " || ".join(f"sha512((g * 16 + {part})::text::bytea)" for part in range(14))
-    for first in range(0, 120_000, 5000):
+    for first in range(0, 180_000, 5000):
         sql.must(f"INSERT INTO t SELECT g, {row} FROM generate_series({first}, {first + 4999}) g")
     time.sleep(5)
     foretold = cluster.status()["zone_and_node"]["wait_seconds"]
