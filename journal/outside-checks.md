@@ -1,6 +1,6 @@
 # The checks of the promises, run by run
 
-What the outside checker, the audit and the planted bugs showed up to release 0.1.0 (f064343c), and on the line that added backups (75bfca7).
+What the outside checker, the audit and the planted bugs showed up to release 0.1.0 (f064343c), on the line that added backups (75bfca7), and once the two were merged.
 [The promises](../docs/promises.md) says what each check is.
 
 ## The simulator and the model check
@@ -60,6 +60,23 @@ the `quick` profile.
   `long-absence`, where they took 2.6 to 3.9 s, and after 10.2 s in `grow-degraded`, where they took 2.3 s. The times in the sections below are from before it.
 
 The sections below are older. Their runs passed on code that had all the bugs in [`journal/bugs`](bugs), so they show less than they seem to.
+
+## The checker, after the merge
+At `e48f0903`, a `quick` build, with seed 4711 and a load average of 100 to 380 on 32 cores. The five scenarios without local marks passed.
+Of all 114, 108 passed, with 1,439,247 operations and 1,814 faults. None lost a commit or gave a wrong answer.
+
+| Failed | Cause | Then |
+|---|---|---|
+| `long-absence` | A repair had left a node in every group, so losing it and a zone was [the tie](generation.md#the-tie). The documents did not list that wait, and `status` forecast seconds for it. | Both say so now. The scenario demands `declare-lost` in just that state, and `long-absence-wide` allows no operator. |
+| `slow-disks`, `slow-disk-drained` | The merge had moved the library that they compile. | Mended, and both passed. |
+| `damage` | A repair took over 60 s. Side by side at a load above 300, this build and f064343c both ran out of time at the third damage, with 754 and 772 of 800 segments done. Background threads have a low priority. | It passed at a load of 100 to 160. |
+| `payments`, `nearly-full-delete` | One `status` in each took 3.6 and 3.3 s. Its timeouts are unchanged, and in those seconds the clients' own short sleeps lasted up to 0.6 and 1 s. So the load is the likely cause. | Both passed at a load of 100 to 160. |
+
+The four scenarios of restores landed during the run, and passed with `4f7f1382`'s code.
+
+**A large `DELETE` takes more memory than it did.** The one of [N7](bugs/N7-U62-long-values-were-left-to-the-applier.md), on budgets of 16 and 64 MB, grew the writer by 216 MB at f064343c, by 358 MB at `4f7f1382`, and by 301 MB
+at `041ddfa4`, in one run each. A quarter of the rows took 229 MB there, so it levels off. Our guess, which is not tested, is that it logs whole leaves, and so fills
+the applier's history (128 MB) and the replicas' feed (64 MB), which no budget covers.
 
 ## What the audit has seen
 At commit `0874d2b`, release build, each run once. No run had a wrong answer, and in each the ledger held
