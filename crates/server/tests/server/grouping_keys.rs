@@ -146,7 +146,7 @@ async fn a_total_has_null_for_a_key_that_could_be_simplified_away() {
     assert_answer(sql, "T, (t), (), SELECT 2").await;
 }
 
-/// The same holds for a `NOT`, which is refused only as a whole output.
+/// The same holds for a `NOT`.
 #[tokio::test]
 async fn a_total_has_null_for_a_key_that_is_negated_inside_an_output() {
     let sql = "SELECT (NOT n = 2)::int FROM t GROUP BY ROLLUP (n = 2) ORDER BY 1";
