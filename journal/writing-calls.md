@@ -103,6 +103,20 @@ Of 83 statements with a volatile function that only reads, three were far slower
 One generated statement took 8.8 s instead of 0.05: `UPDATE t … FROM a, LATERAL (SELECT f(…) … ORDER BY …) q WHERE t.id = q.id`, on 300 rows. The ordinary planner pairs all of `t` with all of `a`
 before the lateral item, as 0.1.0 does without the call. Neither was mended.
 
+## A third reading
+Some 270 written statements were aimed at those mends, and their calls compared with PostgreSQL's. They covered chains of outer joins, nested lateral items, grouping sets, set operations,
+recursive and repeated `WITH` queries, scrolling cursors, `UPDATE … FROM`, `MERGE` and upserts. None crashed or gave other rows. Five faults came out, and the first three had been made by the mends.
+
+| Statement | What happened | Mend |
+|---|---|---|
+| `FROM (SELECT b.id, 'EUR' cur FROM bill b JOIN line …) q WHERE pay(id, cur)`, or a whole row on a nullable side | One call for each line, since the constant belonged to each joined row | A constant stands for its subquery's rows only if the call reads nothing else of that subquery |
+| `bill b LEFT JOIN override o … LEFT JOIN account a ON a.id = coalesce(o.account, 7) WHERE debit(a.id)` | One call for each bill without an override, though the account was there | A key counts only where every side on the way to it is missing. After 64 such ways the call is not fenced |
+| `WITH p AS (SELECT id, pay(id) r …) UPDATE bill SET unique_receipt = (SELECT r FROM p WHERE …)` | Refused, since the forecast of the key was the first to read `p` | A forecast unfences only functions that are not volatile |
+| A full join of two groups whose keys are null, or of two single rows in a `UNION ALL` | Two rows shared a call | Whether a side is present is part of the key |
+| `(SELECT 5 fee, look_up(id) FROM bill) q LEFT JOIN rate r ON r.fee = q.fee, pay(r.id)` | All rows without a partner shared a call | The rows that a side is sought for are followed through the subquery's outputs |
+
+One choice was left as it is. A row that lacks a partner is a row of the tables that the `ON` reads, so `bill JOIN account a … LEFT JOIN card ON card.account = a.id` has one null card for each account, and not for each bill.
+
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
 So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/sql-differences.md), and their tests assert what Ledgerline does.

@@ -219,10 +219,10 @@ impl Planner<'_> {
         };
         // The arguments count too, since an outer join may have made some of them null.
         let arguments = (0..input.layout.len()).filter(|&at| read.contains(input.layout[at]));
-        let arguments = arguments.map(|column| CallKey { column, unless: None });
+        let arguments = arguments.map(|column| CallKey { column, unless: Vec::new() });
         let placed = |CallKey { column, unless }| CallKey {
             column: input.slot(column),
-            unless: unless.map(|id| input.slot(id)),
+            unless: input.slots(&unless),
         };
         let keys = keys.map(|keys| keys.into_iter().map(placed).chain(arguments).collect());
         let lasting = is_lasting.then(|| self.fresh_id());
@@ -276,8 +276,9 @@ fn needed_after(actions: &mut Vec<Action>, wanted: &ColumnSet) -> Vec<ColumnSet>
             Action::Filter(terms) => ColumnSet::read_by(terms),
             Action::Join(item) => item.query.free().and_read_by(&item.on),
             Action::Step(Step { work, keys, .. }) => {
-                let keys = keys.iter().flatten().flat_map(|key| [Some(key.column), key.unless]);
-                let keys: ColumnSet = keys.flatten().collect();
+                let keys =
+                    keys.iter().flatten().flat_map(|it| it.unless.iter().chain([&it.column]));
+                let keys: ColumnSet = keys.copied().collect();
                 match work {
                     Work::Value(id, value) if !needed.contains(*id) && !value.must_run() => {
                         return false;

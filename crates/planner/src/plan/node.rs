@@ -244,11 +244,11 @@ pub struct Call {
 }
 
 /// A column that tells calls apart. Once planned, a column is a position.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct CallKey<Column = usize> {
     pub column: Column,
-    /// It counts only where this is null, which is where an outer join has found no partner.
-    pub unless: Option<Column>,
+    /// It counts only where all these are null, which is where outer joins have found no partner.
+    pub unless: Vec<Column>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]

@@ -18,6 +18,9 @@ use crate::logical::{
     WindowFunction,
 };
 
+/// Outer joins that each read several earlier ones can need exponentially many. Past this a call is not fenced.
+const MAX_SEARCHES: usize = 64;
+
 #[derive(Default)]
 struct Search {
     /// The columns of the rows that are to be told apart. It grows by those that they are made from.
@@ -37,9 +40,17 @@ impl Search {
             && side.made().intersects(&self.read)
             && self.nullable.iter().all(|known| known.presence != nullable.presence)
         {
+            // A side that is there may have null keys too, or none.
+            self.keys.push(nullable.presence);
             self.nullable.push(nullable.clone());
         }
     }
+}
+
+/// Such an output stands for each row of its subquery, unless the call reads something else of that
+/// subquery, which then decides.
+pub(super) fn is_constant(value: &Expr) -> bool {
+    value.columns().is_empty() && !value.is_volatile()
 }
 
 impl Planner<'_> {
@@ -48,20 +59,35 @@ impl Planner<'_> {
     pub(super) fn row_keys(
         &mut self,
         earlier: &mut [Action],
-        step: &Step,
+        step: &mut Step,
     ) -> Option<Vec<CallKey<ColId>>> {
         let mut trial = Search { read: step.rows(), ..Search::default() };
         self.search(earlier, &mut trial);
         if !trial.repeats && !step.is_lasting {
             return None;
         }
-        let mut search = Search { read: step.rows(), numbers: true, ..Search::default() };
-        let (mut keys, mut unless) = (Vec::new(), None);
+        // The rows that a side was sought for count only where it is missing. If they have a nullable
+        // side of their own, its rows count only where both are.
+        let (mut keys, mut wanted) = (Vec::new(), vec![(step.rows(), Vec::new())]);
         for next in 0.. {
+            let Some((read, unless)) = wanted.get(next).cloned() else { break };
+            if next == MAX_SEARCHES {
+                step.is_fenced = false;
+                break;
+            }
+            let mut search = Search { read, numbers: true, ..Search::default() };
             self.search(earlier, &mut search);
-            keys.extend(search.keys.drain(..).map(|column| CallKey { column, unless }));
-            let Some(side) = search.nullable.get(next) else { break };
-            (unless, search.read) = (Some(side.presence), side.sought_for.clone());
+            for Nullable { presence, sought_for } in search.nullable {
+                let unless = [&unless[..], &[presence]].concat();
+                let is_covered = |(_, known): &(ColumnSet, Vec<ColId>)| {
+                    known.last() == Some(&presence) && known.iter().all(|it| unless.contains(it))
+                };
+                if !wanted.iter().any(is_covered) {
+                    wanted.push((sought_for, unless));
+                }
+            }
+            let key = |column| CallKey { column, unless: unless.clone() };
+            keys.extend(search.keys.into_iter().map(key));
         }
         Some(keys)
     }
@@ -81,6 +107,10 @@ impl Planner<'_> {
                 Action::Join(_) | Action::Require(_) | Action::Filter(_) => {}
                 Action::Step(Step { work, once_for, also_for, .. }) => match work {
                     Work::Value(id, _) if !search.read.contains(*id) => {}
+                    Work::Value(_, value)
+                        if is_constant(value)
+                            && once_for.is_empty()
+                            && also_for.intersects(&search.read) => {}
                     Work::Value(..) => search.read = search.read.union(once_for).union(also_for),
                     Work::Rows { item, .. } if !item.query.made().intersects(&search.read) => {
                         search.repeats |= !item.query.is_one_row();
@@ -128,10 +158,13 @@ impl Planner<'_> {
             }
             Compute { input, exprs } => {
                 let read = search.read.clone();
-                for (_, value) in exprs.iter().filter(|(id, _)| read.contains(*id)) {
-                    let is_per_row = value.is_volatile() || value.columns().is_empty();
-                    let sources = if is_per_row { input.made() } else { value.columns() };
+                let values = || exprs.iter().filter(|(id, _)| read.contains(*id)).map(|it| &it.1);
+                for value in values() {
+                    let sources = if value.is_volatile() { input.made() } else { value.columns() };
                     search.read = search.read.union(&sources);
+                }
+                if values().any(is_constant) && !input.made().intersects(&search.read) {
+                    search.read = search.read.union(&input.made());
                 }
                 self.identify(input, search);
             }

@@ -182,6 +182,76 @@ async fn each_row_of_a_subquery_has_its_own_constant() {
     assert_calls(&[
         (&format!("SELECT FROM {fees}, pay(fee)"), "5 5 5"),
         (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), "5 5 5"),
+        (
+            &format!(
+                "SELECT FROM {fees} LEFT JOIN settled s ON s.id = fee, pay(coalesce(s.id, 0))"
+            ),
+            "0 0 0",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_constant_beside_a_column_does_not_repeat_a_call() {
+    let join = "FROM bill b JOIN line l ON l.bill = b.id";
+    let call = "WHERE pay(id + fee) > 0";
+    assert_calls(&[
+        (&format!("SELECT FROM (SELECT b.id, 5 fee {join}) q {call}"), "6 7 8"),
+        (&format!("SELECT FROM (SELECT b.id, 5 fee, looks_due(b.id) {join}) q {call}"), "6 7 8"),
+        (
+            &format!("SELECT FROM (SELECT b.id, 5 fee {join} AND l.id < 5) q, pay(id + fee)"),
+            "6 7 7 8",
+        ),
+        // A whole row also reads the constant that marks its side as present.
+        (
+            "SELECT FROM settled LEFT JOIN (bill b JOIN line l ON l.bill = b.id) ON true
+                WHERE pay((to_json(b) ->> 'id')::int) > 0",
+            "1 2 3",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_that_is_found_through_a_missing_partner_has_one_call() {
+    assert_calls(&[(
+        "SELECT FROM bill b LEFT JOIN settled s ON s.id = b.id
+            LEFT JOIN receipt r ON r.id = coalesce(s.id, 7) WHERE r.id > 0 AND pay(r.id) > 0",
+        "1 7",
+    )])
+    .await;
+}
+
+#[tokio::test]
+async fn a_missing_partner_is_not_taken_for_one_whose_keys_are_null() {
+    let nulls = "(SELECT nullif(payee, 7) n FROM bill GROUP BY 1)";
+    assert_calls(&[
+        (
+            &format!(
+                "SELECT FROM {nulls} a FULL JOIN {nulls} b ON a.n = b.n, line,
+                pay(coalesce(a.n, b.n, 0)) WHERE line.id > coalesce(a.n, 0)"
+            ),
+            "0 0",
+        ),
+        (
+            "SELECT FROM (SELECT 7 n FROM (SELECT 1) a FULL JOIN (SELECT 1) b ON false
+                UNION ALL SELECT 8) q JOIN line ON line.id < n, pay(n)",
+            "7 7 8",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_may_be_set_from_calls_that_are_made_once() {
+    assert_calls(&[
+        (
+            "WITH paid AS (SELECT id, pay(id) + 10 AS n FROM bill)
+            UPDATE bill SET id = (SELECT n FROM paid WHERE paid.id = bill.id)",
+            "1 2 3",
+        ),
+        ("UPDATE bill SET id = (SELECT pay(9)) + (SELECT id)", "9"),
     ])
     .await;
 }

@@ -160,7 +160,7 @@ async fn call_routine(
     mut returned: ReturnedSet,
 ) -> Result<Set> {
     let (caller, _open) = run.pin_for(function)?;
-    let was_unfenced = run.cx.exec.enter_call(call.is_fenced);
+    let was_unfenced = run.enter_routine(function, call);
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
     (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
     result?;

@@ -7,7 +7,6 @@
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_engine::RowLock;
-use ledgerline_planner::expr::{Expr, Kind};
 use ledgerline_planner::logical::Assignments;
 use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Result, Value};
@@ -55,10 +54,9 @@ async fn would_change_key(
             let Ok(value) = value.eval(&run.scope(&old)) else { return Ok(false) };
             new[*id] = value;
         } else if key_columns.contains(id) && !value.is_volatile() {
-            // The update computes it again, so a stable function must not write through another here.
-            let was_unfenced = run.cx.exec.enter_call(value.find(&runs_each_time).is_none());
+            let was_forecasting = std::mem::replace(&mut run.state.is_forecasting, true);
             let value = run.eval(value, &old).await;
-            run.cx.exec.is_unfenced = was_unfenced;
+            run.state.is_forecasting = was_forecasting;
             // Only a rollback can tidy up after a routine that fails, so this error stands.
             new[*id] = value?;
         } else {
@@ -78,14 +76,6 @@ async fn would_change_key(
         return Ok(false);
     }
     Ok(key_columns.into_iter().any(|id| old[id] != new[id]))
-}
-
-/// A subquery that reads no outer value keeps its result for the statement.
-fn runs_each_time(expr: &Expr) -> bool {
-    match expr.kind {
-        Kind::Subplan(_) => !expr.args.is_empty(),
-        _ => matches!(expr.kind, Kind::Routine(_)),
-    }
 }
 
 /// Whether the row breaks a constraint that can be tested without calling a routine.

@@ -96,6 +96,8 @@ pub struct RunState {
     ctes: Vec<cte::Started>,
     /// By [`ledgerline_planner::plan::Call::lasting`].
     calls: Vec<(usize, Box<call::Kept>)>,
+    /// Set while a key's new value is computed to choose a lock. The update then computes it again.
+    is_forecasting: bool,
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,

@@ -1,7 +1,10 @@
 //! Failing a statement whose function would write for the wrong rows (`plan/fence.rs`).
 
-use ledgerline_value::{Result, SqlError, error};
+use ledgerline_catalog::Function;
+use ledgerline_planner::expr::Expr;
+use ledgerline_value::{Result, SqlError, Volatility, error};
 
+use super::Run;
 use crate::context::ExecState;
 
 impl ExecState {
@@ -18,6 +21,16 @@ impl ExecState {
     pub(crate) fn admit_write(&mut self) -> Result<()> {
         self.writes += 1;
         if self.is_unfenced { Err(refusal()) } else { Ok(()) }
+    }
+}
+
+impl Run<'_> {
+    /// [`ExecState::enter_call`] for a call of a user's function.
+    #[inline]
+    pub(super) fn enter_routine(&mut self, function: &Function, call: &Expr) -> bool {
+        // A forecast reaches a volatile function only in a `WITH` query or a subquery that runs once.
+        let is_repeated = self.state.is_forecasting && function.volatility != Volatility::Volatile;
+        self.cx.exec.enter_call(call.is_fenced && !is_repeated)
     }
 }
 

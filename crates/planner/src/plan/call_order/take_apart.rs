@@ -5,6 +5,7 @@ use ledgerline_value::stack::with_stack;
 use super::{Item, Nullable, Pending, Step, Work, with_sources};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{JoinKind, Logical};
+use crate::plan::row_identity::is_constant;
 use crate::plan::{Planner, fence};
 
 impl Planner<'_> {
@@ -35,6 +36,8 @@ impl Planner<'_> {
             Logical::Join { kind, left, right, on, .. } if opens && *kind != JoinKind::Full => {
                 self.take_apart(left, lateral, pending);
                 let nullable = Nullable::new(right, left, on).filter(|_| *kind == JoinKind::Left);
+                let nullable = nullable
+                    .map(|it| Nullable { sought_for: pending.sources_of(&it.sought_for), ..it });
                 let item = Item::new(*kind, Logical::clone(right), on.clone());
                 pending.add_item(Item { nullable, ..item }, lateral);
             }
@@ -92,8 +95,7 @@ impl Planner<'_> {
             let (id, made, read) = (ColId(self.fresh_id()), query.made(), term.columns());
             let once_for = if read.intersects(&made) { read } else { made.union(&query.free()) };
             let once_for = once_for.and_read_by([term]);
-            let steps = Vec::from_iter(pending.steps.iter().map(|it| (it.made(), it.rows())));
-            let also_for = pending.rows_of(lateral).union(&with_sources(&once_for, &steps));
+            let also_for = pending.rows_of(lateral).union(&pending.sources_of(&once_for));
             let step = Step::new(Work::Value(id, term.clone()), once_for, also_for);
             pending.steps.push(Step { is_test: true, ..step });
             pending.terms.push(term.stored_in(id));
@@ -118,6 +120,20 @@ impl Pending {
         } else {
             self.items.push(item);
         }
+    }
+
+    /// These columns, and those of the rows from which steps make them.
+    fn sources_of(&self, read: &ColumnSet) -> ColumnSet {
+        let (constants, others): (Vec<_>, Vec<_>) = (self.steps.iter())
+            .partition(|it| matches!(&it.work, Work::Value(_, value) if is_constant(value)));
+        let others = Vec::from_iter(others.iter().map(|it| (it.made(), it.rows())));
+        let mut found = with_sources(read, &others);
+        for step in constants {
+            if step.made().intersects(&found) && !step.rows().intersects(&found) {
+                found = with_sources(&found.union(&step.rows()), &others);
+            }
+        }
+        found
     }
 
     /// The columns of the rows for which a lateral item that reads these runs. To it a subquery is one
