@@ -117,6 +117,25 @@ recursive and repeated `WITH` queries, scrolling cursors, `UPDATE … FROM`, `ME
 
 One choice was left as it is. A row that lacks a partner is a row of the tables that the `ON` reads, so `bill JOIN account a … LEFT JOIN card ON card.account = a.id` has one null card for each account, and not for each bill.
 
+## A fourth reading
+Some 180 written statements were aimed at the third reading's mends. Their calls and rows were compared with PostgreSQL's, and their rows again with a function that only reads.
+They put calls in the `SET` of a unique column through every kind of subquery and `WITH`, nested constants in subqueries and lateral items, and chained and nested outer joins.
+None crashed or gave other rows, and the forecast of a key repeated no write. Two faults came out, both in the rule for constants that the third reading had added.
+
+| Statement | What happened | Cause |
+|---|---|---|
+| `bill b, LATERAL (SELECT 5 fee, look_up(l.id) FROM line l WHERE l.bill = b.id) q WHERE pay(b.id + fee)`, also in a correlated subquery or an outer join's `ON` | One call for each bill. PostgreSQL makes one for each line, and so does Ledgerline without `look_up` | Reading the outer row counted as reading something else of the subquery |
+| `(SELECT 5 fee, look_up(id) FROM bill) a, LATERAL (SELECT 6 tax, look_up(fee) FROM line) q WHERE pay(tax)` | All bills shared each line's call | Constants are followed in one pass, and `fee` was passed before `tax` led to it |
+
+Both are now refused, by one check after the search: if a constant is read, the keys must cover its subquery's own rows. Giving them their calls looks easy, but each such mend so far has made a new fault.
+
+Two statements in the manual were too strong, and were corrected. A condition does not read through a `UNION ALL`: `(SELECT b.id FROM bill b JOIN line … UNION ALL …) q WHERE pay(id)` calls for each row of `q`.
+PostgreSQL calls for each bill, but its manual allows both. And the limit on outer joins is reached by 13 that each read the two before.
+
+The faults of all four readings gather in one place: deciding which joined rows are the same row. PostgreSQL has no such notion, so there is no oracle, and a constant now has three special cases.
+A simpler design would keep the ordering of guards, and remember a result only by the keys of plain tables that the call reads through inner joins.
+It would refuse the write wherever rows can repeat and the call reads a subquery's computed output or a nullable side. That was not built, so how much more it refuses is unknown.
+
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
 So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/sql-differences.md), and their tests assert what Ledgerline does.

@@ -109,9 +109,11 @@ impl Planner<'_> {
             return self.with_fence(false, |planner| planner.plan_operator(query, need));
         };
         for at in 0..actions.len() {
-            let (earlier, [Action::Step(step), ..]) = actions.split_at_mut(at) else { continue };
+            let (earlier, [Action::Step(step), later @ ..]) = actions.split_at_mut(at) else {
+                continue;
+            };
             if !matches!(&step.work, Work::Value(_, it) if !it.is_volatile() && !it.has_calls()) {
-                step.keys = self.row_keys(earlier, step);
+                step.keys = self.row_keys(earlier, step, later);
             }
         }
         let mut needed = needed_after(&mut actions, &need.columns);

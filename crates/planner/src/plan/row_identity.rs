@@ -35,6 +35,22 @@ struct Search {
 }
 
 impl Search {
+    /// Whether it reads a subquery's constant, yet its keys do not tell that subquery's rows apart.
+    /// Those rows would then share a call.
+    fn loses_rows(&self, earlier: &[Action], later: &[Action]) -> bool {
+        let joined = earlier.iter().fold(ColumnSet::default(), |all, it| all.union(&it.made()));
+        let is_known = |id| joined.contains(id) && self.read.contains(id);
+        earlier.iter().chain(later).any(|action| match action {
+            Action::Step(Step { work: Work::Value(id, value), own_rows, .. }) => {
+                self.read.contains(*id)
+                    && is_constant(value)
+                    && !own_rows.is_empty()
+                    && !own_rows.iter().any(is_known)
+            }
+            _ => false,
+        })
+    }
+
     fn note(&mut self, side: &Logical, nullable: Option<&Nullable>) {
         if let Some(nullable) = nullable
             && side.made().intersects(&self.read)
@@ -60,9 +76,11 @@ impl Planner<'_> {
         &mut self,
         earlier: &mut [Action],
         step: &mut Step,
+        later: &[Action],
     ) -> Option<Vec<CallKey<ColId>>> {
         let mut trial = Search { read: step.rows(), ..Search::default() };
         self.search(earlier, &mut trial);
+        step.is_fenced &= !trial.loses_rows(earlier, later);
         if !trial.repeats && !step.is_lasting {
             return None;
         }
@@ -77,6 +95,7 @@ impl Planner<'_> {
             }
             let mut search = Search { read, numbers: true, ..Search::default() };
             self.search(earlier, &mut search);
+            step.is_fenced &= !search.loses_rows(earlier, later);
             for Nullable { presence, sought_for } in search.nullable {
                 let unless = [&unless[..], &[presence]].concat();
                 let is_covered = |(_, known): &(ColumnSet, Vec<ColId>)| {

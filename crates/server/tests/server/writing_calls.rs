@@ -213,6 +213,56 @@ async fn a_constant_beside_a_column_does_not_repeat_a_call() {
     .await;
 }
 
+/// Bills 1, 2 and 3 have one, two and one of these lines, and each line has its own fee.
+#[tokio::test]
+async fn rows_of_a_lateral_subquery_do_not_share_a_call_through_a_constant() {
+    let lines = "FROM line l WHERE l.bill = b.id AND l.id < 5";
+    let fees = format!("bill b CROSS JOIN LATERAL (SELECT 5 fee, looks_due(l.id) {lines}) q");
+    assert_calls(&[
+        (&format!("SELECT FROM {fees} WHERE pay(b.id + fee) > 0"), REFUSED),
+        (
+            &format!(
+                "SELECT (SELECT count(*) FROM (SELECT 5 fee, looks_due(l.id) {lines}) q
+                    WHERE pay(b.id + fee) > 0) FROM bill b"
+            ),
+            REFUSED,
+        ),
+        (
+            &format!(
+                "SELECT FROM {fees} LEFT JOIN settled s ON s.id = b.id + fee, pay(coalesce(s.id, 0))"
+            ),
+            REFUSED,
+        ),
+        (
+            "SELECT FROM (SELECT 5 fee, looks_due(id) FROM bill) a,
+                LATERAL (SELECT 6 tax, looks_due(fee) FROM settled) q WHERE pay(tax) > 0",
+            REFUSED,
+        ),
+        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), "5 5 5 5"),
+        (&format!("SELECT FROM {fees}, pay(b.id + fee)"), "6 7 7 8"),
+        (
+            "SELECT FROM bill b, LATERAL (SELECT 5 fee, looks_due(b.id)) q WHERE pay(b.id + fee) > 0",
+            "6 7 8",
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_behind_too_many_outer_joins_may_only_read() {
+    let chain = |length: usize, call: &str| {
+        let join = |n| format!("LEFT JOIN receipt r{n} ON r{n}.id = r{}.id ", n - 1);
+        let joins: String = (1..=length).map(join).collect();
+        format!("FROM bill r0 {joins} JOIN line l ON l.bill = r0.id WHERE {call}(r{length}.id)")
+    };
+    assert_calls(&[
+        (&format!("SELECT {} > 0", chain(63, "pay")), "1 2 3"),
+        (&format!("SELECT {} > 0", chain(64, "pay")), REFUSED),
+        (&format!("INSERT INTO calls SELECT l.id {}", chain(64, "looks_due")), "1 4 7 10 13"),
+    ])
+    .await;
+}
+
 #[tokio::test]
 async fn a_row_that_is_found_through_a_missing_partner_has_one_call() {
     assert_calls(&[(

@@ -60,6 +60,8 @@ pub(super) struct Step {
     pub once_for: ColumnSet,
     /// The same for items that it does not read, and so does not depend on.
     pub also_for: ColumnSet,
+    /// For a subquery's output, the columns of its own rows, unless it has only one for each outer row.
+    pub own_rows: ColumnSet,
     /// The columns that tell those rows apart, if one of them may come several times.
     pub keys: Option<Vec<CallKey<ColId>>>,
     pub is_fenced: bool,
@@ -111,10 +113,21 @@ impl Item {
     }
 }
 
+impl Action {
+    pub fn made(&self) -> ColumnSet {
+        match self {
+            Action::Start(query) => query.made(),
+            Action::Join(item) => item.made.clone(),
+            Action::Step(step) => step.made(),
+            Action::Require(_) | Action::Filter(_) => ColumnSet::default(),
+        }
+    }
+}
+
 impl Step {
     fn new(work: Work, once_for: ColumnSet, also_for: ColumnSet) -> Step {
-        let (keys, is_fenced, is_lasting, is_test) = Default::default();
-        Step { work, once_for, also_for, keys, is_fenced, is_lasting, is_test }
+        let (own_rows, keys, is_fenced, is_lasting, is_test) = Default::default();
+        Step { work, once_for, also_for, own_rows, keys, is_fenced, is_lasting, is_test }
     }
 
     /// The columns of all the items for whose rows it is done.

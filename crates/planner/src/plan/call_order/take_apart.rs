@@ -58,6 +58,10 @@ impl Planner<'_> {
                 self.take_apart(input, lateral, pending);
                 let beneath = pending.steps[earlier..].iter().map(Step::made);
                 let rows = beneath.fold(input.made().union(&query.free()), |a, b| a.union(&b));
+                let own_rows = match input.is_one_row() {
+                    true => ColumnSet::default(),
+                    false => rows.without(&query.free()),
+                };
                 for (id, value) in exprs {
                     let varies = value.is_volatile() || value.has_calls();
                     let once_for = if varies { rows.clone() } else { value.columns() };
@@ -68,7 +72,7 @@ impl Planner<'_> {
                         false => ColumnSet::default(),
                     };
                     let step = Step::new(Work::Value(*id, value.clone()), once_for, also_for);
-                    pending.steps.push(Step { is_lasting, ..step });
+                    pending.steps.push(Step { is_lasting, own_rows: own_rows.clone(), ..step });
                 }
             }
             _ if query.is_unit() => {}
