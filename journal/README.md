@@ -8,7 +8,7 @@ and [Performance](../docs/performance.md) the present figures.
 [how a batch reaches the fleet](fan-out.md) and [how a row is logged without reading its page](blind-writes.md).
 
 Entries name three commits often. At 88c81b7 the work forked. One line mended bugs, and became release 0.1.0 at f064343c. The other added backups and speed on an aged ledger,
-and ended at 75bfca7. The present tree merges the two.
+and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 
 ## Decisions
 | Subject | Entries |

@@ -84,6 +84,15 @@ the repair ends. That needs no operator while the store is away for a second. At
 **The limit.** A writer whose wall clock stood still too, or that reads a clone throughout, sees what it would if a zone and a node were lost just as another machine rebooted. The old disk must be
 from the moment of the partition, or it fails the writer's check. The watch lost the clone as well. It saved the stopped clocks if a storage node's had run on, and we did not bring that field back.
 
+### Without the timer: built, and not merged
+| Commit | A leader doubts a restarted voter until other echoes rule a successor out | Result |
+|---|---|---|
+| f847f0dc | Only if its machine has rebooted | Saves the stopped clocks, but loses what the timer saves: a copy of the disk serves the successor, and the original's process then restarts. Our guess that a local mark is proof enough was wrong. |
+| dd5eca3e | After any restart | Saves both, with every clock stopped. It passed 359 scenarios, five of them changed, and 1,000 seeds, of which 163 needed `vouch`. We have no such count for the timer. |
+
+The second closes the limit above, at a price in ordinary faults. Unless some group has four other voters, `vouch` is needed after any restart while a zone and a node are out, even of a process alone,
+and after two reboots while a zone is out. It has not met the model check, a real cluster, the outside check or a second reader, so it is kept in history and the limit stands until it has.
+
 Other attempts found nothing: on nine nodes with 3, 4, 5 and 8 groups, every pair of a zone and a node, lost with the writer, is repaired unaided. So it is with three groups when they are lost up to
 40 s apart, or soon after another node has been replaced and has returned. A zone whose third node has been drained is a zone of two, and has the tie.
 
