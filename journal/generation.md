@@ -87,8 +87,8 @@ from the moment of the partition, or it fails the writer's check. The watch lost
 ### Without the timer: built, and not merged
 | Commit | A leader doubts a restarted voter until other echoes rule a successor out | Result |
 |---|---|---|
-| f847f0dc | Only if its machine has rebooted | Saves the stopped clocks, but loses what the timer saves: a copy of the disk serves the successor, and the original's process then restarts. Our guess that a local mark is proof enough was wrong. |
-| dd5eca3e | After any restart | Saves both, with every clock stopped. It passed 359 scenarios, five of them changed, and 1,000 seeds, of which 163 needed `vouch`. We have no such count for the timer. |
+| 48ba10f6 | Only if its machine has rebooted | Saves the stopped clocks, but loses what the timer saves: a copy of the disk serves the successor, and the original's process then restarts. Our guess that a local mark is proof enough was wrong. |
+| 9a91fd62 | After any restart | Saves both, with every clock stopped. It passed 359 scenarios, five of them changed, and 1,000 seeds, of which 163 needed `vouch`. We have no such count for the timer. |
 
 The second closes the limit above, at a price in ordinary faults. Unless some group has four other voters, `vouch` is needed after any restart while a zone and a node are out, even of a process alone,
 and after two reboots while a zone is out. It has not met the model check, a real cluster, the outside check or a second reader, so it is kept in history and the limit stands until it has.

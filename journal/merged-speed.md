@@ -13,7 +13,7 @@ Each run of `ledgerline bench` compared its payments with those acknowledged, an
 ## An aged ledger
 `scripts/benchmark.py --rides 600 --keep FOLDER steady` offers 60,000 payments and 20,000 look-ups a second. Each run continued its commit's ledger.
 
-The first machine's host withheld cores. These runs had 40 s after a warm-up of 22 s, during which `perf` took samples. The merged tree was 8f43606c, which lacks the prefetch below.
+The first machine's host withheld cores. These runs had 40 s after a warm-up of 22 s, during which `perf` took samples. The merged tree was 8471da24, which lacks the prefetch below.
 
 | | 75bfca7 | Merged |
 |---|---|---|
@@ -27,7 +27,7 @@ The first machine's host withheld cores. These runs had 40 s after a warm-up of 
 | Bytes written for a payment | 2,573; 3,018; 3,110 | 2,602; 3,234; 3,084 |
 | Misses a payment | 0.015; 0.022; 0.021 | 0.015; 0.023; 0.021 |
 
-The third machine reported under one core withheld, but was slow for every commit: three builds took 471 s there, against 328 s on the second. We did not find out why. These runs had 30 s after a warm-up of 10 s, and the merged tree was d2f31872.
+The third machine reported under one core withheld, but was slow for every commit: three builds took 471 s there, against 328 s on the second. We did not find out why. These runs had 30 s after a warm-up of 10 s, and the merged tree was c8fd6be0.
 
 | | 75bfca7 | Merged |
 |---|---|---|
@@ -44,7 +44,7 @@ The merged tree's look-ups wait for a round trip to the writer, and 75bfca7's do
 Its load also began 1 to 2 s late in each of these three runs, which 75bfca7's never did. Slower logins are the suspect.
 
 ## A new ledger at its peak
-These ran on the second machine, with 40 million riders and two replicas, for 8 s each. The host withheld at most 1.4 cores. The merged tree was e48f0903 with the prefetch below.
+These ran on the second machine, with 40 million riders and two replicas, for 8 s each. The host withheld at most 1.4 cores. The merged tree was 302772ec with the prefetch below.
 
 | `ledgerline bench` | The better parent | Merged | Merged, without naps |
 |---|---|---|---|

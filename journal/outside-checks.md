@@ -62,7 +62,7 @@ the `quick` profile.
 The sections below are older. Their runs passed on code that had all the bugs in [`journal/bugs`](bugs), so they show less than they seem to.
 
 ## The checker, after the merge
-At `e48f0903`, a `quick` build, with seed 4711 and a load average of 100 to 380 on 32 cores. The five scenarios without local marks passed.
+At `302772ec`, a `quick` build, with seed 4711 and a load average of 100 to 380 on 32 cores. The five scenarios without local marks passed.
 Of all 114, 108 passed, with 1,439,247 operations and 1,814 faults. None lost a commit or gave a wrong answer.
 
 | Failed | Cause | Then |
@@ -72,10 +72,10 @@ Of all 114, 108 passed, with 1,439,247 operations and 1,814 faults. None lost a 
 | `damage` | A repair took over 60 s. Side by side at a load above 300, this build and f064343c both ran out of time at the third damage, with 754 and 772 of 800 segments done. Background threads have a low priority. | It passed at a load of 100 to 160. |
 | `payments`, `nearly-full-delete` | One `status` in each took 3.6 and 3.3 s. Its timeouts are unchanged, and in those seconds the clients' own short sleeps lasted up to 0.6 and 1 s. So the load is the likely cause. | Both passed at a load of 100 to 160. |
 
-The four scenarios of restores landed during the run, and passed with `4f7f1382`'s code.
+The four scenarios of restores landed during the run, and passed with `6c31ddbf`'s code.
 
-**A large `DELETE` takes more memory than it did.** The one of [N7](bugs/N7-U62-long-values-were-left-to-the-applier.md), on budgets of 16 and 64 MB, grew the writer by 216 MB at f064343c, by 358 MB at `4f7f1382`, and by 301 MB
-at `041ddfa4`, in one run each. A quarter of the rows took 229 MB there, so it levels off. Our guess, which is not tested, is that it logs whole leaves, and so fills
+**A large `DELETE` takes more memory than it did.** The one of [N7](bugs/N7-U62-long-values-were-left-to-the-applier.md), on budgets of 16 and 64 MB, grew the writer by 216 MB at f064343c, by 358 MB at `6c31ddbf`, and by 301 MB
+at `d6cdf948`, in one run each. A quarter of the rows took 229 MB there, so it levels off. Our guess, which is not tested, is that it logs whole leaves, and so fills
 the applier's history (128 MB) and the replicas' feed (64 MB), which no budget covers.
 
 ## What the audit has seen
