@@ -33,6 +33,7 @@ pub mod shipping;
 mod stall;
 pub mod status;
 pub mod succession;
+pub mod trust;
 
 pub use durable::DurablePoint;
 pub use history::{History, View};

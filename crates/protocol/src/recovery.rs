@@ -4,14 +4,12 @@
 //! which is told the cut as its target; this file decides when there is enough of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
-use crate::doubt::{Trust, replies_needed_with_copies};
 use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
@@ -20,12 +18,8 @@ use crate::rebuild::Evidence;
 use crate::roster::{Condition, Roster};
 use crate::stall::Stall;
 use crate::status::Doubt;
+use crate::trust::votes::{self, Shortfall, Tally, repliers};
 use crate::{DurablePoint, History, Layout, NodeId};
-
-/// How long to wait for further reports when one of a group's comes from a doubtful disk (R9).
-const DOUBT_GRACE: Duration = Duration::from_millis(200);
-/// The same when several do. Their machines have started together, and the rest may be a little slower.
-const LONG_DOUBT_GRACE: Duration = Duration::from_secs(3);
 
 /// What recovery reads of its holder.
 #[derive(Clone, Copy)]
@@ -83,19 +77,6 @@ pub struct Recovery {
     evidence: Option<Evidence>,
     /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
     is_layout_in_doubt: bool,
-}
-
-/// Why a group holds recovery up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shortfall {
-    /// Fewer than three of its voters have reported.
-    Unreachable,
-    /// Three have, but some of those restarted unseen, so more are needed.
-    Doubtful,
-    /// Too few have, once those are left out that are known to be old.
-    Old,
-    /// Enough have, but none of them has all that the claimant has applied, or knows to be durable.
-    BelowApplied,
 }
 
 impl Recovery {
@@ -345,35 +326,8 @@ impl Recovery {
     /// What would end the wait of the groups that have three replies and need more.
     pub fn doubt(&self, facts: Facts<'_>) -> Option<Doubt> {
         let Step::Fencing { reports, .. } = &self.step else { return None };
-        let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
-        for seats in &facts.layout.groups {
-            let tally = Tally::of(seats, reports, facts.roster);
-            if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
-                continue;
-            }
-            let needed = tally.needed();
-            worst = worst.max(Some((needed - tally.votes(), needed)));
-            for (node, trust) in repliers(seats, reports, facts.roster) {
-                let name = || facts.layout.nodes[&node].name.clone();
-                match trust {
-                    Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
-                    Trust::Whole | Trust::Restarted => {}
-                    Trust::Doubtful | Trust::Copied => _ = doubtful.insert(name()),
-                    Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
-                    // A word for the doubtful ones is enough, and may be true.
-                    Trust::Old => {}
-                }
-            }
-        }
-        let (doubtful, old) = (Vec::from_iter(doubtful), Vec::from_iter(old));
-        let store_restarted = self.is_layout_in_doubt;
-        worst.map(|(lacking, needed)| Doubt {
-            replies: needed - lacking,
-            needed,
-            doubtful,
-            old,
-            store_restarted,
-        })
+        let doubt = votes::doubt(facts.layout, reports, facts.roster)?;
+        Some(Doubt { store_restarted: self.is_layout_in_doubt, ..doubt })
     }
 }
 
@@ -386,85 +340,6 @@ impl Step {
             tear: None,
         }
     }
-}
-
-/// One group's reports. Newcomers are not counted: they have no vote (R8).
-#[derive(Default)]
-struct Tally {
-    whole: usize,
-    restarted: usize,
-    doubtful: usize,
-    /// These are among the doubtful.
-    copied: usize,
-    old: usize,
-}
-
-impl FromIterator<Trust> for Tally {
-    fn from_iter<T: IntoIterator<Item = Trust>>(replies: T) -> Self {
-        let mut tally = Self::default();
-        for trust in replies {
-            match trust {
-                Trust::Whole => tally.whole += 1,
-                Trust::Restarted => tally.restarted += 1,
-                Trust::Doubtful => tally.doubtful += 1,
-                Trust::Copied => {
-                    tally.doubtful += 1;
-                    tally.copied += 1;
-                }
-                Trust::Old => tally.old += 1,
-            }
-        }
-        tally
-    }
-}
-
-impl Tally {
-    fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
-        repliers(seats, reports, roster).map(|(_, trust)| trust).collect()
-    }
-
-    fn votes(&self) -> usize {
-        self.whole + self.restarted + self.doubtful
-    }
-
-    fn needed(&self) -> usize {
-        replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied)
-    }
-
-    fn shortfall(&self) -> Option<Shortfall> {
-        if self.votes() >= self.needed() {
-            None
-        } else if self.votes() + self.old < READ_QUORUM {
-            Some(Shortfall::Unreachable)
-        } else {
-            Some(if self.votes() < READ_QUORUM { Shortfall::Old } else { Shortfall::Doubtful })
-        }
-    }
-
-    /// How long to wait for the rest of the group, although these replies are enough.
-    fn grace(&self) -> Duration {
-        match self.doubtful {
-            _ if self.votes() + self.old == COPIES => Duration::ZERO,
-            0 => Duration::ZERO,
-            1 => DOUBT_GRACE,
-            _ => LONG_DOUBT_GRACE,
-        }
-    }
-}
-
-fn repliers<'a>(
-    seats: &'a Seats,
-    reports: &'a Reports,
-    roster: &'a Roster,
-) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
-    let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
-    replies.map(|(&node, report)| {
-        let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
-        match roster.trust(node, report.boot.number, report.continuity) {
-            Trust::Doubtful if is_copied => (node, Trust::Copied),
-            trust => (node, trust),
-        }
-    })
 }
 
 fn has_heard_every_disk(now: Instant, reports: &Reports, facts: Facts<'_>) -> bool {
@@ -495,7 +370,7 @@ fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
         let vouched = repliers(seats, reports, facts.roster)
             .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
         Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
-            && witnesses.votes() - witnesses.doubtful.min(1) <= COPIES - READ_QUORUM
+            && witnesses.votes() - witnesses.doubtful().min(1) <= COPIES - READ_QUORUM
             && vouched.count() < READ_QUORUM
     };
     facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()

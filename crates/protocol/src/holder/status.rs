@@ -12,9 +12,9 @@ use super::{Holder, Phase};
 use crate::NodeId;
 use crate::layout::{Seats, Segment, WRITE_QUORUM};
 use crate::message::Health;
-use crate::recovery::Shortfall;
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
+use crate::trust::votes::Shortfall;
 
 /// A commit that has waited this long is worth explaining.
 const STALL: Duration = Duration::from_millis(500);

@@ -9,8 +9,9 @@ use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Boot, Progress, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
-use ledgerline_protocol::recovery::{Facts, Recovery, Shortfall};
+use ledgerline_protocol::recovery::{Facts, Recovery};
 use ledgerline_protocol::roster::{Roster, Verdict};
+use ledgerline_protocol::trust::votes::Shortfall;
 use ledgerline_protocol::{DurablePoint, History, Layout, NodeId};
 
 use crate::{at, layout, lsn, registrations};

@@ -1,0 +1,3 @@
+//! What may be believed of disks and of metadata, either of which can have gone back in time.
+
+pub mod votes;

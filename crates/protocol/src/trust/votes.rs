@@ -1,0 +1,144 @@
+//! Whether the replies that recovery has from a group are enough to cut on (R9).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::cut::Reports;
+use crate::doubt::{Trust, replies_needed_with_copies};
+use crate::layout::{COPIES, READ_QUORUM, Seats};
+use crate::roster::Roster;
+use crate::status::Doubt;
+use crate::{Layout, NodeId};
+
+/// How long to wait for further reports when one of a group's comes from a doubtful disk (R9).
+const DOUBT_GRACE: Duration = Duration::from_millis(200);
+/// The same when several do. Their machines have started together, and the rest may be a little slower.
+const LONG_DOUBT_GRACE: Duration = Duration::from_secs(3);
+
+/// Why a group holds recovery up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortfall {
+    /// Fewer than three of its voters have reported.
+    Unreachable,
+    /// Three have, but some of those restarted unseen, so more are needed.
+    Doubtful,
+    /// Too few have, once those are left out that are known to be old.
+    Old,
+    /// Enough have, but none of them has all that the claimant has applied, or knows to be durable.
+    BelowApplied,
+}
+
+/// One group's reports. Newcomers are not counted: they have no vote (R8).
+#[derive(Default)]
+pub(crate) struct Tally {
+    whole: usize,
+    restarted: usize,
+    doubtful: usize,
+    /// These are among the doubtful.
+    copied: usize,
+    old: usize,
+}
+
+impl FromIterator<Trust> for Tally {
+    fn from_iter<T: IntoIterator<Item = Trust>>(replies: T) -> Self {
+        let mut tally = Self::default();
+        for trust in replies {
+            match trust {
+                Trust::Whole => tally.whole += 1,
+                Trust::Restarted => tally.restarted += 1,
+                Trust::Doubtful => tally.doubtful += 1,
+                Trust::Copied => {
+                    tally.doubtful += 1;
+                    tally.copied += 1;
+                }
+                Trust::Old => tally.old += 1,
+            }
+        }
+        tally
+    }
+}
+
+impl Tally {
+    pub fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
+        repliers(seats, reports, roster).map(|(_, trust)| trust).collect()
+    }
+
+    pub fn votes(&self) -> usize {
+        self.whole + self.restarted + self.doubtful
+    }
+
+    pub fn doubtful(&self) -> usize {
+        self.doubtful
+    }
+
+    fn needed(&self) -> usize {
+        replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied)
+    }
+
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        if self.votes() >= self.needed() {
+            None
+        } else if self.votes() + self.old < READ_QUORUM {
+            Some(Shortfall::Unreachable)
+        } else {
+            Some(if self.votes() < READ_QUORUM { Shortfall::Old } else { Shortfall::Doubtful })
+        }
+    }
+
+    /// How long to wait for the rest of the group, although these replies are enough.
+    pub fn grace(&self) -> Duration {
+        match self.doubtful {
+            _ if self.votes() + self.old == COPIES => Duration::ZERO,
+            0 => Duration::ZERO,
+            1 => DOUBT_GRACE,
+            _ => LONG_DOUBT_GRACE,
+        }
+    }
+}
+
+pub(crate) fn repliers<'a>(
+    seats: &'a Seats,
+    reports: &'a Reports,
+    roster: &'a Roster,
+) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
+    let replies = seats.iter().filter_map(|seat| reports.get_key_value(&seat.voter.node));
+    replies.map(|(&node, report)| {
+        let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
+        match roster.trust(node, report.boot.number, report.continuity) {
+            Trust::Doubtful if is_copied => (node, Trust::Copied),
+            trust => (node, trust),
+        }
+    })
+}
+
+/// What would end the wait of the groups that have three replies and need more.
+pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Option<Doubt> {
+    let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
+    for seats in &layout.groups {
+        let tally = Tally::of(seats, reports, roster);
+        if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
+            continue;
+        }
+        let needed = tally.needed();
+        worst = worst.max(Some((needed - tally.votes(), needed)));
+        for (node, trust) in repliers(seats, reports, roster) {
+            let name = || layout.nodes[&node].name.clone();
+            match trust {
+                Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),
+                Trust::Whole | Trust::Restarted => {}
+                Trust::Doubtful | Trust::Copied => _ = doubtful.insert(name()),
+                Trust::Old if tally.votes() < READ_QUORUM => _ = old.insert(name()),
+                // A word for the doubtful ones is enough, and may be true.
+                Trust::Old => {}
+            }
+        }
+    }
+    let (doubtful, old) = (Vec::from_iter(doubtful), Vec::from_iter(old));
+    worst.map(|(lacking, needed)| Doubt {
+        replies: needed - lacking,
+        needed,
+        doubtful,
+        old,
+        store_restarted: false,
+    })
+}
