@@ -70,3 +70,4 @@ scripts!(repeated_keys);
 scripts!(removed_parents);
 scripts!(lateral_batches);
 scripts!(volatile_exists);
+scripts!(null_guards);

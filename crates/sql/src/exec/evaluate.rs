@@ -50,13 +50,32 @@ impl Run<'_> {
         expr.truth(&self.scope(row))
     }
 
-    /// Whether a row passes a filter, if there is one.
+    /// Whether a row passes a filter, if there is one. See [`Expr::holds`].
     #[inline]
     pub async fn passes(&mut self, filter: Option<&Expr>, row: &[Value]) -> Result<bool> {
         match filter {
-            Some(filter) => Ok(self.truth(filter, row).await? == Some(true)),
+            Some(filter) if !filter.waits => filter.holds(&self.scope(row)),
+            Some(filter) => self.holds_waiting(filter, row).await,
             None => Ok(true),
         }
+    }
+
+    fn holds_waiting<'a>(
+        &'a mut self,
+        filter: &'a Expr,
+        row: &'a [Value],
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async move {
+            if !matches!(filter.kind, Kind::And) {
+                return Ok(self.truth(filter, row).await? == Some(true));
+            }
+            for term in &filter.args {
+                if !self.passes(Some(term), row).await? {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
     }
 
     /// Adds a row of the expressions' values to `out`.

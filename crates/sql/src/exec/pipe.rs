@@ -52,7 +52,7 @@ impl Operator for Filter<'_> {
         while out.is_empty() && self.0.pull(run, out, want).await? {
             let mut kept = 0;
             for at in 0..out.len() {
-                if run.truth(self.1, out.row(at)).await? == Some(true) {
+                if run.passes(Some(self.1), out.row(at)).await? {
                     out.move_row(at, kept);
                     kept += 1;
                 }

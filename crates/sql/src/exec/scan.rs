@@ -146,7 +146,7 @@ impl Scan {
     #[inline]
     fn filter_last(&self, run: &Run<'_>, out: &mut Rows) -> Result<()> {
         if let Some(filter) = &self.filter
-            && filter.truth(&run.scope(out.last()))? != Some(true)
+            && !filter.holds(&run.scope(out.last()))?
         {
             out.pop();
         }

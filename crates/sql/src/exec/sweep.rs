@@ -58,7 +58,7 @@ impl Writer<'_> {
             old.extend_from_slice(others);
             let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
             if let Some(condition) = change.recheck.as_ref().filter(|_| !same)
-                && condition.truth(&run.scope(old))? != Some(true)
+                && !condition.holds(&run.scope(old))?
             {
                 continue;
             }

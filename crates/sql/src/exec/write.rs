@@ -330,7 +330,7 @@ impl<'a> Writer<'a> {
             seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
             let Some(value) = &seen else { return Ok(()) };
             layout.decode(&writing.key, value, old)?;
-            if run.truth(condition, old).await? != Some(true) {
+            if !run.passes(Some(condition), old).await? {
                 return Ok(());
             }
         }

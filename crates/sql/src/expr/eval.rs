@@ -75,6 +75,25 @@ impl Expr {
         Ok(value.as_bool())
     }
 
+    /// Whether a row passes it as a condition. Unlike the value of an `AND`, that is settled by the
+    /// first term that is null, so the later terms are not computed for a row that it drops.
+    #[inline]
+    pub fn holds(&self, scope: &Scope<'_>) -> Result<bool> {
+        match self.kind {
+            Kind::And => self.all_hold(scope),
+            _ => Ok(self.truth(scope)? == Some(true)),
+        }
+    }
+
+    fn all_hold(&self, scope: &Scope<'_>) -> Result<bool> {
+        for term in &self.args {
+            if !term.holds(scope)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn compute(&self, scope: &Scope<'_>) -> Result<Value> {
         let args = &self.args[..];
         match &self.kind {

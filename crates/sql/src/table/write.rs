@@ -381,7 +381,7 @@ impl Target {
         let Some(condition) = &rule.condition else { return Ok(true) };
         let nulls = vec![Value::Null; self.layout.width];
         let both = [old.unwrap_or(&nulls), new.unwrap_or(&nulls)].concat();
-        Ok(run.truth(condition, &both).await? == Some(true))
+        run.passes(Some(condition), &both).await
     }
 
     async fn fire_before(
@@ -470,9 +470,7 @@ impl IndexRule {
         out: &mut Vec<u8>,
     ) -> Result<Entry> {
         out.clear();
-        if let Some(predicate) = &self.predicate
-            && run.truth(predicate, row).await? != Some(true)
-        {
+        if !run.passes(self.predicate.as_ref(), row).await? {
             return Ok(Entry::Absent);
         }
         let mut unique = self.unique;
