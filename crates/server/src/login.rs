@@ -33,6 +33,8 @@ const TLS_HANDSHAKE: u8 = 0x16;
 /// PostgreSQL sends no larger record, and libpq relies on that: it makes room for this much, reads,
 /// and waits on the socket, while the rest of a larger record would lie in OpenSSL's buffer.
 const MAX_TLS_RECORD_BYTES: usize = 8192;
+/// libpq refuses `sslnegotiation=direct` unless the server selects this.
+const ALPN_NAME: &str = "postgresql";
 
 const SCRAM: &str = "SCRAM-SHA-256";
 const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
@@ -73,6 +75,7 @@ impl Door {
         let tls = tls.map(|tls| {
             let mut server = rustls::ServerConfig::clone(&tls.server);
             server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
+            server.alpn_protocols = vec![ALPN_NAME.into()];
             TlsAcceptor::from(Arc::new(server))
         });
         Door { tls, scram, decoy_key: RandomState::new(), last_warning: Mutex::default() }
@@ -136,7 +139,11 @@ pub async fn admit(
         };
         requests += 1;
         match (packet.get_i32(), &shared.door.tls) {
-            (CANCEL_REQUEST, _) => return cancel(shared, Fields(&packet)).and(None),
+            (CANCEL_REQUEST, _) => {
+                cancel(shared, Fields(&packet));
+                // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
+                return visitor.stream.shutdown().await.ok().and(None);
+            }
             (TLS_REQUEST, Some(tls)) if !visitor.is_secure => {
                 visitor.stream.write_all(b"S").await.ok()?;
                 visitor = visitor.secure(tls).await?;

@@ -102,6 +102,41 @@ async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
     );
 }
 
+#[tokio::test]
+async fn direct_tls_selects_the_protocol_and_a_cancel_ends_it_in_good_order() {
+    let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    let (provider, certificate) = (Arc::new(crypto_provider()), made.cert.der());
+    let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
+    let server = rustls::ServerConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate.clone()], key)
+        .unwrap();
+    let tls =
+        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let node = Node::writer_with(|config| config.tls = Some(tls));
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(certificate.clone()).unwrap();
+    let mut client = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    client.alpn_protocols = vec![b"postgresql".into()];
+    let socket = TcpStream::connect(node.server.local_addr()).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(client));
+    let mut stream = connector.connect("localhost".try_into().unwrap(), socket).await.unwrap();
+    assert_eq!(stream.get_ref().1.alpn_protocol(), Some(&b"postgresql"[..]));
+
+    let mut cancel = BytesMut::new();
+    frontend::cancel_request(0, 0, &mut cancel);
+    stream.write_all(&cancel).await.unwrap();
+    // Without `close_notify` this is an error.
+    assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+}
+
 /// Relays one connection, and returns the length of each TLS record that the server sent.
 async fn record_lengths(relay: TcpListener, server: TcpStream) -> Vec<u16> {
     let (mut from_client, mut to_client) = relay.accept().await.unwrap().0.into_split();
