@@ -25,3 +25,5 @@ lives on drops out of their floor. Otherwise the floor would trail by the whole 
 
 The limit is a setting and not a share of free space, which storage nodes do not report to the writer. A
 disk that is full lowers it to 256 MB. Replicas count too, so a new writer does not start from zero ([N11](bugs/N11-new-writer-forgot-what-a-snapshot-holds.md)).
+
+The log that fills a new table or index is left out of the count ([own-log.md](own-log.md)).

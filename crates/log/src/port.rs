@@ -103,12 +103,28 @@ impl Room {
     pub const UNLIMITED: Self = Self { for_growth: u64::MAX, for_upkeep: u64::MAX };
 }
 
+/// What a batch has to do with loads: rows that go into a new tree ahead of their commit. Their log is
+/// the tree itself, so it counts against the limit on old snapshots only once the tree is freed (R6).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Load {
+    /// This fraction of the batch fills the tree.
+    Fills {
+        tree: u64,
+        share: f64,
+    },
+    Freed {
+        tree: u64,
+    },
+}
+
 /// The right to extend the log, for one epoch.
 pub trait Log: Send + Sync {
     /// Ships a batch without waiting. `lsn` follows the last one given, and `records` has at least
     /// one record and at most one for a page. The engine bounds what is in flight (R3). After the
     /// epoch is lost, batches go nowhere. Never calls back into [`Compute`].
     fn append(&self, lsn: Lsn, records: &[Record<'_>]) -> ReadPoint;
+    /// Describes the batch that is about to be appended as `lsn`.
+    fn note_loads(&self, _lsn: Lsn, _loads: &[Load]) {}
     /// The shortest interval between batches that this fleet takes well under sustained load.
     fn pace(&self) -> Duration;
     /// The size up to which storage is sure to take a batch. At most [`MAX_BATCH_BYTES`], and less

@@ -125,6 +125,10 @@ impl Log for Appender {
         point
     }
 
+    fn note_loads(&self, lsn: Lsn, loads: &[ledgerline_log::port::Load]) {
+        self.node.points.loads.note(lsn, loads);
+    }
+
     fn pace(&self) -> Duration {
         *self.pace.lock()
     }
@@ -495,7 +499,8 @@ impl Holding<'_> {
         self.gauges.counting.observe(now.since(decided));
         self.room.take(batch.encoded_len() as u64);
         self.node.points.note_durable(&point);
-        self.replica.retention.handle_durable(now, point.lsn(), batch.encoded_len() as u64);
+        let (bytes, loads) = (batch.encoded_len() as u64, self.node.points.loads.take(point.lsn()));
+        self.replica.retention.handle_durable(now, point.lsn(), bytes, &loads);
         if let Some(publisher) = &self.publisher {
             publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
         }

@@ -13,6 +13,7 @@ mod following;
 mod holding;
 mod links;
 mod listing;
+mod loads;
 mod namesake;
 mod node;
 mod pacing;

@@ -9,6 +9,8 @@ use ledgerline_log::{Lsn, ReadPoint};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::loads::LoadsInFlight;
+
 #[derive(Default)]
 pub struct Points {
     issued: Mutex<Vec<(Lsn, Weak<Tails>)>>,
@@ -19,6 +21,7 @@ pub struct Points {
     /// Where the last skip ended. The node has counted all the log after that.
     skipped_to: AtomicU64,
     pub skipped: Notify,
+    pub loads: LoadsInFlight,
 }
 
 impl Points {

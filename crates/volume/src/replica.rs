@@ -67,7 +67,7 @@ impl Replica {
         let point = self.move_to(tails);
         self.compute.follow(point, &records);
         let bytes = batch.slices.len() as u64;
-        self.retention.handle_durable(self.node.host.now(), batch.header.lsn, bytes);
+        self.retention.handle_durable(self.node.host.now(), batch.header.lsn, bytes, &[]);
         self.node.points.end_below(self.retention.horizon());
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::page::frees_page;
-use ledgerline_log::port::Log;
+use ledgerline_log::port::{Load, Log};
 use ledgerline_log::tally::{self, Tally};
 use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
@@ -69,6 +69,8 @@ pub(super) struct Applier {
     to_erase: usize,
     /// Set if the round's new pages go ahead of its last batch: the records that go before even those.
     marks_ahead: Option<Records>,
+    /// The round's, which hold for each of its batches.
+    loads: Vec<Load>,
 }
 
 impl Applier {
@@ -97,6 +99,7 @@ impl Applier {
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
+            loads: Vec::new(),
         }
     }
 
@@ -142,6 +145,7 @@ impl Applier {
         self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
         self.writer.counters.commits.inc_by(self.last_commits as u64);
 
+        self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
         let plans = self.plan(&mut closed).await?;
         let Writer { host, counters, .. } = &*self.writer;
@@ -261,12 +265,12 @@ impl Applier {
                 own.push(RowKey::new(TreeId::DOOMED, &tree.key()), Some(&[]), Hint::default());
                 _ = slot.set(tree);
             }
-            Task::Free { root, extents } => {
+            Task::Free { root, extents, .. } => {
                 root.iter().for_each(|record| plan.changes.push(record.page, record.change));
                 extents.into_iter().for_each(|extent| space.free(extent));
             }
             Task::Erase(pages) => self.to_erase += pages,
-            Task::Prebuild { leaves, pages } => {
+            Task::Prebuild { leaves, pages, .. } => {
                 // A load fills free room in the cache, and pushes no other client's pages out.
                 let records =
                     if self.cache.has_room() { &mut plan.fresh } else { &mut plan.prebuilt };
@@ -361,6 +365,9 @@ impl Applier {
     fn append(&mut self, records: &[Record<'_>]) -> Lsn {
         let lsn = self.next_lsn;
         self.next_lsn = lsn.next();
+        if !self.loads.is_empty() {
+            self.log.note_loads(lsn, &self.loads);
+        }
         let bytes: usize = records.iter().map(|record| record.change.len()).sum();
         let with_headers = bytes + records.len() * RECORD_HEADER_BYTES;
         match self.tally.add(lsn.epoch(), with_headers as u64) {

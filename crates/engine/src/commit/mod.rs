@@ -6,6 +6,7 @@ mod applier;
 mod departures;
 mod key_updates;
 mod lane;
+mod loads;
 mod overlay;
 mod progress;
 mod reclaim;

@@ -127,7 +127,8 @@ async fn free_if_doomed(writer: &Arc<Writer>, tree: &OnceLock<TreeId>) -> Result
             write(TreeId::DOOMED, Some(&note));
             root = std::mem::take(&mut detached);
         }
-        let task = Task::Free { root, extents: part.iter().map(|&(_, extent)| extent).collect() };
+        let extents = part.iter().map(|&(_, extent)| extent).collect();
+        let task = Task::Free { tree, root, extents };
         writer.room().await?;
         writer.progress.applied(writer.order_task(task, writes)?).await?;
     }

@@ -92,6 +92,7 @@ pub(crate) enum Task {
     /// Makes an empty tree, doomed until its creator commits.
     CreateTree(Arc<OnceLock<TreeId>>),
     Free {
+        tree: TreeId,
         /// What becomes of the tree's root, if anything.
         root: Records,
         extents: Vec<Extent>,
@@ -101,7 +102,8 @@ pub(crate) enum Task {
     /// Sets extents of these lengths aside, for values that a later commit will refer to.
     Reserve { lengths: Vec<u32>, pages: Arc<Reservation> },
     /// Logs new pages that a later commit will link. A record that names no page is given one.
-    Prebuild { leaves: Records, pages: Arc<Reservation> },
+    /// The tree is set if that commit is a spill.
+    Prebuild { leaves: Records, pages: Arc<Reservation>, spilled_tree: Option<TreeId> },
     /// From now on, notes the changes to leaves that a transaction is staging.
     Watch(Weak<Watch>),
 }

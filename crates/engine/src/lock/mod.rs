@@ -75,6 +75,12 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
+    /// Whether its transaction holds `name` in a mode that conflicts with `mode`.
+    pub fn keeps_out(&self, name: LockName, mode: LockMode) -> bool {
+        let conflicts = |held: &Named| mode.conflicts_with(held.request.mode.bit(false));
+        self.state.lock().named.iter().any(|held| held.name == name && conflicts(held))
+    }
+
     pub fn add_working_set(self: &Arc<Self>, set: &mut WorkingSet) {
         set.add_arc(self);
         let named = &self.state.lock().named;

@@ -1,7 +1,9 @@
 //! Range scans: a leaf's rows, with the overlay and the transaction's own writes laid over them.
 
 use std::ops::Bound::{self, Included};
+use std::time::Duration;
 
+use ledgerline_host::Instant;
 use ledgerline_log::page::Cell;
 
 use super::Transaction;
@@ -14,6 +16,8 @@ const FIRST_WINDOW_ROWS: usize = 16;
 const MAX_WINDOW_ROWS: usize = 1024;
 /// Ends a window that takes large values from buffered writes.
 const MAX_WINDOW_BYTES: usize = 1 << 20;
+/// Each renewal starts the descent and the prefetching afresh, so it is not made for every window.
+const RENEW_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Cursor {
     snapshot: Snapshot,
@@ -31,6 +35,8 @@ pub struct Cursor {
     /// The current row's value, if that is external.
     external: Blob,
     noted: Option<usize>,
+    /// When the snapshot is next replaced, if it ever is.
+    renew_at: Option<Instant>,
 }
 
 impl Transaction {
@@ -61,11 +67,33 @@ impl Transaction {
             position: 0,
             external: Blob::new(),
             noted: None,
+            renew_at: None,
         }
     }
 }
 
 impl Cursor {
+    /// Makes the scan move on to the newest commits as it goes, so that no amount of log can end it (R6).
+    /// The caller's locks must keep other writers out of the tree, and its snapshot must be from
+    /// [`Transaction::latest`] under those locks. The rows are then the same.
+    pub fn keep_renewing(&mut self, transaction: &Transaction) {
+        self.renew_at = Some(transaction.client.engine().host.now() + RENEW_EVERY);
+    }
+
+    /// The one that the last row was read with.
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    fn renew_if_due(&mut self, transaction: &mut Transaction) -> Result<()> {
+        if self.renew_at.is_some_and(|due| due <= transaction.client.engine().host.now()) {
+            self.snapshot = Snapshot { stamp: self.snapshot.stamp, ..transaction.latest()? };
+            (self.scan, self.overlay_keys) = (Scan::new(self.tree, self.direction), None);
+            self.keep_renewing(transaction);
+        }
+        Ok(())
+    }
+
     /// The next key and value. Neither suspends nor allocates, except between pages.
     #[inline]
     pub async fn next(&mut self, transaction: &mut Transaction) -> Result<Option<(&[u8], &[u8])>> {
@@ -108,6 +136,7 @@ impl Cursor {
             if transaction.has_run_long(1 + self.rows.len() as u32 / 8) {
                 transaction.pause().await?;
             }
+            self.renew_if_due(transaction)?;
             self.read_window(transaction, rest).await?;
         }
     }

@@ -55,11 +55,13 @@ struct Steps {
     bytes: usize,
     /// The writer's count before the first step.
     small_commits: u64,
+    /// Set if the pages are for a spill.
+    spilled_tree: Option<TreeId>,
 }
 
 impl Steps {
     fn new(small_commits: u64) -> Self {
-        Self { in_flight: VecDeque::new(), durable: 0, bytes: 0, small_commits }
+        Self { in_flight: VecDeque::new(), durable: 0, bytes: 0, small_commits, spilled_tree: None }
     }
 
     /// The commit of the last step, or zero.
@@ -164,6 +166,7 @@ impl Transaction {
             return Ok(None);
         }
         let mut steps = Steps::new(self.writer()?.small_commits());
+        steps.spilled_tree = Some(tree);
         let logged = self.log_values(long, &mut steps).await?;
         self.writer()?.progress.applied(steps.last()).await?;
         Ok(logged)
@@ -353,7 +356,8 @@ impl Transaction {
         }
         handle.admit().await?;
         steps.bytes += leaves.bytes();
-        let (need, task) = (Need::Growth(leaves.bytes() as u64), Task::Prebuild { leaves, pages });
+        let need = Need::Growth(leaves.bytes() as u64);
+        let task = Task::Prebuild { leaves, pages, spilled_tree: steps.spilled_tree };
         let order = || handle.writer.order_task(task, Writes::default());
         steps.in_flight.push_back(handle.within_room(need, order)?);
         Ok(())

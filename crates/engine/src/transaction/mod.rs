@@ -258,6 +258,11 @@ impl Transaction {
         Box::pin(locks.lock_name(owner, (term, name, mode), false, wait)).await
     }
 
+    /// Whether it holds a lock under which no other transaction can have this one.
+    pub fn keeps_out(&self, name: LockName, mode: LockMode) -> bool {
+        self.client.owner().keeps_out(name, mode)
+    }
+
     /// The other transactions that [`Transaction::lock`] would now have to wait for.
     pub fn rivals(&self, name: LockName, mode: LockMode) -> crate::Rivals {
         self.client.engine().locks.rivals(self.client.owner(), name, mode)

@@ -14,6 +14,7 @@ mod failover;
 mod formats;
 mod harness;
 mod health;
+mod loads;
 mod logs;
 mod main_job;
 mod operations;

@@ -104,6 +104,10 @@ impl Log for WatchedLog {
         self.inner.append(lsn, records)
     }
 
+    fn note_loads(&self, lsn: Lsn, loads: &[ledgerline_log::port::Load]) {
+        self.inner.note_loads(lsn, loads);
+    }
+
     fn pace(&self) -> Duration {
         self.inner.pace()
     }

@@ -173,7 +173,11 @@ impl TableReader {
         cx.catalog.confirm_same_labels(table)?;
         let (layout, snapshot) = (Layout::of(table)?, cx.txn.latest().sql()?);
         let all = Bound::Unbounded;
-        let cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
+        let mut cursor = cx.txn.scan(&snapshot, layout.tree, all, all, Direction::Forward);
+        // `VALIDATE CONSTRAINT` lets writers in, and one could move a row behind a scan that moves on.
+        if cx.txn.keeps_out(LockName::Object(table.oid.into()), LockMode::RowExclusive) {
+            cursor.keep_renewing(&cx.txn);
+        }
         Ok(TableReader {
             row: vec![Value::Null; layout.width],
             key: Vec::new(),
@@ -252,11 +256,11 @@ pub async fn validate_foreign_key(
     parent: &Relation,
     key: &ForeignKey,
 ) -> Result<()> {
-    let (mut reader, snapshot) = (TableReader::new(cx, child)?, cx.txn.latest().sql()?);
+    let mut reader = TableReader::new(cx, child)?;
     while reader.advance(cx).await? {
         let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
         let (tree, bytes) = foreign_key::locate_parent(parent, key, &values)?;
-        if cx.txn.get(&snapshot, tree, &bytes).await.sql()?.is_none() {
+        if cx.txn.get(reader.cursor.snapshot(), tree, &bytes).await.sql()?.is_none() {
             return Err(violation::no_parent(cx, [child, parent], key, &values));
         }
         cx.breathe().await?;
