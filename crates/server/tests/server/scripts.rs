@@ -42,7 +42,7 @@ scripts!(effects select_lists arbiters trigger_columns routine_results with_writ
 scripts!(changing_row_types stable_snapshots generated_columns interval_fields);
 scripts!(routine_commits routine_returns retyped_indexes);
 scripts!(stored_stars);
-scripts!(hidden_functions);
+scripts!(hidden_functions named_functions);
 scripts!(repeated_subqueries);
 scripts!(late_columns);
 scripts!(guards_without_rows);

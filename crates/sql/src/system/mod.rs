@@ -17,6 +17,7 @@ mod rights;
 mod routines;
 mod sets;
 mod summaries;
+mod support_functions;
 mod types;
 
 use std::sync::LazyLock;

@@ -22,7 +22,7 @@ pub(super) const PG_NAMESPACE: Oid = 2615;
 pub(super) const PG_PROC: Oid = 1255;
 pub(super) const PG_DATABASE: Oid = 1262;
 pub(super) const PG_AUTHID: Oid = 1260;
-const INTERNAL: Oid = 12;
+pub(super) const INTERNAL: Oid = 12;
 const SQL: Oid = 14;
 const PLPGSQL: Oid = 13568;
 
@@ -61,6 +61,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 let all =
                     built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
                 all.map(|(function, aggregate)| describe_function(&namer, function, aggregate))
+                    .chain(super::support_functions::rows())
                     .collect()
             },
         ),

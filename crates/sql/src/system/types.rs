@@ -37,7 +37,7 @@ const PATTERN_CLASSES: [(Oid, &str, Type); 3] = [
 
 /// Those, and the ones of each built-in type, by which some drivers choose how to decode it. These
 /// have oids of our own.
-static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
+pub(super) static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
     const FIRST_OID: Oid = 6500;
     let roles = |ty| ["in", "out", "recv", "send"].map(|role| format!("{}{role}", family(ty)));
     let own = (FIRST_OID..).zip(Type::BUILTIN.iter().flat_map(roles));
@@ -45,7 +45,7 @@ static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|| {
 });
 
 /// What the names of a type's support functions begin with.
-fn family(ty: &Type) -> String {
+pub(super) fn family(ty: &Type) -> String {
     use Type::*;
     match ty {
         Array(_) => "array_".into(),
