@@ -128,6 +128,7 @@ impl Replies {
             (b't', error.table.as_deref()),
             (b'c', error.column.as_deref()),
             (b'n', error.constraint.as_deref()),
+            (b'R', error.routine),
         ];
         self.message(kind, |body| {
             for (code, text) in fields {

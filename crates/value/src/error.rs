@@ -64,6 +64,8 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    /// The function of PostgreSQL's that raises this error, where drivers act on its name.
+    pub routine: Option<&'static str>,
 }
 
 impl SqlError {
@@ -80,6 +82,7 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            routine: None,
         }))
     }
 
@@ -144,6 +147,7 @@ impl ErrorFields {
             state: _,
             message,
             position: _,
+            routine: _,
             detail,
             hint,
             context,

@@ -257,6 +257,23 @@ async fn mistakes_in_well_formed_messages_leave_the_connection_open() {
 }
 
 #[tokio::test]
+async fn a_changed_result_type_names_the_routine_that_makes_drivers_prepare_again() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute("CREATE TABLE t (v varchar(5), n numeric(5, 2))").await.unwrap();
+    for change in ["ADD m int", "ALTER v TYPE varchar(9)", "ALTER n TYPE numeric(9, 2)"] {
+        let select = client.prepare("SELECT * FROM t").await.unwrap();
+        client.batch_execute(&format!("ALTER TABLE t {change}")).await.unwrap();
+        let error = client.query(&select, &[]).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert_eq!(
+            (error.code().code(), error.routine()),
+            ("0A000", Some("RevalidateCachedQuery"))
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_prepared_statement_follows_another_sessions_ddl() {
     let node = Node::writer();
     let (client, other) = (node.client().await, node.client().await);

@@ -278,7 +278,7 @@ impl Session {
             .as_deref()
             .is_some_and(|told| Some(oids(told)) != statement.columns().map(oids))
         {
-            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(super::statement::changed_result_type());
         }
         (portal.statement, portal.params, portal.columns) = (Some(statement), params, None);
         self.start_plan(portal, first, false).await

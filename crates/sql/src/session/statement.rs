@@ -193,7 +193,7 @@ impl Statement {
             earlier => self.compile_with(cx, self.param_types.iter().map(Some), earlier)?,
         };
         if !self.has_columns_of(&fresh) {
-            bail!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(changed_result_type());
         }
         Ok(fresh)
     }
@@ -381,4 +381,11 @@ pub(super) fn inner(query: &Option<Box<pg_query::Node>>) -> Result<&NodeEnum> {
 
 pub(super) fn column(name: &str, ty: &Type) -> ResultColumn {
     ResultColumn { name: name.to_owned(), ty: ty.clone(), typmod: -1, origin: (0, 0) }
+}
+
+/// pgjdbc, asyncpg and Rails prepare the statement again only if the error names this routine.
+pub(super) fn changed_result_type() -> SqlError {
+    let mut error = error!(FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    error.routine = Some("RevalidateCachedQuery");
+    error
 }
