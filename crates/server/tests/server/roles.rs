@@ -144,6 +144,24 @@ async fn a_session_that_loses_an_advisory_lock_in_a_failover_is_ended() {
 }
 
 #[tokio::test]
+async fn a_session_that_has_seen_the_writer_gets_no_advisory_lock_from_a_replica() {
+    for lock in [
+        "SELECT pg_try_advisory_lock(1)",
+        "SELECT pg_advisory_lock(1)",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "SELECT pg_advisory_xact_lock_shared(1, 1)",
+    ] {
+        let (first, second) = writer_and_replica().await;
+        let mut earlier = first.raw().await;
+        first.volume.promote(&second.engine);
+        assert!(second.raw().await.query(lock).await.ends_with("SELECT 1, ready I"));
+        assert_eq!(earlier.query(lock).await, "FATAL 57P01, closed", "{lock}");
+        // A client that has only ever met a replica here knows whose locks it takes.
+        assert!(first.raw().await.query(lock).await.ends_with("SELECT 1, ready I"));
+    }
+}
+
+#[tokio::test]
 async fn a_session_with_temporary_tables_is_ended_whatever_it_sends_after_a_failover() {
     for opener in ["LOCK TABLE t", "SET LOCAL ROLE admin", "SET CONSTRAINTS ALL DEFERRED"] {
         let first = Node::writer();

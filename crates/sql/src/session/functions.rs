@@ -135,13 +135,28 @@ async fn acquire(
     // Others can see the key, in `pg_locks` and by trying it (R2).
     let ticket = cx.ticket_for_others();
     cx.session.backend.interruptible(ticket.wait()).await?.sql()?;
+    end_if_on_former_writer(cx)?;
     let taken = match span {
         Span::Session => {
             cx.session.backend.client.lock_for_session(lock_name(args), mode, wait).await
         }
         Span::Transaction => cx.txn.lock(lock_name(args), mode, wait).await,
     };
+    // The node may have stepped down since, and a wait may have ended for that very reason.
+    end_if_on_former_writer(cx)?;
     if taken == Err(Error::LockNotAvailable) { Ok(false) } else { taken.sql().map(|()| true) }
+}
+
+/// Each node has advisory locks of its own. A client that has found the writer here would take this
+/// node's lock for the one that the writer may be granting to another.
+fn end_if_on_former_writer(cx: &Context) -> Result<()> {
+    if !cx.is_on_former_writer() {
+        return Ok(());
+    }
+    cx.session.backend.interrupt(Interrupt::Terminate);
+    Err(error!(ADMIN_SHUTDOWN, "terminating connection because this node is no longer the writer")
+        .with_detail("An advisory lock here would not keep out the writer's clients.")
+        .with_hint("Connect again."))
 }
 
 fn unlock(cx: &mut Context, args: &[Value], mode: LockMode) -> bool {

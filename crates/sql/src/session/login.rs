@@ -36,7 +36,6 @@ impl Session {
             text: None,
             is_active: false,
             wait_ended_by: None,
-            has_seen_writer: false,
             reported: Reported::default(),
         }
     }
@@ -84,7 +83,7 @@ impl Session {
         cx.session.node.admit(&cx.session.backend)?;
 
         cx.begin();
-        self.has_seen_writer = !cx.is_standby();
+        cx.session.has_seen_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
         cx.session.backend.activity.lock().role = role.oid;

@@ -78,8 +78,6 @@ pub struct Session {
     is_active: bool,
     /// What cut short this request's wait for the writer, on a replica.
     wait_ended_by: Option<Interrupt>,
-    /// Whether its node was the writer at the login or at the end of any request.
-    has_seen_writer: bool,
     reported: login::Reported,
 }
 
@@ -213,9 +211,8 @@ impl Session {
         backend.forget_cancel();
         // A pool that wants the writer would keep this connection for good. Closing it sends the
         // client back to its list of hosts.
-        let demoted = error.state == code::READ_ONLY_SQL_TRANSACTION
-            && self.has_seen_writer
-            && self.cx.is_standby();
+        let demoted =
+            error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
         let is_fatal = demoted || backend.is_terminated();
 
         self.reveal(Reveals::Anything);
@@ -264,7 +261,7 @@ impl Session {
     pub fn become_idle(&mut self, mut report: impl FnMut(&str, &str)) {
         (self.is_active, self.refusals.wants_block) = (false, false);
         self.wait_ended_by = None;
-        self.has_seen_writer |= !self.cx.is_standby();
+        self.cx.session.has_seen_writer |= !self.cx.is_standby();
         self.reported.update(&self.cx, |name, value| {
             // A write may have made the setting from a row, by `set_config`.
             self.reveals = self.reveals.max(Reveals::Rows);

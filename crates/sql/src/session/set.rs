@@ -249,6 +249,11 @@ impl Context {
         !self.session.node.engine.is_writer()
     }
 
+    /// Whether the client may take this node for the writer, which it no longer is.
+    pub(super) fn is_on_former_writer(&self) -> bool {
+        self.session.has_seen_writer && self.is_standby()
+    }
+
     pub(crate) fn setting(&self, name: &str) -> Result<String> {
         let (session, settings) = (&self.session, &self.session.settings);
         let role_name = |oid| self.catalog.role(oid).map_or("", |role| &role.name);

@@ -61,6 +61,8 @@ pub struct State {
     pub(super) had_side_effects: bool,
     /// Whether `ON CONFLICT` has skipped a row in the client's present statement.
     pub(super) has_skipped_row: bool,
+    /// Whether its node was the writer at the login or at the end of any request.
+    pub(super) has_seen_writer: bool,
     pub(super) applied_settings: u64,
     /// A keyed hash of the role, the search path and the time zone.
     naming: u64,
@@ -146,6 +148,7 @@ impl State {
             earlier_replies: Ticket::default(),
             had_side_effects: false,
             has_skipped_row: false,
+            has_seen_writer: false,
             applied_settings: 0,
             naming: 0,
             prepared: FxHashMap::default(),
