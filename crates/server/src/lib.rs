@@ -35,7 +35,7 @@ pub use config::{Config, Superuser, Tls};
 use ledgerline_engine::{Engine, Role};
 use ledgerline_sql::catalog;
 pub use ledgerline_sql::panics::install_hook as install_panic_hook;
-use ledgerline_sql::session::{Interrupt, Node};
+use ledgerline_sql::session::{Interrupt, Node, Session};
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 use tokio::task::JoinHandle;
 
@@ -183,5 +183,9 @@ impl Shared {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
         self.has_catalog.store(true, Ordering::Release);
+        // A replica goes on trying, since it may become the writer before any other has done this.
+        while Session::new(&self.node, None).ensure_decoy_key().await.is_err() {
+            tokio::time::sleep(BOOTSTRAP_POLL).await;
+        }
     }
 }

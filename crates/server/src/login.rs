@@ -45,7 +45,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Door {
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
-    /// Makes up a steady salt for each name that is no role's, if the volume has no key for that.
+    /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
     last_warning: Mutex<Option<Instant>>,
 }

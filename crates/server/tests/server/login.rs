@@ -5,8 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use ledgerline_engine::{Isolation, TreeId};
 use ledgerline_host::real::crypto_provider;
 use ledgerline_server::Tls;
+use ledgerline_sql::catalog::encoding::encode;
+use ledgerline_sql::catalog::{Catalog, CatalogCache, Database, Object};
 use postgres_protocol::message::frontend;
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -40,17 +43,18 @@ async fn only_a_login_role_with_its_password_gets_in() {
     assert_eq!(node.server.stats().failed_logins, 3);
 }
 
+async fn salt(node: &Node, user: &str) -> String {
+    let (mut raw, mut out) = (Raw::connect(node.server.local_addr()).await, BytesMut::new());
+    frontend::startup_message([("user", user), ("database", "ledgerline")], &mut out).unwrap();
+    frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut out).unwrap();
+    raw.send(&out).await;
+    raw.next().await.unwrap();
+    let challenge = String::from_utf8(raw.next().await.unwrap().1[4..].to_vec()).unwrap();
+    challenge.split_once(",s=").unwrap().1.to_owned()
+}
+
 #[tokio::test]
 async fn nodes_agree_on_the_salt_of_a_role_that_does_not_exist() {
-    let salt = async |node: &Node, user: &str| {
-        let (mut raw, mut out) = (Raw::connect(node.server.local_addr()).await, BytesMut::new());
-        frontend::startup_message([("user", user), ("database", "ledgerline")], &mut out).unwrap();
-        frontend::sasl_initial_response("SCRAM-SHA-256", b"n,,n=,r=abc", &mut out).unwrap();
-        raw.send(&out).await;
-        raw.next().await.unwrap();
-        let challenge = String::from_utf8(raw.next().await.unwrap().1[4..].to_vec()).unwrap();
-        challenge.split_once(",s=").unwrap().1.to_owned()
-    };
     let writer = Node::writer();
     writer.client().await;
     let replica = writer.replica();
@@ -60,6 +64,41 @@ async fn nodes_agree_on_the_salt_of_a_role_that_does_not_exist() {
     assert_eq!(absent.len(), salt(&writer, "admin").await.len());
     assert_ne!(absent, salt(&writer, "other").await);
     assert_ne!(absent, salt(&Node::writer(), "absent").await);
+}
+
+#[tokio::test]
+async fn a_volume_without_a_key_for_made_up_salts_is_given_one_by_its_next_writer() {
+    let old = Node::writer();
+    old.client()
+        .await
+        .batch_execute("ALTER DATABASE ledgerline SET timezone = 'EST5'")
+        .await
+        .unwrap();
+    let Node { engine, volume, server } = old;
+    drop(server);
+    let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+    let mut catalog = Arc::<Catalog>::default();
+    CatalogCache::default().refresh(&mut transaction, &mut catalog).await.unwrap();
+    let keyless = Object::from(Database { decoy_key: None, ..Database::clone(catalog.database()) });
+    transaction
+        .put(TreeId::CATALOG, &keyless.oid().to_be_bytes(), &encode(&keyless))
+        .await
+        .unwrap();
+    transaction.commit().await.unwrap().wait().await.unwrap();
+
+    // Both start as replicas, as all nodes do.
+    let [first, second] = [(); 2].map(|()| Node::start(volume.replica(), volume.clone(), |_| {}));
+    for node in [&first, &second] {
+        until(async || connect(&node.dsn()).await.is_ok()).await;
+    }
+    volume.promote(&first.engine);
+    until(async || salt(&first, "absent").await == salt(&second, "absent").await).await;
+    let agreed = salt(&first, "absent").await;
+
+    let third = first.replica();
+    volume.promote(&third.engine);
+    let zone: String = third.client().await.query_one("SHOW timezone", &[]).await.unwrap().get(0);
+    assert_eq!((salt(&third, "absent").await, &*zone), (agreed, "EST5"));
 }
 
 #[tokio::test]

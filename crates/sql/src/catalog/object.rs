@@ -48,7 +48,7 @@ pub struct Database {
     pub acl: Acl,
     pub comment: Option<String>,
     /// The secret from which every node makes up the same salt for a name that has no password.
-    /// Volumes that an earlier build made have none.
+    /// The first writer of a volume that has none adds it.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     pub decoy_key: Option<[u8; 32]>,
 }

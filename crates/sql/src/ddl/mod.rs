@@ -11,6 +11,7 @@ mod bound_body;
 mod column;
 mod concurrently;
 mod constraint;
+pub(crate) mod decoy_key;
 mod deparse;
 pub(crate) mod dependency;
 mod drop;

@@ -57,6 +57,18 @@ impl Session {
         hmac::sign(&key, user.as_bytes()).as_ref().first_chunk().copied()
     }
 
+    /// Succeeds once the volume durably has the key for [`Session::decoy_salt`]. Only the writer can add it.
+    pub async fn ensure_decoy_key(mut self) -> Result<()> {
+        let cx = &mut self.cx;
+        cx.begin();
+        cx.refresh_catalog().await?;
+        if cx.catalog.database().decoy_key.is_none() {
+            crate::ddl::decoy_key::add(cx).await?;
+        }
+        cx.commit().await?;
+        cx.session.owed.ticket.wait().await.sql()
+    }
+
     /// Call once the client has proved that it is `user`.
     pub async fn log_in(
         &mut self,
