@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Encoding, Message};
 use crate::layout::READ_QUORUM;
 
-/// So many old disks in one group lose no commit. With one more, a power cut and one dead disk would
-/// wait for an operator (`journal/old-disks.md`).
+/// So many old disks in one group lose no commit, even if its other copies are silent or lost. With
+/// more, the commit may be on one disk alone, so silent nodes are waited for (`journal/silent-nodes.md`).
 pub const OLD_DISKS: usize = 2;
 
 /// Two boots that draw their numbers take the same one once in this many times. It is far below the

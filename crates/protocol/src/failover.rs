@@ -107,7 +107,7 @@ pub struct Suspicion {
     stuck_after: Duration,
     /// A recovery of ours was cut short by a later claim, and no epoch has opened since.
     ousted: bool,
-    /// The holder has yet to record its cut, so it may be waiting for a fifth reply (R9).
+    /// The holder has yet to record its cut, so it may be waiting for a fifth reply or a sixth (R9).
     recovering: bool,
     /// When we last asked a node that had just been told by the holder that it is stuck.
     said_stuck: Option<Instant>,
@@ -248,7 +248,7 @@ impl Suspicion {
             let only_we_reach = |copies| answering >= copies && answering - deaf < copies;
             deaf >= READ_QUORUM
                 || only_we_reach(WRITE_QUORUM)
-                || self.recovering && only_we_reach(replies_needed(COPIES))
+                || self.recovering && (replies_needed(COPIES)..=COPIES).any(only_we_reach)
         };
         // Two nodes that each reach their own three copies would oust each other for ever, always
         // before a third, which reaches four and hears both, has found either stuck.

@@ -276,6 +276,11 @@ impl Roster {
         self.get(node).is_some_and(|contact| !contact.condemned && contact.mark.boot == boot)
     }
 
+    /// Whether the disk has been condemned, or its node has started on another.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|contact| contact.condemned || contact.superseded)
+    }
+
     /// Whether the node has answered lately, so that it can be asked for its files.
     pub fn answers(&self, now: Instant, node: NodeId) -> bool {
         self.get(node).is_some_and(|contact| {

@@ -8,7 +8,7 @@ use ledgerline_log::{Epoch, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::cut::Tear;
-use crate::layout::{COPIES, Segment};
+use crate::layout::Segment;
 use crate::message::Health;
 use crate::rollback::OldMetadata;
 use crate::{Layout, NodeId};
@@ -167,6 +167,9 @@ pub struct Doubt {
     pub doubtful: Vec<String>,
     /// Those whose disks are below their local marks.
     pub old: Vec<String>,
+    /// Several of the doubtful disks of some group are in folders that are known to be copies.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub copied: bool,
     /// The metadata store restarted unseen as well, so a word for the disks is one for the store too (R13).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_restarted: bool,
@@ -242,9 +245,13 @@ impl fmt::Display for Blockage {
                 Some((4, 5)) => {
                     "recovery waits for a fifth copy, as several of the four restarted unseen,"
                 }
-                Some((_, 6)) => {
+                Some((_, 6)) if self.doubt.as_ref().is_some_and(|it| it.copied) => {
                     "recovery waits for all six copies, as several data folders were put back from \
                      copies,"
+                }
+                Some((_, 6)) => {
+                    "recovery waits for every silent node, as three or more of the others restarted \
+                     unseen,"
                 }
                 _ => "recovery waits for a fourth copy, as one of the three restarted unseen,",
             },
@@ -273,13 +280,12 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if let Some(Doubt { doubtful, old, store_restarted, needed, .. }) = &self.doubt {
+        if let Some(Doubt { doubtful, old, store_restarted, copied, .. }) = &self.doubt {
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
                 // These are known to be copies, so what matters is their age.
-                let age =
-                    if *needed == COPIES { " from before the cluster last stopped" } else { "" };
+                let age = if *copied { " from before the cluster last stopped" } else { "" };
                 write!(
                     f,
                     "; if too few can return, and none of the following disks was put back to a \

@@ -18,7 +18,7 @@ pub const HUGE_EVERY: u64 = 5000;
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
 /// what it once found is run in the edition that found it.
-pub const EDITION: u32 = 2;
+pub const EDITION: u32 = 3;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

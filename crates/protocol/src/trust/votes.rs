@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::cut::Reports;
-use crate::doubt::{Trust, replies_needed_with_copies};
-use crate::layout::{COPIES, READ_QUORUM, Seats};
+use crate::doubt::{OLD_DISKS, Trust, replies_needed_with_copies};
+use crate::layout::{COPIES, READ_QUORUM, Seat, Seats};
 use crate::roster::Roster;
 use crate::status::Doubt;
 use crate::{Layout, NodeId};
@@ -37,6 +37,8 @@ pub(crate) struct Tally {
     /// These are among the doubtful.
     copied: usize,
     old: usize,
+    /// The voters that have not reported, though their disks may still exist.
+    silent: usize,
 }
 
 impl FromIterator<Trust> for Tally {
@@ -60,7 +62,11 @@ impl FromIterator<Trust> for Tally {
 
 impl Tally {
     pub fn of(seats: &Seats, reports: &Reports, roster: &Roster) -> Self {
-        repliers(seats, reports, roster).map(|(_, trust)| trust).collect()
+        let is_silent = |seat: &&Seat| {
+            !reports.contains_key(&seat.voter.node) && !roster.is_lost(seat.voter.node)
+        };
+        let heard = repliers(seats, reports, roster).map(|(_, trust)| trust).collect();
+        Self { silent: seats.iter().filter(is_silent).count(), ..heard }
     }
 
     pub fn votes(&self) -> usize {
@@ -72,7 +78,15 @@ impl Tally {
     }
 
     fn needed(&self) -> usize {
-        replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied)
+        let least =
+            replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied);
+        if self.may_hide_a_commit() { least.max(self.votes() + self.silent) } else { least }
+    }
+
+    /// Whether a commit may be on a silent node alone, as three doubtful disks have lost it. A disk that
+    /// is known to be lost is not waited for: no wait would bring such a commit back.
+    fn may_hide_a_commit(&self) -> bool {
+        self.doubtful > OLD_DISKS && self.silent > 0
     }
 
     pub fn shortfall(&self) -> Option<Shortfall> {
@@ -114,6 +128,7 @@ pub(crate) fn repliers<'a>(
 /// What would end the wait of the groups that have three replies and need more.
 pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Option<Doubt> {
     let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
+    let mut copied = false;
     for seats in &layout.groups {
         let tally = Tally::of(seats, reports, roster);
         if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
@@ -121,6 +136,7 @@ pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Opti
         }
         let needed = tally.needed();
         worst = worst.max(Some((needed - tally.votes(), needed)));
+        copied |= tally.copied >= OLD_DISKS;
         for (node, trust) in repliers(seats, reports, roster) {
             let name = || layout.nodes[&node].name.clone();
             match trust {
@@ -139,6 +155,7 @@ pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Opti
         needed,
         doubtful,
         old,
+        copied,
         store_restarted: false,
     })
 }

@@ -46,6 +46,17 @@ fn two_old_disks_lose_no_commit() {
 }
 
 #[test]
+fn three_old_disks_lose_no_commit() {
+    check(Scope {
+        groups: 1,
+        first_batches: &[1],
+        recoveries: 1,
+        old_disks: 3,
+        ..Scope::default()
+    });
+}
+
+#[test]
 fn a_machine_that_is_put_back_below_its_mark_loses_no_commit() {
     check(Scope {
         groups: 1,

@@ -12,12 +12,14 @@ use ledgerline_protocol::roster::Roster;
 use ledgerline_protocol::status::{Blockage, Doubt, Reason};
 use ledgerline_protocol::{History, NodeId};
 
-use crate::{at, layout, lsn};
+use crate::{at, layout, lsn, registrations};
 
 /// What has become of a node since a commit that the first four of six acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
     Silent,
+    /// It has started on an empty disk.
+    Emptied,
     Running,
     Killed,
     Rebooted,
@@ -45,6 +47,13 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
     for (index, (seat, fate)) in layout.groups[0].iter().zip(fates).enumerate() {
         let (number, boots, began_old) = match fate {
             Silent => continue,
+            Emptied => {
+                let name = layout.nodes[&seat.voter.node].name.clone();
+                let mut entry = registrations(6).remove(&name).unwrap();
+                entry.id = NodeId(100);
+                roster.handle_registrations(&layout, &[(name, entry)].into());
+                continue;
+            }
             Running => (1, 0, false),
             Killed | KilledAndPutBackToItsMark => (2, 1, false),
             KilledAndPutBack => (2, 0, true),
@@ -84,28 +93,30 @@ fn recover(fates: [Fate; 6], millis: u64) -> Result<bool, Option<Doubt>> {
     Err(recovery.doubt(facts))
 }
 
-/// With at most this many disks put back unnoticed, and any number noticed.
-fn no_cut_loses_the_commit(old_disks: usize) {
-    const FATES: [Fate; 6] =
-        [Silent, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
-    for number in 0..6_usize.pow(6) {
-        let fates = std::array::from_fn(|node| FATES[number / 6_usize.pow(node as u32) % 6]);
-        if fates.iter().filter(|&&fate| fate == RebootedAndPutBack).count() <= old_disks {
+fn every_cast<const N: usize>(fates: [Fate; N]) -> impl Iterator<Item = [Fate; 6]> {
+    (0..N.pow(6))
+        .map(move |number| std::array::from_fn(|node| fates[number / N.pow(node as u32) % N]))
+}
+
+#[test]
+fn no_commit_is_lost_while_one_disk_that_acknowledged_it_still_has_it() {
+    let all = [Silent, Emptied, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
+    for fates in every_cast(all) {
+        if fates[..4].iter().any(|it| matches!(it, Silent | Running | Killed | Rebooted)) {
             assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
         }
     }
 }
 
+/// The other copies may be on disks that are replaced now, and come back later.
 #[test]
-fn two_old_disks_lose_no_commit() {
-    no_cut_loses_the_commit(2);
-}
-
-/// A known limit: these replies are just those of a power cut and one dead disk.
-#[test]
-#[should_panic(expected = "the commit is lost")]
-fn three_old_disks_lose_no_commit() {
-    no_cut_loses_the_commit(3);
+fn two_old_disks_make_no_cut_without_a_commit_whatever_has_become_of_the_others() {
+    let all = [Silent, Emptied, Running, Killed, Rebooted, KilledAndPutBack, RebootedAndPutBack];
+    for fates in every_cast(all) {
+        if fates.iter().filter(|&&fate| fate == RebootedAndPutBack).count() <= 2 {
+            assert_ne!(recover(fates, 60_000), Ok(false), "the commit is lost: {fates:?}");
+        }
+    }
 }
 
 #[test]
@@ -124,10 +135,10 @@ fn three_old_disks_lose_no_commit_if_two_are_in_copied_folders() {
 
 #[test]
 fn copied_folders_need_all_six_only_until_a_writer_has_checked_them() {
-    let five = |fate| [Silent, fate, fate, fate, fate, fate];
+    let five = |fate| [Emptied, fate, fate, fate, fate, fate];
     assert_eq!(recover([RebootedInAFreshCopy; 6], 0), Ok(true));
     assert_eq!(recover(five(RebootedInACheckedCopy), 3000), Ok(true));
-    let one = [Silent, RebootedInAFreshCopy, Rebooted, Rebooted, Rebooted, Rebooted];
+    let one = [Emptied, RebootedInAFreshCopy, Rebooted, Rebooted, Rebooted, Rebooted];
     assert_eq!(recover(one, 3000), Ok(true));
 
     let doubt = recover(five(RebootedInAFreshCopy), 60_000).unwrap_err();
@@ -166,10 +177,16 @@ fn killed_processes_cost_no_fifth_reply_and_no_grace() {
 
 #[test]
 fn a_power_cut_and_one_dead_disk_cost_a_grace_of_seconds_and_no_operator() {
-    let fates = [Silent, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
+    let fates = [Emptied, Rebooted, Rebooted, Rebooted, Rebooted, Rebooted];
     assert_eq!(recover(fates, 2900), Err(None));
     assert_eq!(recover(fates, 3000), Ok(true));
     assert_eq!(recover([Rebooted; 6], 0), Ok(true));
+}
+
+#[test]
+fn a_zone_that_reboots_while_a_node_is_dead_needs_no_operator() {
+    assert_eq!(recover([Rebooted, Rebooted, Silent, Running, Running, Running], 3000), Ok(true));
+    assert_eq!(recover([Rebooted, Rebooted, Silent, Killed, Killed, Killed], 3000), Ok(true));
 }
 
 #[test]
@@ -183,6 +200,9 @@ fn a_wait_says_which_copy_and_which_word_would_end_it() {
     assert!(fifth.ends_with("`ledgerline vouch store-0 store-3`"), "{fifth}");
     let both = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Running, Silent, Silent, Silent]);
     assert!(both.starts_with("recovery waits for a fourth copy and a fifth"), "{both}");
+    let sixth = says(Reason::DoubtfulDisks, [Rebooted, Rebooted, Rebooted, Killed, Killed, Silent]);
+    assert!(sixth.starts_with("recovery waits for every silent node"), "{sixth}");
+    assert!(sixth.contains("was put back to a copy, `ledgerline vouch store-0 "), "{sixth}");
     let old = says(Reason::OldDisks, [KilledAndPutBack, Running, Running, Silent, Silent, Silent]);
     assert!(old.contains("put the right disks back in store-0,"), "{old}");
 }

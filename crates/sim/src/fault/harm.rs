@@ -1,5 +1,5 @@
-//! Keeps the destruction of data within what is promised: a zone and one more node (P1), of which
-//! only two disks are rolled back by less than their marks' age (the stated limit of R9). A harmed disk
+//! Keeps the destruction of data within what is promised: a zone and one more node (P1). Beside a machine
+//! that is put back with its memory, only one more disk may go back unseen (the limit of R9). A harmed disk
 //! stops counting once it holds no segment and its node has started on another: until then it could
 //! be given new segments.
 
@@ -21,6 +21,7 @@ pub enum Loss {
     Unbooted,
 }
 
+/// Beside a machine that has not booted, and in the first editions always.
 const MOST_STEALTHY: usize = 2;
 
 #[derive(Default)]
@@ -38,7 +39,7 @@ impl Harm {
         let mut all = self.unrepaired(world);
         all.extend(nodes.iter().map(|node| (node.clone(), loss)));
         if !self.tolerates(world, nodes)
-            || !can_be_noticed(&all, self.marks_are_old)
+            || !can_be_noticed(world, &all, self.marks_are_old)
             || self.vouching_for.as_ref().is_some_and(|node| nodes.contains(node))
         {
             return false;
@@ -54,7 +55,7 @@ impl Harm {
 
     /// The same for an old copy of the metadata.
     pub fn allow_old_marks(&mut self, world: &World) -> bool {
-        let is_allowed = can_be_noticed(&self.unrepaired(world), true);
+        let is_allowed = can_be_noticed(world, &self.unrepaired(world), true);
         self.marks_are_old |= is_allowed;
         world.referee().metadata_is_old |= is_allowed;
         is_allowed
@@ -84,7 +85,7 @@ impl Harm {
     }
 }
 
-fn can_be_noticed(harm: &[(Node, Loss)], marks_are_old: bool) -> bool {
+fn can_be_noticed(world: &World, harm: &[(Node, Loss)], marks_are_old: bool) -> bool {
     let is_stealthy = |loss| match loss {
         Loss::Evident => false,
         Loss::Marked => marks_are_old,
@@ -92,5 +93,7 @@ fn can_be_noticed(harm: &[(Node, Loss)], marks_are_old: bool) -> bool {
     };
     let stealthy = harm.iter().filter(|(_, loss)| is_stealthy(*loss)).map(|(node, _)| node.id());
     let needs_marks = harm.iter().any(|(_, loss)| *loss == Loss::Unbooted);
-    BTreeSet::from_iter(stealthy).len() <= MOST_STEALTHY && !(needs_marks && marks_are_old)
+    let is_limited = needs_marks || world.plan.edition < 3;
+    (!is_limited || BTreeSet::from_iter(stealthy).len() <= MOST_STEALTHY)
+        && !(needs_marks && marks_are_old)
 }

@@ -91,6 +91,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
 /// Each has many steps that must all come off, so some seeds are given over to them.
 const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
     past::put_back_disks,
+    past::put_back_three_disks,
     past::put_back_machine,
     past::run_on_a_copy,
     past::put_back_metadata,
@@ -98,7 +99,8 @@ const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
 const PAST_CHANCE: f64 = 0.25;
 
 /// The faults that came after the first edition, each with the edition that brought it.
-const LATER_FAULTS: &[(&str, u32)] = &[("restart_store_and_claimant", 2)];
+const LATER_FAULTS: &[(&str, u32)] =
+    &[("restart_store_and_claimant", 2), ("put_back_three_disks", 3)];
 
 /// What lasts from one fault to the next.
 pub struct Chaos {
@@ -142,14 +144,16 @@ impl Chaos {
     pub async fn rage(&self) {
         let sim = &self.world.sim;
         let (mut rng, end) = (sim.rng(), sim.now() + self.world.plan.chaos);
-        let mut faults = [FAULTS, FAULTS_OF_THE_PAST].concat();
+        let (mut faults, mut past) =
+            ([FAULTS, FAULTS_OF_THE_PAST].concat(), FAULTS_OF_THE_PAST.to_vec());
         for &(later, _) in LATER_FAULTS.iter().filter(|it| it.1 > self.world.plan.edition) {
             faults.retain(|&(name, _)| name != later);
+            past.retain(|&(name, _)| name != later);
         }
         rng.shuffle(&mut faults);
         let lanes = if rng.chance(PAST_CHANCE) {
             faults.truncate(rng.below(3));
-            faults.extend([(); 2].map(|()| *rng.pick(FAULTS_OF_THE_PAST)));
+            faults.extend([(); 2].map(|()| *rng.pick(&past)));
             *rng.pick(&[1, 1, 2])
         } else {
             faults.truncate(*rng.pick(&[2, 3, 5, 8, faults.len()]));

@@ -18,6 +18,8 @@ const MARKS_PERIOD: Duration = Duration::from_millis(1500);
 /// Less than a message takes, so that a commit is noticed before any node is told of it.
 const GLANCE: Duration = Duration::from_micros(80);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(200);
+/// Longer than a failover and every grace of recovery together.
+const LONG_SILENCE: Duration = Duration::from_secs(7);
 
 struct Plot {
     /// They acknowledge commits, and lose them.
@@ -55,6 +57,29 @@ pub async fn put_back_disks(mut strike: Strike<'_>) {
         strike.accept_old_store(&store);
     }
     strike.recover_without(informed, lagging, &plot).await;
+}
+
+/// Three disks go back on machines that reboot, and the only copy of the last commits stays silent.
+pub async fn put_back_three_disks(mut strike: Strike<'_>) {
+    let Some(plot) = strike.cast(3) else { return };
+    let (chaos, world) = (strike.chaos, strike.world);
+    let images = Vec::from_iter(plot.old.iter().map(|node| node.drive().image()));
+    let lagging = strike.silence(&plot.lagging);
+    strike.commit_some().await;
+    if !strike.may_harm(&plot.old, Loss::Stealthy) {
+        return;
+    }
+    strike.announce((&plot.old, "lagging", &plot.lagging));
+    let informed = strike.silence(&plot.informed);
+    for (node, image) in plot.old.iter().zip(&images) {
+        node.power_off();
+        node.drive().restore(image);
+        chaos.restart(node);
+    }
+    world.of_kind(Kind::Database).iter().for_each(|node| chaos.restart(node));
+    drop(lagging);
+    world.sim.sleep(LONG_SILENCE).await;
+    drop(informed);
 }
 
 /// A machine goes back to a snapshot that includes its memory, so it does not boot.

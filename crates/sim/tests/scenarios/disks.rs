@@ -1362,7 +1362,10 @@ fn a_damaged_disk_waits_while_the_metadata_lacks_a_stripe_that_it_has_commits_of
         damage(&node, "manifest");
         boot_and_keep(stage, &node).await;
 
+        // Recovery waits for the node that keeps its disk, until an operator gives a false word.
         stage.restart(&stage.of_kind(Kind::Database));
+        stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+        stage.vouch(&old[1..]).await;
         stage.await_writer().await;
         stage.wait(10 * SECOND).await;
         let key = format!("{STORAGE_PREFIX}a1");

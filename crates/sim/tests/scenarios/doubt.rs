@@ -66,17 +66,23 @@ fn restarting_an_old_disk_again_does_not_clear_it() {
     }
 }
 
-async fn three_old_disks_wait_for_the_sixth(stage: &Stage, stop: Stop) {
+/// Gives the commit that only b2 has, which is running again.
+async fn three_old_disks_wait_for_the_sixth(stage: &Stage, stop: Stop) -> Lsn {
     let acknowledged = put_back(stage, stop, "a1 a2 b1", "b2").await;
-    // The assertion below is to speak first.
-    stage.referee().lose_commits_after(Lsn(acknowledged.0 - 1));
-    let opens = stage.within(20 * SECOND, || stage.writer().is_some()).await;
-    assert!(!opens, "the volume opens without an acknowledged commit");
+    stage.always("there is no writer", 60 * SECOND, || stage.writer().is_none()).await;
+    assert_eq!(stage.blockage().unwrap().nodes, ["b2"]);
+    stage.restart(&stage.nodes("b2"));
+    acknowledged
 }
 
 #[test]
 fn three_old_disks_lose_no_commit_on_machines_that_stayed_up() {
-    play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, KILL).await);
+    play(six_nodes, async |stage| {
+        let acknowledged = three_old_disks_wait_for_the_sixth(stage, KILL).await;
+        stage.vouch(&stage.nodes("b2 c1 c2")).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
 }
 
 async fn put_back_and_start_all_six(stage: &Stage, old: &str) {
@@ -109,11 +115,13 @@ fn three_intact_disks_open_the_volume_when_the_other_three_and_the_metadata_are_
     play(six_nodes, async |stage| put_back_and_start_all_six(stage, "meta a1 a2 b1").await);
 }
 
-/// A known limit: recovery hears just what it would after a power cut and one dead disk.
 #[test]
-#[should_panic(expected = "the volume opens without an acknowledged commit")]
 fn three_old_disks_lose_no_commit_after_a_power_cut() {
-    play(six_nodes, async |stage| three_old_disks_wait_for_the_sixth(stage, POWER_CUT).await);
+    play(six_nodes, async |stage| {
+        let acknowledged = three_old_disks_wait_for_the_sixth(stage, POWER_CUT).await;
+        stage.heal_and_audit().await;
+        assert_eq!(stage.last_cut(), acknowledged);
+    });
 }
 
 /// Has the nodes' files be in folders with this fingerprint from their next start.
@@ -123,13 +131,17 @@ fn set_folders(nodes: &[Node], fingerprint: u64) {
     }
 }
 
-/// Cuts the power of all that run, and starts all but `away` with the storage nodes in these folders.
-async fn start_in_folders(stage: &Stage, fingerprint: u64, away: &str) {
+/// Cuts the power of all, and starts them with the storage nodes in these folders. The disk of `dead`
+/// has been replaced by an empty one.
+async fn start_in_folders(stage: &Stage, fingerprint: u64, dead: &str) {
     stage.power_off(&stage.all());
     set_folders(&stage.of_kind(Kind::Storage), fingerprint);
-    let away = if away.is_empty() { Vec::new() } else { stage.nodes(away) };
-    stage.restart(&Vec::from_iter(stage.all().into_iter().filter(|node| !away.contains(node))));
+    if !dead.is_empty() {
+        stage.wipe(&stage.nodes(dead));
+    }
+    stage.restart(&stage.all());
     stage.await_writer().await;
+    stage.demand_six_copies().await;
 }
 
 #[test]
@@ -227,10 +239,10 @@ fn a_power_cut_that_garbles_the_journals_times_of_birth_needs_no_operator() {
 fn a_cluster_opens_from_a_cold_copy_and_then_survives_a_power_cut_and_a_dead_disk() {
     play(six_nodes, async |stage| {
         start_in_folders(stage, 1, "").await;
-        for away in ["", "b1"] {
+        for dead in ["", "b1"] {
             let acknowledged = stage.commit().await;
             stage.wait(2 * SECOND).await;
-            start_in_folders(stage, 2, away).await;
+            start_in_folders(stage, 2, dead).await;
             assert_eq!(stage.last_cut(), acknowledged);
         }
     });
@@ -316,6 +328,40 @@ fn a_power_cut_needs_no_operator_with_one_dead_disk_and_needs_one_with_two() {
             assert_eq!(stage.last_cut(), acknowledged);
         });
     }
+}
+
+#[test]
+fn a_machine_that_stays_off_after_three_have_rebooted_is_awaited_until_an_operators_word() {
+    for rebooted in ["a1 a2 b1", "a1 a2 b1 c1 c2"] {
+        play(six_nodes, async |stage| {
+            let acknowledged = stage.commit().await;
+            let (rebooted, databases) = (stage.nodes(rebooted), stage.of_kind(Kind::Database));
+            stage.power_off(&[&rebooted[..], &databases, &stage.nodes("b2")].concat());
+            stage.restart(&[&rebooted[..], &databases].concat());
+            stage.always("there is no writer", 60 * SECOND, || stage.writer().is_none()).await;
+            let said = stage.blockage().unwrap().to_string();
+            assert!(said.contains("every silent node") && said.contains("help: b2;"), "{said}");
+            stage.vouch(&rebooted).await;
+            stage.await_writer().await;
+            assert_eq!(stage.last_cut(), acknowledged);
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_reaches_the_sixth_copy_takes_over_from_a_claimant_that_does_not() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.power_off(&stage.all());
+        let databases = stage.of_kind(Kind::Database);
+        stage.sim.net().cut(databases[0].id(), stage.named("b2").id());
+        stage.restart(&[stage.nodes("meta"), stage.of_kind(Kind::Storage)].concat());
+        stage.boot(&databases[0]);
+        let reason = || stage.blockage().map(|blockage| blockage.reason);
+        stage.until("it asks for the sixth copy", || reason() == Some(Reason::DoubtfulDisks)).await;
+        stage.boot(&databases[1]);
+        assert_eq!(stage.await_writer().await, databases[1]);
+    });
 }
 
 #[test]

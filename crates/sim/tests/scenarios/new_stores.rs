@@ -337,10 +337,10 @@ fn three_copies_suffice_in_an_unconfirmed_store_though_the_first_nodes_died_maki
 fn a_power_cut_before_the_first_confirmation_needs_no_operator_with_one_dead_disk() {
     play_from_the_start(6, six_nodes, async |stage| {
         withhold_confirmations(stage);
-        let (acknowledged, mut survivors) = (stage.commit().await, stage.all());
-        stage.power_off(&survivors);
-        survivors.retain(|node| node.name() != "a1");
-        stage.restart(&survivors);
+        let acknowledged = stage.commit().await;
+        stage.power_off(&stage.all());
+        stage.wipe(&stage.nodes("a1"));
+        stage.restart(&stage.all());
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });
@@ -350,10 +350,10 @@ fn a_power_cut_before_the_first_confirmation_needs_no_operator_with_one_dead_dis
 #[test]
 fn a_rebuilt_store_may_restart_before_the_cluster_starts_with_one_dead_disk() {
     play(six_nodes, async |stage| {
-        let (acknowledged, mut survivors) = (stage.commit().await, stage.all());
+        let acknowledged = stage.commit().await;
         rebuild_the_store(stage).await;
-        survivors.retain(|node| node.name() != "a1");
-        stage.restart(&survivors);
+        stage.wipe(&stage.nodes("a1"));
+        stage.restart(&stage.all());
         stage.commit().await;
         assert_eq!(stage.last_cut(), acknowledged);
     });
