@@ -80,6 +80,8 @@ impl Writer {
             old_metadata: Default::default(),
             accepted_tear: None,
             accepted_digest: 0,
+            machine: Default::default(),
+            applicant: None,
         };
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();

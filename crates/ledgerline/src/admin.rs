@@ -76,6 +76,14 @@ pub async fn undrain(observer: &Observer, name: &str) -> anyhow::Result<()> {
     Ok(admin::undrain(&*observer.meta, name).await?)
 }
 
+pub async fn adopt(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    for name in names {
+        let address = admin::adopt(&*observer.meta, name).await?;
+        println!("{name} now belongs to the machine at {address}.");
+    }
+    Ok(())
+}
+
 pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
     for name in names {
         admin::vouch(&*observer.meta, name).await?;

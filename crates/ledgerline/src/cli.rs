@@ -114,6 +114,14 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// Move these storage nodes' names to the machines on which they have been started, and wait. The
+    /// machines that had the names must be gone for good
+    Adopt {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// State that these nodes' disks lost nothing, so that recovery need not wait for more copies.
     /// If that is untrue, acknowledged commits can be lost
     Vouch {
@@ -261,6 +269,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             admin::drain(&observe(cluster).await?, &name, !no_wait).await
         }
         Command::Remove { name, cluster } => admin::remove(&observe(cluster).await?, &name).await,
+        Command::Adopt { names, cluster } => admin::adopt(&observe(cluster).await?, &names).await,
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster).await?, &names).await,
         Command::AcknowledgeLoss { names, cluster } => {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await

@@ -72,6 +72,8 @@ impl Writer {
             old_metadata: None,
             accepted_tear: None,
             accepted_digest: 0,
+            machine: Default::default(),
+            applicant: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");

@@ -14,6 +14,7 @@ use crate::cut::Tear;
 use crate::feed::MapVersion;
 use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
+use crate::trust::name::{Applicant, MachineId};
 use crate::{DurablePoint, History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
@@ -166,6 +167,12 @@ pub struct Registration {
     /// The digest of what the disks had of it then. The word is for no other tear at that point.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub accepted_digest: u64,
+    /// The only machine on which a node may start under this name, unless it is the default (R16).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub machine: MachineId,
+    /// The last node that was kept waiting on another machine. Cleared when any node starts.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub applicant: Option<Applicant>,
 }
 
 impl Registration {

@@ -352,5 +352,7 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         old_metadata: None,
         accepted_tear: None,
         accepted_digest: 0,
+        machine: Default::default(),
+        applicant: None,
     }
 }

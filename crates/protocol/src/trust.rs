@@ -1,3 +1,5 @@
 //! What may be believed of disks and of metadata, either of which can have gone back in time.
 
+pub mod disk;
+pub mod name;
 pub mod votes;

@@ -9,6 +9,7 @@ use ledgerline_host::{Disk, Host, Metrics};
 use ledgerline_log::port::Compute;
 use ledgerline_meta::{Patience, Store, embedded};
 use ledgerline_protocol::metadata::VolumeState;
+use ledgerline_protocol::trust::name;
 use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
 use ledgerline_volume::status::{NodeStatus, Role};
 use ledgerline_volume::{Creation, Volume};
@@ -53,6 +54,8 @@ struct NodeState {
     port: u32,
     /// The name that it runs under, if that is not its machine's.
     alias: Option<String>,
+    /// The id that its machine shows, if that is not its own number.
+    machine_id: Option<u64>,
     uses_second_store: bool,
     database: Option<Database>,
 }
@@ -332,6 +335,7 @@ impl World {
             advertise: node.address(),
             http_address: None,
             own_store: None,
+            machine: name::MachineId { hardware: Some(node.machine_id()), ..Default::default() },
             limits,
         };
         let (host, disk) = (process.host(), process.disk());
@@ -409,6 +413,15 @@ impl Node {
     /// Has it run under the name of `other` from its next start.
     pub fn impersonate(&self, other: &Node) {
         self.0.state.lock().alias = Some(other.name().to_owned());
+    }
+
+    pub fn machine_id(&self) -> u64 {
+        self.0.state.lock().machine_id.unwrap_or(self.id().0 as u64)
+    }
+
+    /// Takes effect at the next start.
+    pub fn set_machine_id(&self, id: u64) {
+        self.0.state.lock().machine_id = Some(id);
     }
 
     fn configured_name(&self) -> String {

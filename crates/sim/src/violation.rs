@@ -43,6 +43,8 @@ pub enum Check {
     /// R13: no node reports lost commits or old metadata unless a script has brought that about,
     /// or asks for an operator over a store that has not restarted unwatched.
     NoFalseAlarm,
+    /// R16: a name moves to another machine only on an operator's word.
+    OneMachine,
     /// Once enough is healed, commits and reads go on.
     Progress,
     /// Once all is healed, every group has six good copies.

@@ -1,18 +1,23 @@
-//! Starting: judge the disk against the metadata store (R9), register, and only then listen.
+//! Starting: judge the name (R16) and the disk (R9), register, and only then listen.
+//!
+//! The verdicts are those of `ledgerline_protocol::trust`. This file gathers their facts, and obeys.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_host::{Backoff, Disk, Host, Priority};
 use ledgerline_meta as meta;
 use ledgerline_protocol::NodeId;
-use ledgerline_protocol::doubt::LocalMark;
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState, boots_before,
 };
 use ledgerline_protocol::rollback::{LostCommits, OldMetadata};
+use ledgerline_protocol::trust::disk::{self, Contents, Flaw, Found, Verdict};
+use ledgerline_protocol::trust::name;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -53,6 +58,8 @@ pub enum StartError {
          in the operations guide"
     )]
     Copied { name: String, address: String },
+    #[error("the name {0} has just moved to another machine")]
+    Moved(String),
     #[error("the volume has no zone {zone}; its zones are {zones}")]
     OtherZone { zone: String, zones: String },
     #[error("{0}; see OldMetadata in the runbook")]
@@ -70,11 +77,22 @@ pub enum StartError {
     Listen { address: String, cause: io::Error },
 }
 
-enum Verdict {
-    Sound(Box<Loaded>),
-    /// With the reason.
-    Condemned(String),
-    Contradicted(LostCommits),
+/// What a boot starts from, once it may use its name.
+struct Records {
+    /// `None` if the folder has none that can be read.
+    identity: Option<Identity>,
+    cluster: u64,
+    registered: Option<Registration>,
+    volume: Option<VolumeState>,
+    known: Whereabouts,
+}
+
+/// A disk that the node starts without.
+struct Former {
+    identity: Identity,
+    flaw: Flaw,
+    /// An operator knows that it has commits which the volume has lost, and lets it go.
+    is_loss_accepted: bool,
 }
 
 struct Process {
@@ -140,96 +158,28 @@ impl Process {
     /// `last` is the disk of this process's last boot, and how that ended.
     async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<(Arc<Store>, Node), StartError> {
         let Self { host, disk, config, .. } = self;
-        let identity = self.identity().await?;
-        let cluster = self.cluster(identity.as_ref()).await?;
-        let key = format!("{STORAGE_PREFIX}{}", config.name);
-        let registered = self.ask(|| meta::read::<Registration>(&*self.meta, &key)).await?;
-        let registered = registered.map(|it| it.value);
-        let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
-        let volume = volume.map(|it| it.value);
-
-        check_zone(&config.zone, volume.as_ref())?;
-        let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
-        known.refuse_namesake(host, cluster, identity.is_none()).await?;
-        let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
-        if let Some(id) = own.filter(|&id| last.is_none() && known.has_moved(id)) {
-            known.refuse_copy(&**disk, config, id).await?;
-            self.moved.get_or_init(|| id);
-        }
-
-        let was_condemned = |id| registered.as_ref().is_some_and(|it| it.condemned.contains(&id));
-        let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
-        let known_loss = registered.as_ref().and_then(|it| it.lost_commits);
+        let records = self.claim_name(last.is_none()).await?;
         let suspected_loss = match last {
             Some((_, Ending::Contradicted(lost))) => Some(lost),
             _ => None,
         };
-        let mut condemned = None;
-        let mut sound = None;
-        let mut is_loss_accepted = false;
-        if let Some(identity) = identity {
-            let id = identity.id;
-            let judged = if accused == Some(id) {
-                Verdict::Condemned("the writer remembers more of it than it has".to_owned())
-            } else if was_condemned(id) {
-                Verdict::Condemned("it was condemned before".to_owned())
-            } else if let Some(lost) = known_loss.filter(|lost| lost.disk == id) {
-                Verdict::Contradicted(lost)
-            } else {
-                self.examine(&key, &identity, volume.as_ref(), suspected_loss).await?
-            };
-            match judged {
-                Verdict::Sound(loaded) => sound = Some((identity, *loaded)),
-                Verdict::Condemned(reason) => condemned = Some((identity, reason)),
-                Verdict::Contradicted(lost) => {
-                    let unregistered = self.first_registration(id, volume.as_ref());
-                    quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
-                    let reason = "an operator has accepted the loss of commits that it held";
-                    (condemned, is_loss_accepted) = (Some((identity, reason.to_owned())), true);
-                }
-            }
-        } else if let Some(id) = registered.as_ref().map(|it| it.id) {
-            let names = disk.list().await.map_err(LoadError::Io)?;
-            let has_files = names.iter().any(|name| files::owner(name) == Some(id));
-            let reason = "its identity is missing or damaged";
-            condemned = has_files.then(|| (self.identity_for(cluster, id), reason.to_owned()));
-        }
+        let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
+        let (sound, former) = self.examine(&records, accused, suspected_loss).await?;
+        let Records { cluster, registered, volume, .. } = records;
 
-        // The verdict is recorded before the disk changes, so that no crash can lose it. A new disk
-        // is registered only once it exists, or a new volume could be laid out on one that never will.
-        if let Some((former, reason)) = &condemned {
-            let id = former.id;
-            is_loss_accepted |= known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged);
-            // A disk that has moved may be a copy, and the verdict would fall on the original too.
-            let may_sentence = self.moved.get() != Some(&id);
-            if accused == Some(id) && may_sentence {
-                self.sentence(&key, id).await?;
-            }
-            let durable = match is_loss_accepted {
-                true => Prefix::default(),
-                false => Holdings::read(&**disk, former, volume.as_ref()).await.durable,
-            };
-            if let Err(lost) = second_opinion::wait(host, &*self.meta, id, &durable, reason).await {
-                let unregistered = self.first_registration(id, volume.as_ref());
-                quarantine::wait(host, &*self.meta, &key, unregistered, lost).await;
-                is_loss_accepted = true;
-                second_opinion::wait(host, &*self.meta, id, &Prefix::default(), reason).await.ok();
-            }
-            // That may have taken hours, and have ended because the original's cluster started.
-            known.refuse_namesake(host, cluster, false).await?;
-            if may_sentence {
-                self.sentence(&key, id).await?;
-            }
-        }
-        let former = condemned.as_ref().map(|it| &it.0);
+        // A new disk is registered only once it exists, or a new volume could be laid out on one that
+        // never will.
         let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
-            None => self.format(cluster, NodeId(host.random()), former, volume.as_ref()).await?,
+            None => {
+                let former = former.as_ref().map(|it| &it.identity);
+                self.format(cluster, NodeId(host.random()), former, volume.as_ref()).await?
+            }
         };
-        if let Some(former) = former.filter(|_| is_loss_accepted) {
+        if let Some(former) = former.as_ref().filter(|it| it.is_loss_accepted) {
             // What an error leaves is set aside.
-            files::remove_all(host, &**disk, former).await.ok();
+            files::remove_all(host, &**disk, &former.identity).await.ok();
         }
         let found = loaded.orders.reach(loaded.replayed.ring.position());
         let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
@@ -240,21 +190,18 @@ impl Process {
             namesake::note_folder(host, &**disk, config, identity.id, last_boot).await?;
         // A number tells the disk's frames and marks from those of its other boots (R9).
         let number = |highest: u64| {
-            beginning.lock().number(highest, |last_here| match is_new {
-                true => highest + 1,
-                false => LocalMark::next_boot(last_here, highest.max(last_admitted), host.random()),
-            })
+            beginning.lock().number(highest.max(last_admitted), (!is_new).then(|| host.random()))
         };
-        self.register(&key, identity.id, number, volume.as_ref()).await?;
+        self.register(identity.id, number, volume.as_ref()).await?;
         let local_mark = beginning.into_inner().registered();
         loaded.orders.epoch =
             loaded.orders.epoch.max(volume.map(|it| it.epoch).unwrap_or_default());
         let (store, mut node) = self.assemble(identity, loaded, local_mark).await?;
         node.copied_after = copied_after;
-        node.refuted = suspected_loss.filter(|_| condemned.is_none()).map(|lost| lost.cut);
-        if let Some((Identity { id, .. }, reason)) = condemned {
+        node.refuted = suspected_loss.filter(|_| former.is_none()).map(|lost| lost.cut);
+        if let Some(Former { identity: Identity { id, .. }, flaw, .. }) = former {
             tracing::warn!(
-                "starting as a new, empty node: disk {:x} is condemned, as {reason}",
+                "starting as a new, empty node: disk {:x} is condemned, as {flaw}",
                 id.0
             );
             store.metrics.condemned.inc();
@@ -262,14 +209,183 @@ impl Process {
         Ok((store, node))
     }
 
-    /// Records that the disk is condemned for good.
-    async fn sentence(&self, key: &str, id: NodeId) -> Result<(), meta::Error> {
-        let sentence = |entry: Option<Registration>| {
-            let mut entry = entry.filter(|entry| !entry.condemned.contains(&id))?;
-            entry.condemned.push(id);
-            Some(entry)
+    /// That of the node's registration.
+    fn key(&self) -> String {
+        format!("{STORAGE_PREFIX}{}", self.config.name)
+    }
+
+    /// Reads the metadata, and returns once this machine may use the name. The disk is left as it is.
+    async fn claim_name(&self, is_first_boot: bool) -> Result<Records, StartError> {
+        let (Self { host, disk, config, .. }, key) = (self, self.key());
+        loop {
+            let identity = self.identity().await?;
+            let cluster = self.cluster(identity.as_ref()).await?;
+            let registered = self.ask(|| meta::read::<Registration>(&*self.meta, &key)).await?;
+            let registered = registered.map(|it| it.value);
+            let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
+            let volume = volume.map(|it| it.value);
+            check_zone(&config.zone, volume.as_ref())?;
+
+            let known = Whereabouts::of(config, registered.as_ref(), volume.as_ref());
+            let own = identity.as_ref().map(|it| it.id).or(registered.as_ref().map(|it| it.id));
+            let moved_disk = own.filter(|&id| is_first_boot && known.has_moved(id));
+            let namesakes = known.find_namesakes(host, cluster, identity.is_none()).await;
+            let moved = match moved_disk {
+                Some(id) => known.describe_move(&**disk, config, id).await?,
+                None => None,
+            };
+            let facts = name::Facts {
+                machine: config.machine,
+                registered: registered.as_ref(),
+                is_empty: identity.is_none(),
+                namesakes: &namesakes,
+                moved: moved.as_ref().map(|(address, folder)| (*address, folder)),
+            };
+            if known.may_use_name(facts)? {
+                if let Some(id) = moved_disk {
+                    self.moved.get_or_init(|| id);
+                }
+                return Ok(Records { identity, cluster, registered, volume, known });
+            }
+            namesake::await_adoption(host, &*self.meta, &key, config).await;
+        }
+    }
+
+    /// Gives the folder's disk if it is sound, or else the one that has been given up, if there was any.
+    async fn examine(
+        &self,
+        records: &Records,
+        accused: Option<NodeId>,
+        suspected_loss: Option<LostCommits>,
+    ) -> Result<(Option<(Identity, Loaded)>, Option<Former>), StartError> {
+        let (registered, volume) = (records.registered.as_ref(), records.volume.as_ref());
+        let (identity, loaded) = match (&records.identity, registered) {
+            (Some(identity), _) => {
+                let history = volume.map(|it| it.history.clone()).unwrap_or_default();
+                (identity.clone(), Some(load(&*self.disk, identity, &history).await))
+            }
+            (None, Some(entry)) if self.has_files_of(entry.id).await? => {
+                (self.identity_for(records.cluster, entry.id), None)
+            }
+            (None, _) => return Ok((None, None)),
         };
-        self.ask(|| meta::update(&*self.meta, key, sentence)).await.map(drop)
+        let found = match &loaded {
+            None => Found::NoIdentity,
+            Some(Ok(loaded)) => Found::Whole(contents(loaded)),
+            Some(Err(LoadError::Damaged(reason))) => Found::Damaged(reason),
+            Some(Err(_)) => Found::Unreadable,
+        };
+        let (disk, is_accused) = (identity.id, accused == Some(identity.id));
+        let facts = disk::Facts { disk, found, registered, volume, is_accused, suspected_loss };
+        let verdict = disk::judge(facts);
+        // A disk that is given up may wait for hours, and need not be held in memory meanwhile.
+        let loaded = loaded.filter(|_| matches!(verdict, Verdict::Sound | Verdict::Unreadable));
+        let flaw = match verdict {
+            Verdict::Sound | Verdict::Unreadable => {
+                let loaded = loaded.expect("a disk without an identity is condemned")?;
+                if let Some(lost) = suspected_loss {
+                    tracing::error!(
+                        "a message implied that {lost}, which the metadata does not confirm"
+                    );
+                }
+                return Ok((Some((identity, loaded)), None));
+            }
+            Verdict::OldMetadata(old) => {
+                // `status` reads this, and could not otherwise tell why the node is down.
+                self.amend(|entry| Some(Registration { old_metadata: Some(old), ..entry })).await?;
+                return Err(StartError::OldMetadata(old));
+            }
+            Verdict::Misdescribed => return Err(StartError::Misdescribed),
+            Verdict::Contradicted(lost) => {
+                self.quarantine(lost, volume).await;
+                Flaw::LossAccepted
+            }
+            Verdict::Condemned(flaw) => flaw,
+        };
+        Ok((None, Some(self.give_up(records, identity, flaw, is_accused).await?)))
+    }
+
+    async fn has_files_of(&self, disk: NodeId) -> Result<bool, LoadError> {
+        Ok(self.disk.list().await?.iter().any(|name| files::owner(name) == Some(disk)))
+    }
+
+    /// Returns once the volume can do without the disk. The verdict is recorded before the folder
+    /// changes, so that no crash can lose it.
+    async fn give_up(
+        &self,
+        records: &Records,
+        identity: Identity,
+        flaw: Flaw,
+        is_accused: bool,
+    ) -> Result<Former, StartError> {
+        let (host, id, volume) = (&self.host, identity.id, records.volume.as_ref());
+        let known_loss = records.registered.as_ref().and_then(|it| it.lost_commits);
+        let mut is_loss_accepted = flaw == Flaw::LossAccepted
+            || known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged);
+        if is_accused {
+            self.sentence(id).await?;
+        }
+        let durable = match is_loss_accepted {
+            true => Prefix::default(),
+            false => Holdings::read(&*self.disk, &identity, volume).await.durable,
+        };
+        let reason = flaw.to_string();
+        if let Err(lost) = second_opinion::wait(host, &*self.meta, id, &durable, &reason).await {
+            self.quarantine(lost, volume).await;
+            is_loss_accepted = true;
+            second_opinion::wait(host, &*self.meta, id, &Prefix::default(), &reason).await.ok();
+        }
+        // That may have taken hours, and have ended because the original's cluster started.
+        let namesakes = records.known.find_namesakes(host, records.cluster, false).await;
+        records.known.may_use_name(name::Facts { namesakes: &namesakes, ..Default::default() })?;
+        self.sentence(id).await?;
+        Ok(Former { identity, flaw, is_loss_accepted })
+    }
+
+    async fn quarantine(&self, lost: LostCommits, volume: Option<&VolumeState>) {
+        let unregistered = self.first_registration(lost.disk, volume);
+        quarantine::wait(&self.host, &*self.meta, &self.key(), unregistered, lost).await;
+    }
+
+    /// Records that the disk is condemned for good.
+    async fn sentence(&self, id: NodeId) -> Result<(), StartError> {
+        // A disk that has moved may be a copy, and the verdict would fall on the original too.
+        if self.moved.get() == Some(&id) {
+            return Ok(());
+        }
+        self.amend(|mut entry| {
+            (!entry.condemned.contains(&id)).then(|| {
+                entry.condemned.push(id);
+                entry
+            })
+        })
+        .await
+    }
+
+    /// Changes the registration, if there is one.
+    async fn amend(
+        &self,
+        change: impl Fn(Registration) -> Option<Registration> + Sync,
+    ) -> Result<(), StartError> {
+        self.update(|entry| change(entry?)).await
+    }
+
+    /// Fails without a change if the name has moved to another machine since it was judged.
+    async fn update(
+        &self,
+        change: impl Fn(Option<Registration>) -> Option<Registration> + Sync,
+    ) -> Result<(), StartError> {
+        let (key, has_moved) = (self.key(), AtomicBool::new(false));
+        let guarded = |entry: Option<Registration>| {
+            let is_ours = entry.as_ref().is_none_or(|it| it.machine.admits(self.config.machine));
+            has_moved.store(!is_ours, Relaxed);
+            is_ours.then(|| change(entry))?
+        };
+        self.ask(|| meta::update(&*self.meta, &key, guarded)).await?;
+        match has_moved.into_inner() {
+            true => Err(StartError::Moved(self.config.name.clone())),
+            false => Ok(()),
+        }
     }
 
     /// `None` if there is none that can be read.
@@ -304,64 +420,6 @@ impl Process {
         }
     }
 
-    /// Holds the disk against the metadata. `key` is that of the node's registration.
-    ///
-    /// `suspected_loss` is what a message's history implied. A quarantine lasts until an operator ends
-    /// it, and a message may be wrong, so the loss counts only if the recorded history shows it too.
-    async fn examine(
-        &self,
-        key: &str,
-        identity: &Identity,
-        volume: Option<&VolumeState>,
-        suspected_loss: Option<LostCommits>,
-    ) -> Result<Verdict, StartError> {
-        let history = volume.map(|it| it.history.clone()).unwrap_or_default();
-        let loaded = match load(&*self.disk, identity, &history).await {
-            Ok(loaded) => Box::new(loaded),
-            Err(LoadError::Damaged(reason)) => return Ok(Verdict::Condemned(reason)),
-            Err(error) => return Err(error.into()),
-        };
-        let Some(volume) = volume else { return Ok(Verdict::Sound(loaded)) };
-        // The last boot may have been told a higher durable point than it had time to journal.
-        let durable = suspected_loss.map_or(loaded.told_durable, |it| it.durable);
-        let durable = durable.max(loaded.told_durable);
-        if let Some(lost) = LostCommits::find(identity.id, durable, &loaded.own_history, &history) {
-            return Ok(Verdict::Contradicted(lost));
-        }
-        if let Some(lost) = suspected_loss {
-            tracing::error!("a message implied that {lost}, which the metadata does not confirm");
-        }
-        let assigned = loaded.orders.assignment.as_ref().map(|it| it.id);
-        let forgotten = assigned.and_then(|id| OldMetadata::find_forgotten(id, volume));
-        if let Some(old) = OldMetadata::find(loaded.orders.revision(), volume).or(forgotten) {
-            // `status` reads this, and could not otherwise tell why the node is down.
-            let note = |entry: Option<_>| Some(Registration { old_metadata: Some(old), ..entry? });
-            self.ask(|| meta::update(&*self.meta, key, note)).await?;
-            return Err(StartError::OldMetadata(old));
-        }
-        let position = loaded.replayed.ring.position();
-        let assignment = loaded.orders.assignment.as_ref().map(|it| it.id);
-        if volume
-            .rebuilt_from
-            .as_ref()
-            .is_some_and(|it| it.misdescribes(identity.id, assignment, position))
-        {
-            return Err(StartError::Misdescribed);
-        }
-        let author = loaded.orders.admitted.author_at(position);
-        Ok(match volume.marks.get(&identity.id) {
-            Some(mark) if position < mark.position => Verdict::Condemned(format!(
-                "its journal ends at frame {position}, and it has acknowledged frame {}",
-                mark.position
-            )),
-            Some(mark) if !mark.is_reached(author, position) => Verdict::Condemned(format!(
-                "boot {author} wrote its last frame, and boot {} has since run on another copy of it",
-                mark.boot
-            )),
-            _ => Verdict::Sound(loaded),
-        })
-    }
-
     /// For a name that the metadata store does not know, before its first boot.
     fn first_registration(&self, id: NodeId, volume: Option<&VolumeState>) -> Registration {
         Registration {
@@ -378,13 +436,14 @@ impl Process {
             old_metadata: None,
             accepted_tear: None,
             accepted_digest: 0,
+            machine: self.config.machine,
+            applicant: None,
         }
     }
 
     /// `number` gives that of this boot, from the highest that the metadata knows.
     async fn register(
         &self,
-        key: &str,
         id: NodeId,
         number: impl Fn(u64) -> u64 + Sync,
         volume: Option<&VolumeState>,
@@ -401,11 +460,11 @@ impl Process {
                 draining: old.draining,
                 accepted_tear: old.accepted_tear,
                 accepted_digest: old.accepted_digest,
+                machine: first.machine.or(old.machine),
                 ..first
             })
         };
-        self.ask(|| meta::update(&*self.meta, key, next)).await?;
-        Ok(())
+        self.update(next).await
     }
 
     /// As the configuration would have it.
@@ -518,6 +577,16 @@ impl Process {
             self.host.sleep(backoff.pause(self.host.random())).await;
         }
         unreachable!("the tries are unbounded")
+    }
+}
+
+fn contents(loaded: &Loaded) -> Contents<'_> {
+    Contents {
+        reach: loaded.orders.reach(loaded.replayed.ring.position()),
+        history: &loaded.own_history,
+        told_durable: loaded.told_durable,
+        revision: loaded.orders.revision(),
+        assignment: loaded.orders.assignment.as_ref().map(|it| it.id),
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_host::KernelCache;
+use ledgerline_protocol::trust::name::MachineId;
 
 use crate::layer::StripeShape;
 
@@ -18,6 +19,8 @@ pub struct Config {
     /// The address of the metadata store, if that is one of the cluster's own nodes. A copy of the
     /// cluster has a copy of it at another address, and so cannot take the original's place (R16).
     pub own_store: Option<String>,
+    /// The name is bound to this at its first start (R16).
+    pub machine: MachineId,
     pub limits: Limits,
 }
 

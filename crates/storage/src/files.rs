@@ -22,38 +22,12 @@ pub const IDENTITY: &str = "identity";
 /// The fingerprint of the folder that the node last started in. Removing it is an operator's word
 /// that the folder has moved (R16).
 pub const ORIGIN: &str = "origin";
-/// Holds the [`Surroundings`] of the node's last start.
+/// Holds the [`ledgerline_protocol::trust::name::Surroundings`] of the node's last start.
 pub const SURROUNDINGS: &str = "surroundings";
 /// Ends the name of a small file until it has been synced.
 pub const DRAFT_SUFFIX: &str = ".new";
 /// Bounds what a damaged small file can make us allocate.
 pub const MAX_SMALL_FILE_BYTES: u64 = 256 << 20;
-
-/// What a copy of the folder's files does not take along, or not always (R9, R16).
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Surroundings {
-    /// The last that the folder showed. Unlike [`ORIGIN`], it outlasts an operator's word for a move.
-    pub fingerprint: Option<u64>,
-    /// That of the file [`IDENTITY`].
-    pub serial: Option<u64>,
-    /// The address of the metadata store, if that is one of the cluster's own nodes.
-    pub own_store: Option<String>,
-    /// The last boot before the fingerprint or the journal's birth changed, if either ever has.
-    pub copied_after: Option<u64>,
-    #[serde(default, skip_serializing_if = "codec::is_default")]
-    pub journal: Option<JournalBirth>,
-}
-
-/// The [`ledgerline_host::Birth`] of a disk's journal. A disk makes that file only once, and writes to
-/// it with every commit, so even a tool that skips unchanged files replaces it in a restore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct JournalBirth {
-    pub disk: NodeId,
-    pub fingerprint: Option<u64>,
-    pub generation: Option<u64>,
-}
 
 /// Written last when a disk is formatted, and never again.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -45,8 +45,10 @@ pub use metrics::{damaged_segments, set_aside_disks};
 
 /// What a node stores and says to its peers, for the tests that pin those formats.
 pub mod formats {
+    pub use ledgerline_protocol::trust::name::Surroundings;
+
     pub use crate::background::scrub::ScrubPlace;
-    pub use crate::files::{DISK_VERSION, Identity, Manifest, Outline, Surroundings};
+    pub use crate::files::{DISK_VERSION, Identity, Manifest, Outline};
     pub use crate::orders::Orders;
     pub use crate::peer::copy::CopyPlan;
     pub use crate::peer::{PeerAnswer, PeerAsk};

@@ -4,6 +4,7 @@
 use ledgerline_host::{Disk, Host, Memo};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
+use ledgerline_protocol::trust::disk::{Memory, first_mark};
 
 use crate::files::Identity;
 
@@ -44,18 +45,14 @@ impl Beginning {
 
     /// A number above `highest`, which is marked before it is registered. A registration without its
     /// mark would look like a boot elsewhere, if the process died or the store's answer was lost.
-    pub fn number(&mut self, highest: u64, draw: impl FnOnce(Option<LocalMark>) -> u64) -> u64 {
+    /// `random` is as for [`first_mark`].
+    pub fn number(&mut self, highest: u64, random: Option<u64>) -> u64 {
         if let Some(mark) = self.last.filter(|mark| self.is_marked && mark.boot > highest) {
             return mark.boot;
         }
-        // A mark from a snapshot may have missed boots and frames. It can still speak against the disk.
         let is_from_snapshot = std::mem::take(&mut self.is_from_snapshot);
-        let boot = draw(self.last.filter(|_| !is_from_snapshot));
-        let mut mark = LocalMark::at_start(self.last, boot, self.found);
-        if is_from_snapshot {
-            mark.continuity.boots = 0;
-            mark.continuity.began_old |= self.last.is_some_and(|it| it.continuity.began_old);
-        }
+        let memory = Memory { last: self.last, is_from_snapshot };
+        let mark = first_mark(memory, self.found, highest, random);
         if mark.continuity == (Continuity { boots: 0, began_old: true }) {
             tracing::warn!(
                 "the disk lacks something that it had synced on this machine; it has no vote in a \

@@ -1,31 +1,33 @@
-//! One name, one process (R16).
+//! Gathers what [`name::judge`] needs to know of a node's name, and waits for `adopt` (R16).
 //!
 //! A node that starts at another address than its name last had has either moved, or is a copy of a
 //! node that still runs there. It asks. Silence proves nothing, as the original may be paused or cut
-//! off, so a disk that has moved also never passes a verdict on its id. And if its files are not in
-//! the folder that they were last used in, the original may still exist, so an operator must decide.
+//! off, so a disk that has moved also never passes a verdict on its id.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use ledgerline_host::{Birth, Disk, Host};
+use ledgerline_meta as meta;
 use ledgerline_protocol::message::{Answer, Ask, Reply, Request};
 use ledgerline_protocol::metadata::{Registration, VolumeState};
+use ledgerline_protocol::trust::name::{
+    self, Applicant, Folder, JournalBirth, Namesake, Surroundings, Verdict,
+};
 use ledgerline_protocol::{NodeId, codec};
 use serde::de::DeserializeOwned;
 
 use crate::files::{
-    IDENTITY, JournalBirth, LoadError, ORIGIN, SURROUNDINGS, Surroundings, journal_file,
-    read_small, replace_small,
+    IDENTITY, LoadError, ORIGIN, SURROUNDINGS, journal_file, read_small, replace_small,
 };
 use crate::{Config, StartError};
 
 /// A node that has not heard the writer for this long is cut off, and may be replaced.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 const INQUIRE_EVERY: Duration = Duration::from_millis(200);
-/// What [`ORIGIN`] holds if the folder has shown none, so that an operator still has a file to remove.
-const NO_FINGERPRINT: u64 = 0;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const LOOKS_BETWEEN_COMPLAINTS: u32 = 120;
 
 /// Where else the metadata store places this node's name.
 pub struct Whereabouts {
@@ -52,50 +54,76 @@ impl Whereabouts {
         self.elsewhere.iter().any(|(id, _)| *id == disk)
     }
 
-    pub async fn refuse_copy(
+    /// Where `disk` last ran, and what its folder shows, if both are known.
+    pub async fn describe_move(
         &self,
         folder: &dyn Disk,
         config: &Config,
         disk: NodeId,
-    ) -> Result<(), StartError> {
+    ) -> Result<Option<(&str, Folder)>, LoadError> {
         // A rebuild leaves a node without an address if its configuration has none.
         let last = self.elsewhere.iter().find(|(id, address)| *id == disk && !address.is_empty());
-        let (Some((_, address)), Some(now)) = (last, surroundings(folder, config, disk)) else {
-            return Ok(());
-        };
-        let Some(origin) = read_if_whole::<u64>(folder, ORIGIN).await? else { return Ok(()) };
-        let before: Surroundings = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
-        let is_copy = match now.fingerprint {
-            Some(fingerprint) if origin != NO_FINGERPRINT => fingerprint != origin,
-            _ => differ(before.serial, now.serial),
-        };
-        let has_copied_store = now.own_store.is_some() && now.own_store != before.own_store;
-        if (is_copy || is_journal_copied(&before, &now)) && !has_copied_store {
-            return Err(StartError::Copied { name: self.name.clone(), address: address.clone() });
-        }
-        Ok(())
+        let Some((_, address)) = last else { return Ok(None) };
+        Ok(read_folder(folder, config, disk).await?.map(|it| (address.as_str(), it)))
     }
 
-    /// An empty disk may replace a node that runs on, but is cut off from the writer.
-    pub async fn refuse_namesake(
-        &self,
-        host: &Host,
-        cluster: u64,
-        is_empty: bool,
-    ) -> Result<(), StartError> {
+    /// The processes that answer under the name. Only an empty disk needs to know whether they hear the
+    /// writer, which takes seconds to learn.
+    pub async fn find_namesakes(&self, host: &Host, cluster: u64, is_empty: bool) -> Vec<Namesake> {
         // Any disk describes itself, whichever was asked.
         let question = Request { to: NodeId(0), view: Default::default(), body: Ask::Describe };
+        let mut namesakes = Vec::new();
         for address in BTreeSet::from_iter(self.elsewhere.iter().map(|(_, address)| address)) {
             let answer = host.ask_address(address, codec::encode(&question)).await;
             if let Some(Ok(Reply { from, body: Answer::Description(other), .. })) =
                 answer.map(|frame| codec::decode(&frame))
                 && (other.cluster, &other.name) == (cluster, &self.name)
-                && (!is_empty || hears_writer(host, address, from).await)
             {
-                return Err(StartError::Namesake { name: other.name, address: address.clone() });
+                let is_cut_off = is_empty && !hears_writer(host, address, from).await;
+                namesakes.push(Namesake { address: address.clone(), is_cut_off });
             }
         }
-        Ok(())
+        namesakes
+    }
+
+    /// Whether the node may go on, or must wait for `adopt`. Fails if it must stop.
+    pub fn may_use_name(&self, facts: name::Facts<'_>) -> Result<bool, StartError> {
+        let name = self.name.clone();
+        match name::judge(facts) {
+            Verdict::Own => Ok(true),
+            Verdict::OtherMachine => Ok(false),
+            Verdict::Running(at) => Err(StartError::Namesake { name, address: at.to_owned() }),
+            Verdict::Copied(at) => Err(StartError::Copied { name, address: at.to_owned() }),
+        }
+    }
+}
+
+/// Applies for the name in its registration under `key`, and returns once this machine may use it.
+pub async fn await_adoption(host: &Host, store: &dyn meta::Store, key: &str, config: &Config) {
+    let own = Applicant { machine: config.machine, address: config.advertise.clone() };
+    let mut has_applied = false;
+    for looks in 0u32.. {
+        let mut is_admitted = false;
+        let apply = |entry: Option<Registration>| {
+            is_admitted = entry.as_ref().is_none_or(|it| it.machine.admits(own.machine));
+            // Of several that wait, the last to start is the one that an operator means.
+            let entry =
+                entry.filter(|it| !is_admitted && (!has_applied || it.applicant.is_none()))?;
+            Some(Registration { applicant: Some(own.clone()), ..entry })
+        };
+        // After an error the next look tries again.
+        has_applied |= meta::update(store, key, apply).await.is_ok();
+        if is_admitted {
+            return;
+        }
+        if looks.is_multiple_of(LOOKS_BETWEEN_COMPLAINTS) {
+            tracing::error!(
+                "the name {0} belongs to another machine, so this node waits. If it replaces that \
+                 machine for good, run `ledgerline adopt {0}`; if it is a copy, stop it",
+                config.name
+            );
+        }
+        host.sleep(LOOK_EVERY).await;
     }
 }
 
@@ -108,32 +136,32 @@ pub async fn note_folder(
     disk: NodeId,
     last_boot: u64,
 ) -> Result<Option<u64>, LoadError> {
-    let Some(mut now) = surroundings(folder, config, disk) else { return Ok(None) };
-    let origin = read_small::<u64>(folder, ORIGIN).await.ok();
-    let fingerprint = now.fingerprint.or(origin).unwrap_or(NO_FINGERPRINT);
-    if origin != Some(fingerprint) {
-        replace_small(host, folder, ORIGIN, &fingerprint).await.inspect_err(warn).ok();
+    let Some(found) = read_folder(folder, config, disk).await? else { return Ok(None) };
+    let (origin, surroundings) = (found.next_origin(), found.next_surroundings(disk, last_boot));
+    if found.origin != Some(origin) {
+        replace_small(host, folder, ORIGIN, &origin).await.inspect_err(warn).ok();
     }
-
-    let before: Surroundings = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
-    now.fingerprint = now.fingerprint.or(before.fingerprint);
-    // Under old metadata the boots' numbers may have gone back.
-    now.copied_after = before.copied_after.map(|boot| boot.min(last_boot));
-    if differ(before.fingerprint, now.fingerprint) || is_journal_copied(&before, &now) {
+    if found.is_newly_copied() {
         tracing::warn!(
             "the data folder is a copy; recovery allows for its being old until a writer has checked it"
         );
-        now.copied_after = Some(last_boot);
-    } else if let Some(known) = before.journal.filter(|it| it.disk == disk) {
-        // What this machine does not show, the next one may.
-        let shown = now.journal.get_or_insert(known);
-        shown.fingerprint = shown.fingerprint.or(known.fingerprint);
-        shown.generation = shown.generation.or(known.generation);
     }
-    if now != before {
-        replace_small(host, folder, SURROUNDINGS, &now).await.inspect_err(warn).ok();
+    if surroundings != found.before {
+        replace_small(host, folder, SURROUNDINGS, &surroundings).await.inspect_err(warn).ok();
     }
-    Ok(now.copied_after)
+    Ok(surroundings.copied_after)
+}
+
+/// `None` if the file system can tell nothing.
+async fn read_folder(
+    folder: &dyn Disk,
+    config: &Config,
+    disk: NodeId,
+) -> Result<Option<Folder>, LoadError> {
+    let Some(now) = surroundings(folder, config, disk) else { return Ok(None) };
+    let origin = read_if_whole(folder, ORIGIN).await?;
+    let before = read_if_whole(folder, SURROUNDINGS).await?.unwrap_or_default();
+    Ok(Some(Folder { origin, before, now }))
 }
 
 /// A full disk is no reason not to start, and the next start tries again.
@@ -141,7 +169,6 @@ fn warn(error: &io::Error) {
     tracing::warn!("a copy of the data folder may be taken for the original: {error}");
 }
 
-/// `None` if the file system can tell nothing.
 fn surroundings(folder: &dyn Disk, config: &Config, disk: NodeId) -> Option<Surroundings> {
     let (fingerprint, serial) = (folder.fingerprint(), folder.serial(IDENTITY));
     let birth = Some(folder.birth(&journal_file(disk))).filter(|it| *it != Birth::default());
@@ -158,21 +185,6 @@ fn surroundings(folder: &dyn Disk, config: &Config, disk: NodeId) -> Option<Surr
         copied_after: None,
         journal,
     })
-}
-
-/// A new disk in the same folder has a new journal, though nothing was copied.
-fn is_journal_copied(before: &Surroundings, now: &Surroundings) -> bool {
-    before.journal.zip(now.journal).is_some_and(|(before, now)| {
-        // On some kernels a power cut garbles the time of birth of a file that Btrfs has just synced.
-        let evidence =
-            before.generation.zip(now.generation).or(before.fingerprint.zip(now.fingerprint));
-        before.disk == now.disk && evidence.is_some_and(|(before, now)| before != now)
-    })
-}
-
-/// What was not shown both times is no evidence.
-fn differ(before: Option<u64>, now: Option<u64>) -> bool {
-    before.zip(now).is_some_and(|(before, now)| before != now)
 }
 
 async fn read_if_whole<T: DeserializeOwned>(

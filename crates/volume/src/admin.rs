@@ -23,6 +23,8 @@ pub enum Error {
     UnacknowledgedLoss(String),
     #[error("{0} reports no lost commits")]
     NoLoss(String),
+    #[error("no node waits for the name {0}; start it on its new machine first")]
+    NoApplicant(String),
     #[error("the metadata cannot be rebuilt safely")]
     Unsafe(#[from] rebuild::Unsafe),
     #[error("the metadata store has been emptied; see `ledgerline status`, and then try again")]
@@ -49,6 +51,13 @@ pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
         (entry.vouched_boot, entry.vouched_store) = (Some(entry.boot), Some(stamp))
     })
     .await
+}
+
+/// Moves the name to the machine on which a node waits for it, and gives that node's address (R16).
+pub async fn adopt(store: &dyn Store, name: &str) -> Result<String, Error> {
+    let mut address = None;
+    amend(store, name, |entry| address = entry.adopt().map(|it| it.address.clone())).await?;
+    address.ok_or_else(|| Error::NoApplicant(name.to_owned()))
 }
 
 /// Lets recovery go on from a torn durable point, without the slices that no disk has (R17). Every

@@ -1,6 +1,7 @@
 //! Running one node: what every role shares, and the two roles that need little else.
 
 mod db;
+mod machine;
 mod traffic;
 mod vitals;
 
@@ -195,6 +196,7 @@ fn storage_config(cluster: &Cluster, node: &Node, url: String) -> ledgerline_sto
         advertise: node.advertised().to_string(),
         http_address: Some(url),
         own_store: cluster.with_role(Role::Meta).next().map(|it| it.advertised().to_string()),
+        machine: machine::id(cluster),
         limits,
     }
 }

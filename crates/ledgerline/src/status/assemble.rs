@@ -105,6 +105,8 @@ pub(super) fn status(
         status.problems.extend(records.iter().flat_map(|it| diagnose::misplaced(cluster, it)));
     }
     status.problems.extend(fleet.and_then(|fleet| diagnose::namesakes(&fleet.storage)));
+    let disks = fleet.map_or(&[][..], |fleet| &fleet.storage);
+    status.problems.extend(records.iter().flat_map(|it| diagnose::applicants(it, disks)));
     let snapshots = databases.iter().filter_map(|db| db.volume.oldest_snapshot.as_ref());
     status.problems.extend(snapshots.filter_map(diagnose::old_snapshot));
     if status.writable {

@@ -166,6 +166,25 @@ pub(super) fn namesakes(disks: &[StorageStatus]) -> Option<Problem> {
     Some(problem(format!("Two nodes run under one name: {}.", name_some(pairs.collect())?), remedy))
 }
 
+/// Nodes that wait for their names on other machines (R16). One that was stopped leaves its application
+/// behind, so none is shown while the name's owner is up.
+pub(super) fn applicants(records: &Records, disks: &[StorageStatus]) -> Option<Problem> {
+    let is_up = |name: &str| disks.iter().any(|it| it.name == name && it.state == StorageState::Up);
+    let (names, places): (Vec<_>, Vec<_>) = (records.storage.iter())
+        .filter_map(|(name, entry)| Some((name.as_str(), entry.waiting_applicant()?)))
+        .filter(|(name, _)| !is_up(name))
+        .map(|(name, applicant)| (name, format!("{name} at {}", applicant.address)))
+        .unzip();
+    Some(problem(
+        format!("Started on another machine than its name belongs to: {}.", name_some(places)?),
+        format!(
+            "If that machine replaces the old one for good, run `ledgerline adopt {}`. If it is a \
+             copy, stop it.",
+            names.join(" ")
+        ),
+    ))
+}
+
 /// Such copies still vote, so they count among the six, but they cannot give every page.
 pub(super) fn damaged_layers<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Problem> {
     let nodes = reports.filter(|it| it.damaged_groups > 0);

@@ -195,6 +195,29 @@ async fn a_copied_data_folder_needs_that_word_with_the_originals_embedded_store_
     start_a_copy_at_a_new_address(Cluster::up_on(Store::Embedded, SMALL).await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_storage_node_starts_on_another_machine_only_once_it_is_adopted() {
+    const NAME: &str = "store-a1";
+    let cluster = Cluster::up_on(Store::Etcd, SMALL).await;
+    let start_on = async |machine| {
+        cluster.kill(&[NAME]).await;
+        run(cluster.command(&format!("start {NAME}")).env("LEDGERLINE_MACHINE_ID", machine)).await;
+    };
+    start_on("old").await;
+    cluster.until_healthy().await;
+    let refusal = complaint(&mut cluster.command(&format!("adopt {NAME}"))).await;
+    assert!(refusal.contains("no node waits for the name"), "{refusal}");
+
+    start_on("new").await;
+    let advice = format!("`ledgerline adopt {NAME}`");
+    cluster.until_status("it asks", |status| status.complaints().contains(&advice)).await;
+    assert!(cluster.log(NAME).contains(&advice));
+    assert!(cluster.run(&format!("adopt {NAME}")).await.contains("now belongs to the machine at"));
+    cluster.until_healthy().await;
+    start_on("new").await;
+    cluster.until_healthy().await;
+}
+
 async fn start_a_copy_at_a_new_address(cluster: Cluster) {
     let (status, [copied, moved]) = (cluster.until_healthy().await, ["store-a1", "store-a2"]);
     cluster.kill(&[copied, moved]).await;

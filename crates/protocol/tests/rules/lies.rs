@@ -13,7 +13,7 @@ use ledgerline_protocol::{History, NodeId};
 
 use crate::{at, layout, lsn, registrations};
 
-fn state() -> VolumeState {
+pub fn state() -> VolumeState {
     let mut history = History::default();
     history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
     let (holder, marks) = (Default::default(), BTreeMap::new());

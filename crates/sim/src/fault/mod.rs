@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{LocalBoxFuture, join_all};
+use futures::future::{LocalBoxFuture, join, join_all};
 use ledgerline_simhost::{MachineId, Rng};
 use tracing::Level;
 
@@ -86,6 +86,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     operator::drain,
     operator::add_node,
     operator::move_node,
+    operator::replace_machine,
 ];
 
 /// Each has many steps that must all come off, so some seeds are given over to them.
@@ -100,7 +101,7 @@ const PAST_CHANCE: f64 = 0.25;
 
 /// The faults that came after the first edition, each with the edition that brought it.
 const LATER_FAULTS: &[(&str, u32)] =
-    &[("restart_store_and_claimant", 2), ("put_back_three_disks", 3)];
+    &[("restart_store_and_claimant", 2), ("put_back_three_disks", 3), ("replace_machine", 3)];
 
 /// What lasts from one fault to the next.
 pub struct Chaos {
@@ -108,6 +109,8 @@ pub struct Chaos {
     pub harm: RefCell<Harm>,
     /// For each machine that is kept down, by how many faults.
     kept_down: RefCell<BTreeMap<MachineId, u32>>,
+    /// The storage nodes that have changed machines, and whether an operator now approves of that.
+    new_machines: RefCell<BTreeMap<MachineId, bool>>,
     /// An old copy of the metadata stands in for the current one.
     store_is_swapped: Cell<bool>,
     over: Cell<bool>,
@@ -132,6 +135,7 @@ impl Chaos {
             world: world.clone(),
             harm: RefCell::default(),
             kept_down: RefCell::default(),
+            new_machines: RefCell::default(),
             store_is_swapped: Cell::new(false),
             over: Cell::new(false),
         }
@@ -201,8 +205,15 @@ impl Chaos {
         }
     }
 
-    /// Starts the nodes that have stopped by themselves, as an init system would. Never returns.
+    /// Does what an init system and an operator's routine would. Never returns.
     pub async fn supervise(&self) {
+        match self.world.plan.edition {
+            ..3 => self.restart_halted().await,
+            _ => _ = join(self.restart_halted(), operator::adopt_when_asked(self)).await,
+        }
+    }
+
+    async fn restart_halted(&self) {
         loop {
             self.world.sim.sleep(SUPERVISE_EVERY).await;
             for node in self.world.all() {

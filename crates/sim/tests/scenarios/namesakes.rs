@@ -7,8 +7,15 @@ use ledgerline_sim::cluster::{Kind, Node};
 
 use crate::stage::{SECOND, Stage, play, play_times, six_nodes, spare_nodes};
 
-/// Another machine, with what `original` has now. It is not started.
+/// A clone that has been given the id of the original's machine too, so that it needs no `adopt`.
 pub fn copy_of(stage: &Stage, original: &Node) -> Node {
+    let copy = clone_of(stage, original);
+    copy.set_machine_id(original.machine_id());
+    copy
+}
+
+/// Another machine, with what `original` has now. It is not started.
+pub fn clone_of(stage: &Stage, original: &Node) -> Node {
     let copy = stage.add(original.kind(), original.zone());
     copy.kill();
     copy.impersonate(original);
@@ -22,7 +29,7 @@ fn set_cut(stage: &Stage, one: &Node, other: &Node) {
 }
 
 /// Whether some group has a voter or a newcomer at the node's address.
-fn is_seated(stage: &Stage, node: &Node) -> bool {
+pub fn is_seated(stage: &Stage, node: &Node) -> bool {
     let layout = &stage.recorded().unwrap().layout;
     let mut segments = layout.groups.iter().flatten().flat_map(|seat| seat.segments());
     segments.any(|segment| layout.nodes[&segment.node].address == node.address())
@@ -342,21 +349,6 @@ fn without_a_time_of_birth_a_copy_with_the_same_inode_numbers_is_told_by_their_g
         copy.power_off();
         copy.change_address();
         assert!(start(&copy).await);
-    });
-}
-
-/// A known limit: a clone of the whole device is just what a device is that has been plugged into
-/// another machine, and after that the cluster must go on.
-#[test]
-#[should_panic(expected = "a copy has taken the original's place")]
-fn a_copy_does_not_take_the_place_of_an_original_that_is_switched_off() {
-    play(six_nodes, async |stage| {
-        let original = stage.named("a1");
-        original.power_off();
-        let copy = copy_of(stage, &original);
-        stage.boot(&copy);
-        stage.longest_commit(5 * SECOND).await;
-        assert!(!is_seated(stage, &copy), "a copy has taken the original's place");
     });
 }
 

@@ -114,6 +114,7 @@ async fn main() {
         advertise: address,
         http_address: None,
         own_store: None,
+        machine: Default::default(),
         limits: options.limits(),
     };
     let (disk, began) = (folder("node"), Instant::now());

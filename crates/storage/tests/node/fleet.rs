@@ -41,6 +41,7 @@ pub fn config(name: &str, address: &str) -> Config {
         advertise: address.into(),
         http_address: None,
         own_store: None,
+        machine: Default::default(),
         limits: usual_limits(),
     }
 }

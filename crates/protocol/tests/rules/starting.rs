@@ -1,0 +1,293 @@
+//! The verdicts of a storage node that is starting, on its name (R16) and on its disk (R9), as tables.
+
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
+use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::message::AssignmentId;
+use ledgerline_protocol::metadata::{Mark, Registration, VolumeState};
+use ledgerline_protocol::rebuild::{Account, Evidence};
+use ledgerline_protocol::rollback::{LostCommits, Revision};
+use ledgerline_protocol::trust::disk::{self, Contents, Flaw, Found, Memory, first_mark};
+use ledgerline_protocol::trust::name::{
+    self, Applicant, Folder, JournalBirth, MachineId, Namesake, Surroundings,
+};
+use ledgerline_protocol::{History, NodeId};
+
+use crate::{lsn, registrations};
+
+const DISK: NodeId = NodeId(0);
+
+fn registration() -> Registration {
+    registrations(1).remove("store-0").unwrap()
+}
+
+/// A zero is an id that the machine does not show.
+fn machine([given, hardware, system]: [u64; 3]) -> MachineId {
+    let shown = |id| (id != 0).then_some(id);
+    MachineId { given: shown(given), hardware: shown(hardware), system: shown(system) }
+}
+
+#[test]
+fn a_machine_is_the_same_only_on_evidence() {
+    let table = [
+        ("a name that is not yet bound", [0, 0, 0], [0, 1, 1], true),
+        ("the same machine", [0, 1, 1], [0, 1, 1], true),
+        ("a user who cannot read the firmware's id", [0, 1, 1], [0, 0, 1], true),
+        ("a clone of the whole image", [0, 1, 1], [0, 2, 1], false),
+        ("another container on the host", [0, 1, 1], [0, 1, 2], false),
+        ("a container with its id on another host", [1, 1, 1], [1, 2, 2], true),
+        ("a container with another id", [1, 1, 1], [2, 1, 1], false),
+        ("a machine that is given an id later", [0, 1, 1], [1, 1, 1], true),
+        ("no id in common", [0, 1, 0], [1, 0, 1], false),
+        ("no id at all", [0, 1, 1], [0, 0, 0], false),
+    ];
+    for (case, bound, now, is_admitted) in table {
+        assert_eq!(machine(bound).admits(machine(now)), is_admitted, "{case}");
+    }
+    assert_eq!(machine([0, 0, 2]).or(machine([3, 1, 1])), machine([3, 1, 2]));
+}
+
+/// All that a name is judged by. It starts as a node that has only restarted.
+struct NameCase {
+    machine: MachineId,
+    registered: Option<Registration>,
+    is_empty: bool,
+    namesakes: Vec<Namesake>,
+    has_moved: bool,
+    folder: Folder,
+}
+
+impl NameCase {
+    fn new() -> Self {
+        let journal = Some(JournalBirth { disk: DISK, fingerprint: Some(1), generation: Some(1) });
+        let now = Surroundings { fingerprint: Some(1), journal, ..Surroundings::default() };
+        Self {
+            machine: machine([0, 1, 1]),
+            registered: Some(Registration { machine: machine([0, 1, 1]), ..registration() }),
+            is_empty: false,
+            namesakes: Vec::new(),
+            has_moved: false,
+            folder: Folder { origin: Some(1), before: now.clone(), now },
+        }
+    }
+}
+
+#[test]
+fn each_start_gets_its_verdict_on_the_name() {
+    use name::Verdict::*;
+    type Change = fn(&mut NameCase);
+    let moved: Change = |it| it.has_moved = true;
+    let empty: Change = |it| it.is_empty = true;
+    let copied: Change = |it| it.folder.now.fingerprint = Some(2);
+    let new_journal: Change = |it| it.folder.now.journal.as_mut().unwrap().generation = Some(2);
+    let garbled: Change = |it| it.folder.now.journal.as_mut().unwrap().fingerprint = Some(2);
+    let without_origin: Change = |it| it.folder.origin = None;
+    let with_its_store: Change = |it| it.folder.now.own_store = Some("new".into());
+    let cloned: Change = |it| it.machine = machine([0, 2, 1]);
+    let unregistered: Change = |it| it.registered = None;
+    let unbound: Change = |it| it.registered = Some(registration());
+    let applied: Change = |it| {
+        let applicant = Applicant { machine: it.machine, address: "new".into() };
+        it.registered.as_mut().unwrap().applicant = Some(applicant);
+    };
+    let adopted: Change = |it| _ = it.registered.as_mut().unwrap().adopt();
+    let old_machine: Change = |it| it.machine = machine([0, 1, 1]);
+    let running: Change =
+        |it| it.namesakes.push(Namesake { address: "a".into(), is_cut_off: false });
+    let cut_off: Change =
+        |it| it.namesakes.push(Namesake { address: "b".into(), is_cut_off: true });
+    let table: [(&str, &[Change], _); _] = [
+        ("a restart", &[], Own),
+        ("a new address", &[moved], Own),
+        ("a new folder", &[copied], Own),
+        ("both", &[moved, copied], Copied("old")),
+        ("files copied into the old folder", &[moved, new_journal], Copied("old")),
+        ("a time of birth that a power cut garbled", &[moved, garbled], Own),
+        ("a copy on an operator's word", &[moved, copied, without_origin], Own),
+        ("a copy of a cluster with its store", &[moved, copied, with_its_store], Own),
+        ("a clone", &[cloned], OtherMachine),
+        ("an empty machine", &[cloned, empty], OtherMachine),
+        ("a clone that claims a store of its own", &[cloned, with_its_store], OtherMachine),
+        ("a clone that has only applied", &[cloned, applied], OtherMachine),
+        ("an adopted copy", &[cloned, moved, copied, applied, adopted], Own),
+        ("the machine that it replaces", &[cloned, applied, adopted, old_machine], OtherMachine),
+        ("the owner beside an applicant", &[cloned, applied, old_machine], Own),
+        ("a copy there", &[cloned, applied, old_machine, moved, copied], Copied("old")),
+        ("a new name", &[cloned, unregistered], Own),
+        ("a name without a machine", &[cloned, unbound], Own),
+        ("a namesake, even if adopted", &[cloned, applied, adopted, running], Running("a")),
+        ("a namesake that is cut off", &[cut_off], Running("b")),
+        ("an empty disk in its place", &[cut_off, empty], Own),
+        ("an empty disk beside one that is not", &[cut_off, running, empty], Running("a")),
+    ];
+    for (name, changes, verdict) in table {
+        let mut case = NameCase::new();
+        changes.iter().for_each(|change| change(&mut case));
+        let facts = name::Facts {
+            machine: case.machine,
+            registered: case.registered.as_ref(),
+            is_empty: case.is_empty,
+            namesakes: &case.namesakes,
+            moved: case.has_moved.then_some(("old", &case.folder)),
+        };
+        assert_eq!(name::judge(facts), verdict, "{name}");
+    }
+}
+
+#[test]
+fn a_folder_remembers_the_boot_after_which_it_was_copied() {
+    let mut folder = NameCase::new().folder;
+    assert_eq!(folder.next_surroundings(DISK, 7).copied_after, None);
+    folder.now.fingerprint = Some(2);
+    folder.before = folder.next_surroundings(DISK, 7);
+    let after = |last_boot| folder.next_surroundings(DISK, last_boot).copied_after;
+    assert_eq!((after(9), after(3), folder.next_origin()), (Some(7), Some(3), 2));
+}
+
+/// All that a disk is judged by. It starts as one that is just at its mark.
+struct DiskCase {
+    /// If the disk could not be loaded.
+    found: Option<Found<'static>>,
+    reach: Reach,
+    history: History,
+    told_durable: Lsn,
+    revision: Revision,
+    assignment: Option<AssignmentId>,
+    registered: Registration,
+    volume: Option<VolumeState>,
+    is_accused: bool,
+    suspected_loss: Option<LostCommits>,
+}
+
+fn second_cut() -> Cut {
+    Cut { epoch: Epoch(2), at: lsn("1/5"), nonce: 0, digest: 0 }
+}
+
+fn loss(durable: &str) -> LostCommits {
+    LostCommits { disk: DISK, durable: lsn(durable), cut: second_cut(), acknowledged: false }
+}
+
+impl DiskCase {
+    fn new() -> Self {
+        let mut history = History::default();
+        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
+        let mut volume = crate::lies::state();
+        (volume.epoch, volume.history) = (Epoch(2), history.clone());
+        volume.history.push(second_cut());
+        volume.marks.insert(DISK, Mark { position: 10, boot: 3, author: 3, ..Mark::default() });
+        Self {
+            found: None,
+            reach: Reach { author: 3, position: 10, orders: 1 },
+            revision: Revision::new(Epoch(1), &history, 0),
+            history,
+            told_durable: lsn("1/5"),
+            assignment: None,
+            registered: registration(),
+            volume: Some(volume),
+            is_accused: false,
+            suspected_loss: None,
+        }
+    }
+
+    fn judge(&self) -> disk::Verdict {
+        let Self { reach, told_durable, revision, assignment, is_accused, suspected_loss, .. } =
+            *self;
+        let contents =
+            Contents { reach, history: &self.history, told_durable, revision, assignment };
+        disk::judge(disk::Facts {
+            disk: DISK,
+            found: self.found.unwrap_or(Found::Whole(contents)),
+            registered: Some(&self.registered),
+            volume: self.volume.as_ref(),
+            is_accused,
+            suspected_loss,
+        })
+    }
+}
+
+#[test]
+fn each_disk_gets_its_verdict() {
+    use disk::Verdict::*;
+    type Change = fn(&mut DiskCase);
+    let ahead: Change = |it| it.reach.position = 11;
+    let behind: Change = |it| it.reach.position = 9;
+    let earlier_author: Change = |it| it.reach.author = 2;
+    let no_volume: Change = |it| it.volume = None;
+    let damaged: Change = |it| it.found = Some(Found::Damaged("bad"));
+    let unreadable: Change = |it| it.found = Some(Found::Unreadable);
+    let nameless: Change = |it| it.found = Some(Found::NoIdentity);
+    let accused: Change = |it| it.is_accused = true;
+    let sentenced: Change = |it| it.registered.condemned.push(DISK);
+    let past_the_cut: Change = |it| it.told_durable = lsn("1/6");
+    let told_so_lately: Change = |it| it.suspected_loss = Some(loss("1/7"));
+    let told_wrongly: Change = |it| it.suspected_loss = Some(loss("1/4"));
+    let reported: Change = |it| it.registered.lost_commits = Some(loss("1/8"));
+    let another_reported: Change =
+        |it| it.registered.lost_commits = Some(LostCommits { disk: NodeId(9), ..loss("1/8") });
+    let later_epoch: Change = |it| it.revision.epoch = Epoch(3);
+    let rebuilt: Change = |it| {
+        let (name, zone) = Default::default();
+        let accounts = [(DISK, Account { name, zone, layout_version: None, position: 10 })].into();
+        let evidence = Evidence { epoch: Epoch(2), accounts, lost: Default::default() };
+        it.volume.as_mut().unwrap().rebuilt_from = Some(evidence);
+    };
+    let old_metadata = {
+        let case = DiskCase::new();
+        let seen = Revision { epoch: Epoch(3), ..case.revision };
+        let stored = Revision::of(&case.volume.unwrap());
+        OldMetadata(ledgerline_protocol::rollback::OldMetadata { stored, seen })
+    };
+    let table: [(&str, &[Change], _); _] = [
+        ("at its mark", &[], Sound),
+        ("past it", &[ahead], Sound),
+        ("below it", &[behind], Condemned(Flaw::BelowMark { position: 9, marked: 10 })),
+        (
+            "past it on another copy",
+            &[ahead, earlier_author],
+            Condemned(Flaw::OtherCopy { author: 2, marked_boot: 3 }),
+        ),
+        ("before there is a volume", &[behind, no_volume], Sound),
+        ("damaged", &[damaged], Condemned(Flaw::Damaged("bad".into()))),
+        ("without its identity", &[nameless, reported], Condemned(Flaw::NoIdentity)),
+        ("a read fails", &[unreadable], Unreadable),
+        ("accused by the writer", &[accused], Condemned(Flaw::Accused)),
+        ("condemned for good", &[sentenced, unreadable], Condemned(Flaw::CondemnedBefore)),
+        ("lost commits, though it is old", &[past_the_cut, behind], Contradicted(loss("1/6"))),
+        ("lost commits that it had not journaled", &[told_so_lately], Contradicted(loss("1/7"))),
+        ("a message that the metadata refutes", &[told_wrongly], Sound),
+        ("a loss that it has reported", &[reported, damaged], Contradicted(loss("1/8"))),
+        ("the loss of an earlier disk", &[another_reported], Sound),
+        ("old metadata condemns nothing", &[later_epoch, behind], old_metadata),
+        ("as a rebuild was told", &[rebuilt], Sound),
+        ("changed since then", &[rebuilt, ahead], Misdescribed),
+    ];
+    for (name, changes, verdict) in table {
+        let mut case = DiskCase::new();
+        changes.iter().for_each(|change| change(&mut case));
+        assert_eq!(case.judge(), verdict, "{name}");
+    }
+}
+
+#[test]
+fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before() {
+    let reach = |position| Reach { author: 5, position, orders: 1 };
+    let last = Some(LocalMark { boot: 5, continuity: Continuity::default(), reach: reach(10) });
+    // The mark, whether it is from a snapshot, the disk's position and the highest known boot. Then the
+    // boots that the disk has come through whole, and whether it is old.
+    let table = [
+        ("a kill", last, false, 10, 5, (1, false)),
+        ("a kill between an fsync and its mark", last, false, 11, 5, (1, false)),
+        ("a reboot", None, false, 10, 5, (0, false)),
+        ("a boot elsewhere in between", last, false, 10, 6, (0, false)),
+        ("an old disk", last, false, 9, 5, (0, true)),
+        ("a snapshot", last, true, 10, 5, (0, false)),
+        ("a snapshot with a still older disk", last, true, 9, 5, (0, true)),
+    ];
+    for (case, last, is_from_snapshot, position, highest, (boots, began_old)) in table {
+        let memory = Memory { last, is_from_snapshot };
+        let mark = first_mark(memory, reach(position), highest, Some(0));
+        assert_eq!(mark.continuity, Continuity { boots, began_old }, "{case}");
+        assert!(mark.boot > highest, "{case}");
+    }
+    assert_eq!(first_mark(Memory::default(), Reach::default(), 5, None).boot, 6);
+}
