@@ -57,10 +57,10 @@ groups:
         annotations: { summary: "The disk of {{ $labels.instance }} is full or nearly so, or will be within four hours" }
 
       - alert: DiskSetAside
-        # No loss is proven: a power cut that damages a disk can leave the same files.
+        # A power cut that damages a disk can leave the same files as a loss, so a person must look.
         expr: ledgerline_storage_set_aside_disks > 0
-        labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} keeps a former disk's files, which may hold commits that the volume lacks" }
+        labels: { severity: page }
+        annotations: { summary: "Commits may have been lost: {{ $labels.instance }} keeps a former disk's files, which may hold commits that the volume lacks" }
 
       - alert: OldSnapshot
         expr: ledgerline_oldest_snapshot_log_bytes > ledgerline_snapshot_log_limit_bytes / 4

@@ -121,13 +121,14 @@ tests:
       - { <<: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="CommitsLost"}', value: 1 }] }
       - { <<: *firing, eval_time: 8m, exp_samples: [] }
 
-  - name: files that are set aside are reported until they are gone, and not as lost commits
+  - name: files that are set aside page as a possible loss until they are gone
     interval: 1m
     input_series:
       - *writable
       - { series: 'ledgerline_storage_set_aside_disks{instance="b1"}', values: "1x3 0x3" }
     promql_expr_test:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="DiskSetAside"}', value: 1 }] }
+      - { expr: 'count(ALERTS{severity="page"})', eval_time: 2m, exp_samples: [{ labels: '{}', value: 1 }] }
       - { <<: *firing, eval_time: 5m, exp_samples: [] }
 
   - name: an old copy of the metadata is reported while commits still go on

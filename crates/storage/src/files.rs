@@ -6,8 +6,8 @@
 use std::io;
 
 use ledgerline_host::{Disk, File, Host};
-use ledgerline_log::{GroupId, Lsn};
-use ledgerline_protocol::{History, NodeId, SegmentId, codec};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::{NodeId, SegmentId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -78,16 +78,6 @@ pub struct StoredLayer {
     pub damaged: bool,
 }
 
-/// What a condemned disk needs of its orders to report lost commits, as it was at some flush.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Outline {
-    /// That of the orders.
-    pub generation: u64,
-    pub history: History,
-    pub groups: Vec<(SegmentId, GroupId)>,
-}
-
 impl Identity {
     pub fn is_sane(&self) -> bool {
         (64..=1 << 16).contains(&self.journal_block)
@@ -107,17 +97,6 @@ impl Identity {
 
     pub fn manifest_file(&self) -> String {
         format!("{:016x}-manifest", self.id.0)
-    }
-
-    /// A second copy of the manifest's durable point. It may be stale or missing, so it shows only how
-    /// far a condemned disk's log went at least.
-    pub fn durable_file(&self) -> String {
-        format!("{:016x}-manifest-durable", self.id.0)
-    }
-
-    /// Holds the [`Outline`]. It may be stale or missing too.
-    pub fn outline_file(&self) -> String {
-        format!("{:016x}-manifest-outline", self.id.0)
     }
 
     pub fn journal_file(&self) -> String {

@@ -11,7 +11,7 @@ use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::{History, SegmentId};
 
-use crate::files::{Identity, LoadError, Manifest, Outline, read_small};
+use crate::files::{Identity, LoadError, Manifest, read_small};
 use crate::journal;
 use crate::orders::Orders;
 
@@ -73,10 +73,7 @@ impl Holdings {
             |cut: &Cut| cut.epoch == orders.epoch && orders.claim() == Some(cut.nonce as u32);
         let served = volume.and_then(|it| it.history.cuts().iter().copied().rfind(is_served));
         let history = orders.history;
-        let flushed = match &manifest {
-            Some(manifest) => manifest.durable,
-            None => read_small(disk, &identity.durable_file()).await.unwrap_or_default(),
-        };
+        let flushed = manifest.as_ref().map_or(Lsn::ZERO, |it| it.durable);
         let mut told = history.last_cut().max(flushed);
 
         let mut segments = BTreeMap::<SegmentId, Slices>::new();
@@ -128,17 +125,6 @@ impl Holdings {
             durable.tails.insert(group, slices.last_durable);
             let last = slices.above.last().copied().unwrap_or_default();
             all.tails.insert(group, last.max(slices.last_durable));
-        }
-        // The outline may be stale, so it only adds to what the volume must have, and lets nothing be erased.
-        let outline = read_small::<Outline>(disk, &identity.outline_file()).await.ok();
-        if let Some(outline) = outline.filter(|it| it.generation > orders.generation) {
-            durable.history = outline.history;
-            for (segment, group) in outline.groups {
-                let Some(slices) = segments.get_mut(&segment) else { continue };
-                slices.settle(told);
-                let tail = durable.tails.entry(group).or_default();
-                *tail = slices.last_durable.max(*tail);
-            }
         }
         // Layers hold only what is durable, and only a later claim can go on without that.
         let is_same_writer = volume

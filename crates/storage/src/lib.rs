@@ -48,7 +48,7 @@ pub mod formats {
     pub use ledgerline_protocol::trust::name::Surroundings;
 
     pub use crate::background::scrub::ScrubPlace;
-    pub use crate::files::{DISK_VERSION, Identity, Manifest, Outline};
+    pub use crate::files::{DISK_VERSION, Identity, Manifest};
     pub use crate::orders::Orders;
     pub use crate::peer::copy::CopyPlan;
     pub use crate::peer::{PeerAnswer, PeerAsk};

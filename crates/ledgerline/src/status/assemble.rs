@@ -97,8 +97,9 @@ pub(super) fn status(
     let findings = diagnose::Findings { holder, blockage, old_metadata, is_local };
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
+    status.problems.extend(diagnose::set_aside_disks(reports.clone()));
     status.problems.extend(diagnose::damaged_layers(reports.clone()));
-    status.problems.extend(diagnose::crowded_disks(reports.clone(), &status.nodes));
+    status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
@@ -112,7 +113,6 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
-    status.problems.extend(diagnose::set_aside_disks(reports));
     status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
         false => headline(&status),
@@ -138,7 +138,6 @@ fn views(
         if let Some(disks) = disks.get(&*view.name) {
             view.describe_storage(disks, records.and_then(|it| it.storage.get(&view.name)));
         }
-        // No trouble while there is room: a crash that damages a disk can leave one.
         if let Some(report) = it.report.as_ref().filter(|report| report.set_aside_disks > 0) {
             view.summary +=
                 &format!(", {} set aside", count(report.set_aside_disks, "former disk"));

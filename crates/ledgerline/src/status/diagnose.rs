@@ -213,13 +213,13 @@ pub(super) fn crowded_disks<'a>(
     ))
 }
 
-/// No loss is proven, and a power cut can leave the same files. So this does not count against health.
+/// A power cut can leave the same files as a loss does, and only an operator knows which it was.
 pub(super) fn set_aside_disks<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<Problem> {
     let nodes = reports.filter(|it| it.set_aside_disks > 0);
     let names = name_some(nodes.map(|it| it.name.clone()).collect())?;
     Some(problem(
         format!(
-            "A former disk's files are kept, as they may hold commits that the volume lacks: {names}."
+            "COMMITS MAY HAVE BEEN LOST: a former disk's files may hold commits that the volume lacks: {names}."
         ),
         "Look at them if a copy was put back or `vouch` was used, or else delete them. See DiskSetAside in the runbook.",
     ))

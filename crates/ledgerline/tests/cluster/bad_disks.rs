@@ -6,7 +6,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use crate::harness::{Cluster, Load, Signal, metric, query, succeed, until};
+use crate::harness::{Cluster, Load, Signal, Status, metric, query, succeed, until};
 
 const SIX_NODES: &str = "--storage-nodes 6 --replicas 0 --groups 40";
 const VICTIM: &str = "store-a1";
@@ -85,7 +85,7 @@ async fn a_journal_corrupt_in_the_middle_is_not_taken_for_a_torn_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy() {
+async fn a_disk_that_is_set_aside_is_reported_as_a_possible_loss_until_its_files_are_gone() {
     let cluster = Cluster::up(SIX_NODES).await;
     succeed(cluster.psql().args(["-c", "CREATE TABLE t AS SELECT 1"])).await;
     cluster.until_healthy().await;
@@ -95,10 +95,17 @@ async fn status_tells_of_a_disk_that_is_set_aside_and_the_cluster_is_healthy() {
 
     cluster.start(&[VICTIM]).await;
     until("it says so", async || cluster.run("status").await.find("1 former disk set aside")).await;
-    cluster.until_healthy().await;
-    assert!(unreadable.iter().all(|file| file.exists()));
     let warning = format!("may hold commits that the volume lacks: {VICTIM}");
-    until("it warns", async || cluster.status().await.complaints().find(&warning)).await;
+    let is_all =
+        |status: &Status| status.problems.len() == 1 && status.complaints().contains(&warning);
+    let status = cluster.until_status("the alarm is all that is left", is_all).await;
+    assert!(status.health == "degraded" && status.complaints().contains("MAY HAVE BEEN LOST"));
+    assert!(unreadable.iter().all(|file| file.exists()));
+
+    let name = unreadable[0].file_name().unwrap().to_str().unwrap();
+    let former = cluster.files(VICTIM, name.split('-').next().unwrap());
+    former.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    cluster.until_healthy().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -478,7 +478,7 @@ fn a_condemned_disk_is_kept_while_no_other_copy_has_its_commits() {
 }
 
 /// The disk synced the commit, and stopped before it had written down that this was durable. An
-/// ordinary failover leaves the same, so there is no alarm, and the node is repaired.
+/// ordinary failover leaves the same, so the loss is only a possible one, and the node is repaired.
 #[test]
 fn a_condemned_disk_is_kept_for_a_commit_that_it_does_not_know_to_be_durable() {
     play(six_nodes, async |stage| {
@@ -790,46 +790,19 @@ async fn return_from_a_reused_epoch(stage: &Stage, harm: impl Fn(&Node)) -> Node
     disk
 }
 
-/// Only the orders and their outline tell two uses of an epoch's number apart.
-fn lose_orders_and_outline(node: &Node) {
-    damage(node, "orders");
-    damage(node, "manifest-outline");
-}
-
+/// Only the orders tell two uses of an epoch's number apart.
 #[test]
-fn a_disk_without_its_orders_keeps_the_layers_of_an_epoch_whose_number_was_used_again() {
+fn a_disk_without_its_orders_reports_and_keeps_an_epoch_whose_number_was_used_again() {
     play(six_nodes, async |stage| {
-        let disk = return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
+        let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
+        assert_eq!(stage.gauge("storage_set_aside_disks"), 1, "there is no alarm");
         let is_erased = makes_room(stage, &stage.named("a1"), disk).await;
         assert!(!is_erased, "the only copy of a commit was given up");
     });
 }
 
 #[test]
-fn a_disk_without_its_orders_reports_the_loss_of_an_epoch_whose_number_was_used_again() {
-    play(six_nodes, async |stage| {
-        let disk = return_from_a_reused_epoch(stage, |node| damage(node, "orders")).await;
-        let entry = registration_of_a1(stage).await;
-        assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
-        let (node, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
-        let has_layers = || node.drive().files().iter().any(|it| it.0.starts_with(&layers));
-        node.drive().change_conditions(|disk| disk.full = true);
-        stage.always("the only copy of a commit is kept", 20 * SECOND, has_layers).await;
-    });
-}
-
-/// A known limit: nothing that can be read tells the lost epoch from the volume's.
-#[test]
-#[should_panic(expected = "there is no alarm")]
-fn a_disk_without_its_orders_and_their_outline_reports_the_only_copy() {
-    play(six_nodes, async |stage| {
-        return_from_a_reused_epoch(stage, lose_orders_and_outline).await;
-        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
-    });
-}
-
-#[test]
-fn an_outline_of_lost_orders_raises_no_false_alarm_after_failovers() {
+fn lost_orders_are_not_reported_as_a_certain_loss_after_failovers() {
     for kind in ["orders", "orders-0", "orders-1"] {
         play(six_nodes, async |stage| {
             let node = stage.named("a1");
@@ -848,75 +821,6 @@ fn an_outline_of_lost_orders_raises_no_false_alarm_after_failovers() {
             assert!(registration_of_a1(stage).await.lost_commits.is_none(), "{kind}");
         });
     }
-}
-
-#[test]
-fn a_stale_or_torn_outline_raises_no_false_alarm() {
-    for is_torn in [false, true] {
-        play_times(4, six_nodes, async |stage| {
-            let node = stage.named("a1");
-            let disk = stage.disk_of(&node);
-            let name = format!("{:016x}-manifest-outline", disk.0);
-            stage.commit_many(20).await;
-            stage.wait(15 * SECOND).await;
-            let old = node.drive().image().read(&name).unwrap();
-            for _ in 0..2 {
-                stage.writer().unwrap().kill();
-                stage.restart(&stage.of_kind(Kind::Database));
-                stage.commit_many(20).await;
-                stage.wait(15 * SECOND).await;
-            }
-
-            node.kill();
-            let file = node.start().disk().open(&name).await.unwrap();
-            match is_torn {
-                true => file.truncate(7).await.unwrap(),
-                false => file.write_at(0, &old).await.unwrap(),
-            }
-            node.kill();
-            damage(&node, "orders");
-            stage.heal_and_audit().await;
-            let entry = registration_of_a1(stage).await;
-            assert!(entry.id != disk && entry.lost_commits.is_none());
-        });
-    }
-}
-
-#[test]
-fn a_power_cut_or_a_full_disk_while_the_outline_is_written_condemns_nothing() {
-    play(six_nodes, async |stage| {
-        let node = stage.named("a1");
-        let disk = stage.disk_of(&node);
-        let is_writing = || node.drive().files().iter().any(|it| it.0.ends_with("-outline.new"));
-        node.drive().change_conditions(|disk| disk.latency = 2 * MILLISECOND..3 * MILLISECOND);
-        for delay in 0..8 {
-            for is_full in [false, true] {
-                stage.writer().unwrap().kill();
-                stage.restart(&stage.of_kind(Kind::Database));
-                let interrupt = async {
-                    let end = stage.sim.now() + 60 * SECOND;
-                    while !is_writing() {
-                        assert!(stage.sim.now() < end, "no outline is written");
-                        stage.wait(MILLISECOND).await;
-                    }
-                    stage.wait(delay * MILLISECOND).await;
-                    if is_full {
-                        node.drive().change_conditions(|disk| disk.full = true);
-                        stage.wait(SECOND).await;
-                    }
-                    node.power_off();
-                };
-                futures::join!(stage.commit_many(5), interrupt);
-                node.drive().change_conditions(|disk| disk.full = false);
-                stage.restart(std::slice::from_ref(&node));
-                stage.commit_many(5).await;
-                stage.wait(15 * SECOND).await;
-                assert!(!is_writing(), "a draft stays");
-            }
-        }
-        stage.heal_and_audit().await;
-        assert_eq!(stage.disk_of(&node), disk);
-    });
 }
 
 /// Flips a bit near the start of each file with `kind` in its name.
@@ -957,102 +861,59 @@ fn a_damaged_disk_is_erased_only_if_what_is_whole_shows_that_the_others_have_it_
     }
 }
 
-/// Leaves the copy of its durable point, which [`damage`] would take too.
-fn damage_manifest_alone(node: &Node) {
-    for (name, _) in node.drive().files().iter().filter(|it| it.0.ends_with("-manifest")) {
-        node.drive().flip_bit(name, 8, 0);
-    }
-}
-
 async fn registration_of_a1(stage: &Stage) -> Registration {
     let key = format!("{STORAGE_PREFIX}a1");
     ledgerline_meta::read(&*stage.bystander, &key).await.unwrap().unwrap().value
 }
 
+/// Nothing that can be read shows the commit.
 #[test]
-fn the_copy_of_the_durable_point_reports_a_loss_that_manifest_and_journal_cannot() {
+fn a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy() {
     for first_block in [0, 1] {
         play(six_nodes, async |stage| {
             let harm = |node: &Node| {
-                damage_manifest_alone(node);
+                damage(node, "manifest");
                 damage_journal_from(node, first_block);
             };
-            let (disk, ..) = return_the_only_copy(stage, 15 * SECOND, harm).await;
-            let entry = registration_of_a1(stage).await;
-            assert!(entry.id == disk && entry.lost_commits.is_some(), "there is no alarm");
+            return_the_only_copy(stage, 15 * SECOND, harm).await;
+            assert_eq!(stage.gauge("storage_set_aside_disks"), 1, "there is no alarm");
         });
     }
 }
 
 #[test]
-fn the_durable_point_is_copied_while_the_reserve_is_used_up() {
-    play(six_nodes, async |stage| {
-        let drive = stage.named("a1").drive().clone();
+fn a_disk_that_is_set_aside_raises_the_alarm_though_its_node_gets_no_segment() {
+    play(spare_nodes, async |stage| {
+        let node = stage.voters(0)[0].clone();
         stage.commit_many(50).await;
         stage.wait(15 * SECOND).await;
-        // There is room for a flush, but not for a merge.
-        let used: u64 = drive.files().iter().map(|it| it.1).sum();
-        let reserve = stage.gauge("storage_reserve_bytes") as u64 / 6;
-        let capacity = used + (reserve - stage.plan.limits.journal_bytes) / 2;
-        drive.change_conditions(|disk| disk.capacity = Some(capacity));
-        let harm = |node: &Node| {
-            node.drive().change_conditions(|disk| disk.capacity = None);
-            damage_manifest_alone(node);
-            damage_journal_from(node, 0);
-        };
-        return_the_only_copy(stage, 15 * SECOND, harm).await;
-        assert!(registration_of_a1(stage).await.lost_commits.is_some(), "there is no alarm");
+        node.power_off();
+        damage(&node, "orders");
+        admin::drain(&*stage.bystander, node.name()).await.unwrap();
+        stage.until("it is replaced", || stage.segments_on(&node) == 0).await;
+        stage.boot(&node);
+        stage.until("there is an alarm", || stage.gauge("storage_set_aside_disks") == 1).await;
+        assert!(stage.segments_on(&node) == 0 && stage.newcomers().is_empty());
     });
 }
 
 #[test]
-fn a_copy_of_the_durable_point_raises_no_false_alarm_whether_fresh_stale_or_torn() {
-    for state in ["fresh", "stale", "torn", "without its orders"] {
-        play_times(4, six_nodes, async |stage| {
-            let node = stage.named("a1");
-            let disk = stage.disk_of(&node);
-            let name = format!("{:016x}-manifest-durable", disk.0);
-            let fail_over = async || {
-                stage.writer().unwrap().kill();
-                stage.restart(&stage.of_kind(Kind::Database));
-                stage.commit_many(20).await;
-                stage.wait(15 * SECOND).await;
-            };
-            stage.commit_many(20).await;
-            stage.wait(15 * SECOND).await;
-            node.kill();
-            let file = node.start().disk().open(&name).await.unwrap();
-            let mut old = vec![0; file.size().await.unwrap() as usize];
-            file.read_at(0, &mut old).await.unwrap();
-            stage.restart(std::slice::from_ref(&node));
-            fail_over().await;
-
-            node.kill();
-            let file = node.start().disk().open(&name).await.unwrap();
-            match state {
-                "stale" => file.write_at(0, &old).await.unwrap(),
-                "torn" => file.truncate(7).await.unwrap(),
-                "without its orders" => damage(&node, "orders"),
-                _ => {}
-            }
-            node.kill();
-            damage_manifest_alone(&node);
-            damage_journal_from(&node, 1);
-            fail_over().await;
-            stage.heal_and_audit().await;
-            let entry = registration_of_a1(stage).await;
-            assert!(entry.id != disk && entry.lost_commits.is_none(), "{state}");
-        });
-    }
+fn a_disk_that_is_set_aside_raises_the_alarm_though_the_metadata_has_forgotten_its_verdict() {
+    play(six_nodes, async |stage| {
+        return_the_only_copy(stage, Duration::ZERO, |_| {}).await;
+        let forget = |entry: Option<_>| Some(Registration { condemned: Vec::new(), ..entry? });
+        let key = format!("{STORAGE_PREFIX}a1");
+        ledgerline_meta::update(&*stage.bystander, &key, forget).await.unwrap();
+        stage.restart(&stage.nodes("a1"));
+        // The gauge of the process that has ended still counts.
+        stage.until("there is an alarm", || stage.gauge("storage_set_aside_disks") == 2).await;
+    });
 }
 
 #[test]
-fn a_loss_that_the_copy_of_the_durable_point_showed_is_not_reported_again_once_acknowledged() {
+fn a_loss_that_a_damaged_disk_showed_is_not_reported_again_once_acknowledged() {
     play_times(4, six_nodes, async |stage| {
-        let harm = |node: &Node| {
-            damage_manifest_alone(node);
-            damage_journal_from(node, 1);
-        };
+        let harm = |node: &Node| damage(node, "journal");
         let (disk, ..) = return_the_only_copy(stage, 15 * SECOND, harm).await;
         ledgerline_volume::admin::acknowledge_loss(&*stage.bystander, "a1").await.unwrap();
         stage.wait(20 * SECOND).await;
@@ -1061,48 +922,11 @@ fn a_loss_that_the_copy_of_the_durable_point_showed_is_not_reported_again_once_a
 
         let damaged = stage.nodes("a1 c1");
         stage.power_off(&damaged);
-        damaged.iter().for_each(harm);
+        damaged.iter().for_each(|node| damage(node, "manifest"));
         stage.restart(&damaged);
         stage.wait(20 * SECOND).await;
         assert_eq!(stage.gauge("storage_quarantined"), 0);
         stage.heal_and_audit().await;
-    });
-}
-
-#[test]
-fn a_power_cut_while_the_durable_point_is_copied_condemns_nothing() {
-    play(six_nodes, async |stage| {
-        let node = stage.named("a1");
-        let disk = stage.disk_of(&node);
-        let is_copying = || node.drive().files().iter().any(|it| it.0.ends_with("-durable.new"));
-        node.drive().change_conditions(|disk| disk.latency = 2 * MILLISECOND..3 * MILLISECOND);
-        for delay in 0..8 {
-            stage.commit_many(5).await;
-            let end = stage.sim.now() + 60 * SECOND;
-            while !is_copying() {
-                assert!(stage.sim.now() < end, "there is no flush");
-                stage.wait(MILLISECOND).await;
-            }
-            stage.wait(delay * MILLISECOND).await;
-            node.power_off();
-            stage.restart(std::slice::from_ref(&node));
-            stage.wait(15 * SECOND).await;
-        }
-        stage.heal_and_audit().await;
-        assert_eq!(stage.disk_of(&node), disk);
-    });
-}
-
-/// A known limit: the copy of the durable point is lost too. The files are kept, but nothing that can be
-/// read shows the commit.
-#[test]
-#[should_panic(expected = "there is no alarm")]
-fn a_disk_without_its_manifest_and_the_end_of_its_journal_reports_the_only_copy() {
-    play(six_nodes, async |stage| {
-        return_the_only_copy(stage, 15 * SECOND, lose_manifest_and_end_of_journal).await;
-        let key = format!("{STORAGE_PREFIX}a1");
-        let entry = ledgerline_meta::read::<Registration>(&*stage.bystander, &key).await;
-        assert!(entry.unwrap().unwrap().value.lost_commits.is_some(), "there is no alarm");
     });
 }
 
@@ -1451,20 +1275,12 @@ async fn return_a_newcomer_to_old_copies(stage: &Stage, harm: impl Fn(&Node)) ->
     disk
 }
 
-/// Only its last orders and their outline said which groups its segments are of.
+/// Only its last orders said which groups its segments are of.
 #[test]
 fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_old() {
-    for (kind, has_outline) in
-        [("orders-0", true), ("orders-1", true), ("orders-0", false), ("orders-1", false)]
-    {
+    for kind in ["orders-0", "orders-1"] {
         play_times(3, six_nodes, async |stage| {
-            let harm = |node: &Node| {
-                damage(node, kind);
-                if !has_outline {
-                    damage(node, "manifest-outline");
-                }
-            };
-            let disk = return_a_newcomer_to_old_copies(stage, harm).await;
+            let disk = return_a_newcomer_to_old_copies(stage, |node| damage(node, kind)).await;
             let (right, layers) = (stage.named("a1"), format!("{:016x}-layers", disk.0));
             let has_layers = || right.drive().files().iter().any(|it| it.0.starts_with(&layers));
             let used: u64 = right.drive().files().iter().map(|it| it.1).sum();
@@ -1476,7 +1292,6 @@ fn a_newcomer_without_its_newer_orders_keeps_its_layers_though_the_metadata_is_o
     }
 }
 
-/// The outline of its orders names its groups, so it waits for the others as a whole disk would.
 #[test]
 fn a_newcomer_without_its_newer_orders_reports_the_loss_once_the_volume_opens() {
     for kind in ["orders-0", "orders-1"] {
@@ -1488,7 +1303,9 @@ fn a_newcomer_without_its_newer_orders_reports_the_loss_once_the_volume_opens() 
             let entry = registration_of_a1(stage).await;
             // With only its older orders damaged the disk is sound, and refuses the metadata.
             let has_lost = entry.lost_commits.is_some_and(|it| it.disk == disk);
-            assert!(has_lost || entry.old_metadata.is_some(), "there is no alarm: {kind}");
+            let may_have_lost = stage.gauge("storage_set_aside_disks") > 0;
+            let is_reported = has_lost || may_have_lost || entry.old_metadata.is_some();
+            assert!(is_reported, "there is no alarm: {kind}");
         });
     }
 }

@@ -3,14 +3,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use ledgerline_log::{Lsn, PageId};
 use rustc_hash::FxHashMap;
 
 use super::finish_file;
 use super::fold::Folder;
-use crate::files::{Outline, replace_small};
 use crate::layer::{Draft, Flushed, Output, PageInput};
 use crate::segment::Segment;
 use crate::stack::Stack;
@@ -22,18 +20,18 @@ use crate::tail::{self, Tail};
 const BYTES_PER_RECORD_BYTE: u64 = 3;
 
 pub async fn run(store: Arc<Store>) {
-    let (host, mut outline) = (&store.host, Outline::default());
+    let host = &store.host;
     while !store.is_stopped() {
         let age = store.limits.flush_age.mul_f64(0.75 + (host.random() % 256) as f64 / 512.0);
         host.timeout(age, store.flush_wanted.notified()).await;
-        while let Err(error) = flush(&store, &mut outline).await {
+        while let Err(error) = flush(&store).await {
             store.write_refused(&error);
             host.sleep(WRITE_RETRY).await;
         }
     }
 }
 
-async fn flush(store: &Store, outline: &mut Outline) -> io::Result<()> {
+async fn flush(store: &Store) -> io::Result<()> {
     // In this order: every slice of these frames is then within a complete point read below.
     let known = store.known();
     let (replay_from, frees_journal) = {
@@ -49,39 +47,12 @@ async fn flush(store: &Store, outline: &mut Outline) -> io::Result<()> {
         .metered(|| store.metrics.record_bytes.get() * BYTES_PER_RECORD_BYTE);
     let drafts = write_layers(store, &mut output, known.durable).await;
     let additions = finish_file(output, drafts).await?;
-    let changes_manifest = frees_journal || !additions.is_empty();
-    if changes_manifest {
+    if frees_journal || !additions.is_empty() {
         store.install(additions, Some(replay_from)).await?;
     }
     // Wishes that came while this flush ran have been met by it.
     futures::FutureExt::now_or_never(store.flush_wanted.notified());
-    if changes_manifest {
-        copy_durable_point(store, known.durable).await;
-        copy_outline(store, outline).await;
-    }
     Ok(())
-}
-
-/// Lets the disk report lost commits even without its manifest and journal. Its draft fits in the room
-/// that the old manifest has just left. Nothing else needs the copy, so an error only leaves it stale.
-async fn copy_durable_point(store: &Store, durable: Lsn) {
-    let name = store.identity.durable_file();
-    replace_small(&store.host, &*store.disk, &name, &durable).await.ok();
-}
-
-/// Does the same for a disk without its orders. These seldom change, so `written` is mostly current.
-async fn copy_outline(store: &Store, written: &mut Outline) {
-    let outline = Outline {
-        generation: store.orders_generation.load(SeqCst),
-        history: (*store.known().history).clone(),
-        groups: store.segments().values().map(|it| (it.id, it.group)).collect(),
-    };
-    let name = store.identity.outline_file();
-    if outline != *written
-        && replace_small(&store.host, &*store.disk, &name, &outline).await.is_ok()
-    {
-        *written = outline;
-    }
 }
 
 async fn write_layers(

@@ -2,13 +2,16 @@
 //!
 //! They may be the last copy of something. So they go only if their disk is recorded as condemned,
 //! this disk has a segment, and the volume has just shown that it has all that they hold. Otherwise
-//! they are set aside for an operator. Only the layers then make way for repair, if it needs their
-//! room: they hold nothing but what the disk knew to be durable, and the other copies must have that.
+//! they are set aside, and unless the volume has shown that, an alarm says that it may have lost commits.
+//! Only the layers then make way for repair, if it needs their room: they hold nothing but what the disk
+//! knew to be durable, and the other copies must have that.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
@@ -28,6 +31,15 @@ struct Predecessor<'a> {
     store: &'a Store,
     meta: &'a dyn meta::Store,
     identity: Identity,
+    /// It counts in the gauge that raises the alarm.
+    is_reported: AtomicBool,
+}
+
+enum Files {
+    /// The other copies have all that they hold.
+    Redundant,
+    /// An operator has removed them.
+    Gone,
 }
 
 pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>) {
@@ -41,21 +53,22 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>) {
     };
     let dispose = |id| async move {
         let identity = Identity { id, ..store.identity.clone() };
-        let predecessor = Predecessor { store, meta, identity };
+        let predecessor = Predecessor { store, meta, identity, is_reported: false.into() };
         while predecessor.dispose().await.is_none() {
             store.host.sleep(RETRY_AFTER).await;
+        }
+        if predecessor.is_reported.into_inner() {
+            store.metrics.set_aside_disks.dec();
         }
     };
     join_all(others.into_iter().map(dispose)).await;
 }
 
 impl Predecessor<'_> {
-    /// `None` if the disk or the metadata store failed to answer.
+    /// Returns once the files are gone or known to be needless. `None` if the disk or the metadata store
+    /// failed to answer.
     async fn dispose(&self) -> Option<()> {
         let (store, id) = (self.store, self.identity.id);
-        while store.segments().is_empty() {
-            store.host.sleep(LOOK_EVERY).await;
-        }
         let key = format!("{STORAGE_PREFIX}{}", store.identity.name);
         let registration = meta::read::<Registration>(self.meta, &key).await.ok()??.value;
         if !registration.condemned.contains(&id) && store.identity.condemned_here != Some(id) {
@@ -64,39 +77,67 @@ impl Predecessor<'_> {
                  they are left for an operator",
                 id.0
             );
+            self.judge(&self.holdings().await?).await;
             return Some(());
         }
-        let volume = self.volume().await?;
-        let holdings = Holdings::read(&*store.disk, &self.identity, Some(&volume)).await;
+        // The node may never get a segment, and the alarm must not wait for one.
+        let report = async { Some(self.judge(&self.holdings().await?).await) };
+        match select(pin!(self.await_segment()), pin!(report)).await {
+            Either::Left(_) => {}
+            Either::Right((judged, seating)) => match judged? {
+                Files::Redundant => seating.await,
+                Files::Gone => return Some(()),
+            },
+        }
+        let holdings = self.holdings().await?;
         // A recovery may need the room before it can say what it keeps.
-        match select(pin!(self.judge(&holdings)), pin!(self.make_room(&holdings))).await {
-            Either::Left((outcome, _)) => outcome,
-            Either::Right(((), judging)) => judging.await,
+        let judged =
+            match select(pin!(self.judge(&holdings)), pin!(self.make_room(&holdings))).await {
+                Either::Left((judged, _)) => judged,
+                Either::Right(((), judging)) => judging.await,
+            };
+        match judged {
+            Files::Redundant => {
+                files::remove_all(&store.host, &*store.disk, &self.identity).await.ok()
+            }
+            Files::Gone => Some(()),
         }
     }
 
-    /// Removes the files, or else tells of them until an operator has.
-    async fn judge(&self, holdings: &Holdings) -> Option<()> {
+    async fn await_segment(&self) {
+        while self.store.segments().is_empty() {
+            self.store.host.sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn holdings(&self) -> Option<Holdings> {
+        let volume = self.volume().await?;
+        Some(Holdings::read(&*self.store.disk, &self.identity, Some(&volume)).await)
+    }
+
+    /// Unless the volume shows that it has all that the files hold, raises the alarm until they are gone.
+    async fn judge(&self, holdings: &Holdings) -> Files {
         let (store, id) = (self.store, self.identity.id);
         // Until there is a cut, the metadata may be an old copy that does not know the disk's seats.
         while self.volume().await.is_none_or(|it| it.history.opener(it.epoch).is_none()) {
             store.host.sleep(RETRY_AFTER).await;
         }
         if holdings.is_certain && self.is_elsewhere(&holdings.all).await {
-            return files::remove_all(&store.host, &*store.disk, &self.identity).await.ok();
+            return Files::Redundant;
         }
-        tracing::warn!(
-            "the files of disk {:016x} are set aside, as its log goes up to {}, and the volume may \
-             lack some of that; see \"A former disk is set aside\" in the runbook",
-            id.0,
-            holdings.all.end
-        );
-        store.metrics.set_aside_disks.inc();
+        if !self.is_reported.swap(true, Relaxed) {
+            tracing::error!(
+                "COMMITS MAY HAVE BEEN LOST: the files of disk {:016x} are set aside, as its log goes \
+                 up to {}, and the volume may lack some of that; see DiskSetAside in the runbook",
+                id.0,
+                holdings.all.end
+            );
+            store.metrics.set_aside_disks.inc();
+        }
         while other_disks(store).await.map_or(true, |others| others.contains(&id)) {
             store.host.sleep(RETRY_AFTER).await;
         }
-        store.metrics.set_aside_disks.dec();
-        Some(())
+        Files::Gone
     }
 
     /// Removes the layers once the disk has less room to spare than they take, or too little for a

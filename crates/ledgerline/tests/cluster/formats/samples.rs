@@ -86,7 +86,6 @@ fn every_small_file_of_a_storage_node_is_pinned() {
     pin::<storage::ScrubPlace>(&mut format, "ScrubPlace");
     pin::<storage::CopyPlan>(&mut format, "CopyPlan");
     pin::<storage::Orders>(&mut format, "Orders");
-    pin::<storage::Outline>(&mut format, "Outline");
     format.finish();
 }
 
