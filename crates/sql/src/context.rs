@@ -34,6 +34,10 @@ pub struct ExecState {
     pub pinned: Option<Snapshot>,
     /// Set while an immutable function runs, and all that it calls, since an index may hold the result.
     pub(crate) in_immutable: bool,
+    /// Set while a call that is not fenced runs, and all that it calls, since those may not write.
+    pub(crate) is_unfenced: bool,
+    /// How many statements that write have begun.
+    pub(crate) writes: u64,
     /// The table of the last `COPY`, until a stable function reads it.
     pub(crate) unread_load: Option<Oid>,
     pub(crate) deferred: Deferred,
@@ -58,7 +62,7 @@ pub struct ExecState {
 impl ExecState {
     /// Forgets the transaction that has ended.
     pub fn reset(&mut self) {
-        (self.pinned, self.in_immutable) = (None, false);
+        (self.pinned, self.in_immutable, self.is_unfenced) = (None, false, false);
         self.work = 0;
         (self.trigger_depth, self.transaction_id) = (0, None);
         self.new_labels.clear();

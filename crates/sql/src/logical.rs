@@ -195,13 +195,6 @@ pub struct Cte {
     pub depth: usize,
 }
 
-impl SetCall {
-    /// Whether it is a plain output beside the sets, which is computed for each of their rows.
-    pub fn is_repeated(&self) -> bool {
-        self.on_demand && !self.call.returns_set()
-    }
-}
-
 impl Cte {
     /// Its body, if that is run in the place of its only mention. Then its own columns can be read there.
     pub fn sole_use_in_place(&self) -> Option<&Branch> {

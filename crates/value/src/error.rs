@@ -66,6 +66,8 @@ pub struct ErrorFields {
     pub constraint: Option<String>,
     /// The function of PostgreSQL's that raises this error, where drivers act on its name.
     pub routine: Option<&'static str>,
+    /// Whether no `EXCEPTION` block may catch it.
+    pub escapes_handlers: bool,
 }
 
 impl SqlError {
@@ -83,6 +85,7 @@ impl SqlError {
             column: None,
             constraint: None,
             routine: None,
+            escapes_handlers: false,
         }))
     }
 
@@ -148,6 +151,7 @@ impl ErrorFields {
             message,
             position: _,
             routine: _,
+            escapes_handlers: _,
             detail,
             hint,
             context,

@@ -14,14 +14,6 @@ select (select nextval('s') from (select t.id) a, lateral (select a.id) unread) 
 select (select nextval('s') from (select t.id) a, lateral (select a.id) b where b.id > 0) from t;
 select (select nextval('s') from (select distinct t.id) a) from t;
 
--- A call beside a set is made once more when the set ends, unless the set is inside an expression.
-select nextval('s'), generate_series(1, id) from t;
-select nextval('s'), generate_series(1, 0);
-select nextval('s'), generate_series(1, 2) + 1;
-select nextval('s'), generate_series(1, 2) from t limit 3;
-select n from (select nextval('s') n, generate_series(1, 2), (select 1 / (id - 1)) unread from t) q;
-select currval('s');
-
 -- A new column is complete before the next is added.
 create function largest() returns int stable language plpgsql as $$ begin return (select max(a) from t); end $$;
 alter table t add a int default 7, add b int default largest();

@@ -32,6 +32,4 @@ with p as (select pay(1)) select * from due where id = 9 and exists (select from
 select made();
 select id from due where (select pay(1)) = 1 and null;
 select made();
-select amount, sum(pay(id)) from due group by rollup (amount) having (select false);
-select made();
 select due.id, p.id from due left join (select a.id from paid a, paid b, pay(b.id) where a.id = b.id) p on p.id = due.id + 9 and 1 / (due.id - 1) > 0 where due.id = 1;

@@ -46,14 +46,10 @@ select * from (select id, f() r from t order by 2) q for update; select calls();
 select a.id, f() from t a join t b using (id) where id = 2 order by 2 for update of b; select calls();
 
 -- Sets.
-select f(), generate_series(1, generate_series(1, 2)); select calls();
-select f(), generate_series(1, generate_series(1, 2)), generate_series(1, 2) + 1; select calls();
 select f(), generate_series(1, generate_series(1, 2)) + 1; select calls();
-select f(), generate_series(1, 2) from t order by 2, 1; select calls();
 select f(), generate_series(1, 2) from t order by 2, id; select calls();
 select f(), f(), generate_series(1, 2) from t order by 1; select calls();
 select f(), generate_series(1, 2) + 1 from t order by 2, 1; select calls();
-select distinct on (2) f(), generate_series(1, 2); select calls();
 select generate_series(1, 2) + f() from t order by 1 desc; select calls();
 
 -- A subquery runs once if only an unread output has an outer column.

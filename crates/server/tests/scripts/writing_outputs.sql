@@ -10,8 +10,6 @@ create function made() returns text language sql as $$
 
 select * from (select id, (select count(*) from paid where paid.id = due.id) n, pay(id) from due) d where n = 0;
 select made();
-select * from (select id, (select count(*) from paid where paid.id = due.id) n, pay(id) from due) d where (select n) = 0;
-select made();
 select note from (select (select pay(1)) receipt, 'done' note) p;
 select made();
 select count(*) from (select array(select pay(id) from due)) p;

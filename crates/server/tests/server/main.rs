@@ -8,6 +8,7 @@ mod earlier_builds;
 mod early_key_checks;
 mod element_assignments;
 mod extended;
+mod generated_calls;
 mod grouping_keys;
 mod handshakes;
 mod held_replies;

@@ -1,178 +1,211 @@
-//! Known bugs W705 and W706: a function that writes is called more or less often than PostgreSQL 15
-//! calls it. Each test expects PostgreSQL's count.
+//! A function that writes runs once for each row that passes all the conditions that do not depend on
+//! it, or else its first write fails. `generated_calls.rs` tries many more joins.
 
 use crate::node::Node;
 
-async fn assert_calls(sql: &str, expected: i64) {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3);
-        CREATE TABLE calls (id int);
-        CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES ($1) RETURNING id';
-        CREATE FUNCTION one(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
-        CREATE FUNCTION is_due(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 2 = 0'";
+/// Each bill has five lines and the payee 7, and the first is settled.
+const SCHEMA: &str = "CREATE TABLE bill (id int PRIMARY KEY, payee int);
+    INSERT INTO bill VALUES (1, 7), (2, 7), (3, 7);
+    CREATE TABLE line (id int PRIMARY KEY, bill int);
+    INSERT INTO line SELECT n, n % 3 + 1 FROM generate_series(1, 15) n;
+    CREATE TABLE settled (id int); INSERT INTO settled VALUES (1);
+    CREATE TABLE receipt (id int PRIMARY KEY); INSERT INTO receipt SELECT generate_series(1, 50);
+    CREATE TABLE calls (id int);
+    CREATE FUNCTION pay(int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES ($1) RETURNING id';
+    CREATE FUNCTION is_due(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 2';
+    CREATE FUNCTION looks_due(int) RETURNS bool LANGUAGE sql AS 'SELECT $1 = 2'";
+const UNSETTLED: &str = "NOT EXISTS (SELECT FROM settled WHERE settled.id = b.id)";
+const REFUSED: &str = "0A000";
+
+/// Each statement starts afresh. It must make calls with these arguments, or fail with this code.
+async fn assert_calls(cases: &[(&str, &str)]) {
     let node = Node::writer();
     let client = node.client().await;
-    client.batch_execute(schema).await.unwrap();
-    client.batch_execute(sql).await.unwrap();
-    let calls: i64 = client.query_one("SELECT count(*) FROM calls", &[]).await.unwrap().get(0);
-    assert!(calls == expected, "{sql}: {calls} calls");
+    client.batch_execute(SCHEMA).await.unwrap();
+    for (sql, expected) in cases {
+        let sql = sql.replace("UNSETTLED", UNSETTLED);
+        let calls = "SELECT coalesce(string_agg(id::text, ' ' ORDER BY id), '') FROM calls";
+        let outcome: String = match client.batch_execute(&format!("BEGIN; {sql}")).await {
+            Ok(()) => client.query_one(calls, &[]).await.unwrap().get(0),
+            Err(error) => error.code().unwrap().code().to_owned(),
+        };
+        assert_eq!(outcome, *expected, "{sql}");
+        client.batch_execute("ROLLBACK").await.unwrap();
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "3 calls")]
-async fn a_cheaper_condition_is_tested_before_the_call() {
-    assert_calls("SELECT FROM t WHERE pay(id) > 0 AND is_due(id)", 1).await;
+async fn a_guard_comes_first_wherever_it_is_written() {
+    assert_calls(&[
+        ("SELECT FROM bill WHERE pay(id) > 0 AND is_due(id)", "2"),
+        ("SELECT FROM bill WHERE pay(id) > 0 AND id + random() > 3", "3"),
+        ("SELECT FROM bill WHERE pay(id) > 0 AND id NOT IN (TABLE settled)", "2 3"),
+        ("SELECT FROM bill WHERE looks_due(id) AND pay(id) > 0", "2"),
+        ("SELECT FROM bill, pay(id) p WHERE p > 0 AND looks_due(id)", "2"),
+        ("DELETE FROM bill WHERE pay(id) > 0 AND id <= (SELECT id FROM settled)", "1"),
+        ("UPDATE bill SET payee = 0 WHERE id = 1 AND pay(id) > 0 AND is_due(id)", ""),
+        ("SELECT FROM bill GROUP BY id HAVING pay(id) > 0 AND is_due(id)", "2"),
+        ("SELECT sum(pay(id)) FROM bill GROUP BY id HAVING is_due(id)", "2"),
+        ("SELECT sum(pay(id)) FROM bill GROUP BY ROLLUP (payee) HAVING (SELECT false)", ""),
+        ("SELECT FROM (SELECT (SELECT id) n, pay(id) FROM bill) q WHERE (SELECT n) = 3", "3"),
+        ("SELECT FROM (SELECT looks_due(id) due, pay(id) FROM bill) q WHERE due", "2"),
+        ("SELECT FROM (SELECT pay(id), looks_due(id) due FROM bill) q WHERE due", "2"),
+        ("SELECT FROM pay(1), settled WHERE settled.id = 2", ""),
+        (
+            "INSERT INTO bill TABLE bill ON CONFLICT (id) DO UPDATE SET payee = 0
+                WHERE pay(bill.id) > 0 AND is_due(bill.id)",
+            "2",
+        ),
+        (
+            "MERGE INTO bill USING receipt r ON r.id = bill.id
+                WHEN MATCHED AND pay(r.id) > 0 AND is_due(r.id) THEN DELETE",
+            "2",
+        ),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "1 calls")]
-async fn an_argument_that_is_ignored_is_not_computed() {
-    assert_calls("SELECT one(pay(1))", 0).await;
+async fn a_join_does_not_repeat_a_call() {
+    assert_calls(&[
+        ("SELECT FROM bill b JOIN line l ON l.bill = b.id WHERE pay(b.id) > 0", "1 2 3"),
+        ("SELECT FROM bill b JOIN line l ON l.bill = b.id AND pay(b.payee) > 0", "7 7 7"),
+        ("SELECT FROM bill b, line l, pay(b.id) WHERE l.bill = b.id AND l.id > 13", "1 3"),
+        (
+            "UPDATE line l SET bill = 0 FROM bill b, pay(b.id) p WHERE l.bill = b.id AND l.id = p",
+            "1 2 3",
+        ),
+        ("SELECT FROM bill b, pay(b.id), receipt WHERE UNSETTLED", "2 3"),
+        ("SELECT FROM bill b, pay(b.id) p, receipt r WHERE r.id = p AND UNSETTLED", "2 3"),
+        ("SELECT FROM bill b JOIN pay(b.id) p ON UNSETTLED JOIN receipt r ON r.id = p", "2 3"),
+        (
+            "SELECT FROM bill b, pay(b.id) p, receipt r, line l
+                WHERE r.id = p AND l.bill = b.id AND UNSETTLED",
+            "2 3",
+        ),
+        ("SELECT FROM (VALUES (7), (7)) v (n), line WHERE line.id < n AND pay(n) > 0", "7 7"),
+        ("SELECT FROM unnest('{7,7}'::int[]) n, line, pay(n) WHERE line.id < n", "7 7"),
+        ("SELECT FROM bill b JOIN line l ON l.bill = b.id LEFT JOIN pay(b.id) ON l.id > 13", "1 3"),
+        ("SELECT FROM line l LEFT JOIN pay(2) p ON p = l.bill", "2"),
+        ("SELECT FROM bill b, pay(b.id) p, line l, pay(-p) WHERE l.bill = b.id", "-3 -2 -1 1 2 3"),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "1 calls")]
-async fn a_false_parameter_spares_the_call_in_a_first_execution() {
-    assert_calls("PREPARE s (bool) AS SELECT pay(1) > 0 AND $1; EXECUTE s (false)", 0).await;
+async fn a_join_guards_a_call() {
+    assert_calls(&[
+        ("SELECT FROM settled s, bill b WHERE b.id > s.id AND pay(b.id) > 0", "2 3"),
+        ("SELECT FROM settled s, bill b, pay(b.id) WHERE b.id IN (s.id, s.id + 1)", "1 2"),
+        ("SELECT FROM bill b, pay(b.id), settled s WHERE b.id = s.id AND pay(-b.id) < 0", "-1 1"),
+        ("SELECT FROM (SELECT id, pay(id) FROM bill) q JOIN settled USING (id)", "1"),
+        ("SELECT FROM bill b, pay(b.id) WHERE EXISTS (SELECT FROM settled WHERE id = b.id)", "1"),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "1 calls")]
-async fn a_lateral_call_can_come_before_an_exists() {
-    let sql = "SELECT FROM t, pay(id) WHERE EXISTS (SELECT FROM t u WHERE u.id = t.id + 2)";
-    assert_calls(sql, 3).await;
+async fn no_condition_crosses_a_limit() {
+    let batch = "(SELECT id, pay(id) FROM bill ORDER BY id LIMIT 2";
+    assert_calls(&[
+        (&format!("SELECT FROM {batch} FOR UPDATE SKIP LOCKED) q WHERE id > 1"), "1 2"),
+        (&format!("SELECT FROM {batch}) q JOIN settled USING (id)"), "1 2"),
+        (
+            &format!("SELECT FROM line l, LATERAL (SELECT FROM {batch}) q WHERE id = l.bill) m"),
+            "1 2",
+        ),
+        (
+            &format!("SELECT FROM line l WHERE EXISTS (SELECT FROM {batch}) q WHERE id = l.bill)"),
+            "1 2",
+        ),
+        ("SELECT FROM (SELECT id, pay(id) FROM (TABLE bill LIMIT 2) few) q WHERE id > 1", "2"),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "1 calls")]
-async fn a_subquery_that_is_the_subject_of_between_runs_twice() {
-    assert_calls("SELECT (SELECT pay(1)) BETWEEN 0 AND 5", 2).await;
+async fn a_filter_of_an_aggregate_is_tested_once() {
+    assert_calls(&[
+        ("SELECT sum(id + 1) FILTER (WHERE pay(id) > 0) FROM bill", "1 2 3"),
+        ("SELECT sum(id + 1) FILTER (WHERE pay(id) > 0) OVER () FROM bill", "1 2 3"),
+    ])
+    .await;
+}
+
+const UNPROVABLE: &[&str] = &[
+    "SELECT FROM bill WHERE pay(id) > 0 AND looks_due(id)",
+    "SELECT FROM bill b LEFT JOIN line l ON l.bill = b.id AND pay(b.id) > 0",
+    "SELECT FROM (SELECT id, pay(id) FROM bill) q FULL JOIN settled USING (id)",
+    "SELECT FROM settled LEFT JOIN (SELECT id, pay(id) FROM bill) q USING (id)",
+    "SELECT FROM (SELECT id, sum(pay(id)) FROM bill GROUP BY id) q JOIN settled USING (id)",
+    "SELECT FROM (VALUES (1, pay(1)), (2, pay(2))) v (id) WHERE id = 1",
+    "SELECT (SELECT p + l.id FROM (SELECT pay(id) p FROM settled) q) FROM line l",
+    "SELECT FROM bill WHERE pay(id) > 0 FOR UPDATE SKIP LOCKED",
+    "MERGE INTO bill USING settled s ON s.id = bill.id AND pay(s.id) > 0
+        WHEN NOT MATCHED THEN INSERT VALUES (9)",
+];
+
+#[tokio::test]
+async fn a_write_from_any_other_place_is_refused() {
+    assert_calls(&UNPROVABLE.iter().map(|sql| (*sql, REFUSED)).collect::<Vec<_>>()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "3 calls")]
-async fn a_row_that_leaves_a_frame_is_computed_again() {
-    assert_calls("SELECT sum(pay(id)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t", 4).await;
+async fn a_function_may_read_lock_and_draw_numbers_from_any_place() {
+    let harmless = "CREATE SEQUENCE s; CREATE OR REPLACE FUNCTION pay(int) RETURNS int LANGUAGE sql AS
+        $$SELECT nextval('s'), pg_advisory_xact_lock(1); SELECT id FROM receipt WHERE id = $1 FOR UPDATE$$";
+    let all: Vec<_> = UNPROVABLE.iter().map(|sql| format!("{harmless}; {sql}")).collect();
+    assert_calls(&all.iter().map(|sql| (&sql[..], "")).collect::<Vec<_>>()).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "3 calls")]
-async fn min_stops_at_the_first_row_of_an_index() {
-    assert_calls("SELECT min(id) FROM t WHERE pay(id) > 0", 1).await;
+async fn no_handler_and_no_other_function_hides_the_refusal() {
+    let with = |body: &str| {
+        format!(
+            "CREATE FUNCTION f(n int) RETURNS bool {body};
+            SELECT FROM bill WHERE f(id) AND looks_due(id)"
+        )
+    };
+    let plpgsql = |steps: &str| with(&format!("LANGUAGE plpgsql AS $$BEGIN {steps}; END$$"));
+    let handled = |name| format!("RETURN pay(n) > 0; EXCEPTION WHEN {name} THEN RETURN false");
+    let outside = format!("DO $$BEGIN {}; EXCEPTION WHEN OTHERS THEN END$$", UNPROVABLE[0]);
+    assert_calls(&[
+        (&plpgsql(&handled("OTHERS")), REFUSED),
+        (&plpgsql(&handled("feature_not_supported")), REFUSED),
+        (&outside.replace("SELECT", "PERFORM"), REFUSED),
+        (&plpgsql("EXECUTE 'TRUNCATE calls'; RETURN true"), REFUSED),
+        (&with("LANGUAGE sql AS 'WITH w AS (DELETE FROM calls) SELECT true'"), REFUSED),
+        (&with("STABLE LANGUAGE sql AS 'SELECT pay(n) > 0'"), REFUSED),
+        (&format!("{}; SELECT pay(1)", with("LANGUAGE sql AS 'SELECT true'")), "1"),
+    ])
+    .await;
+}
+
+/// PostgreSQL's count is in each comment. Its manual allows both.
+#[tokio::test]
+async fn a_call_is_made_as_it_is_written() {
+    let one = "CREATE FUNCTION one(int) RETURNS int LANGUAGE sql AS 'SELECT 1'";
+    assert_calls(&[
+        // None.
+        (&format!("{one}; SELECT one(pay(1))"), "1"),
+        // None in the first five executions.
+        ("PREPARE s (bool) AS SELECT pay(1) > 0 AND $1; EXECUTE s (false)", "1"),
+        // Two.
+        ("SELECT (SELECT pay(1)) BETWEEN 0 AND 5", "1"),
+        // Four.
+        ("SELECT sum(pay(id)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM bill", "1 2 3"),
+        // One, if it reads the index.
+        ("SELECT min(id) FROM bill WHERE pay(id) > 0", "1 2 3"),
+    ])
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "100 calls")]
-async fn a_limit_stops_a_lateral_call_beside_an_exists() {
-    let sql = "INSERT INTO t SELECT generate_series(4, 100); CREATE TABLE u AS SELECT id FROM t;
-        SELECT FROM t, pay(id) WHERE EXISTS (SELECT FROM u WHERE u.id = t.id) ORDER BY id LIMIT 2";
-    assert_calls(sql, 2).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "1002 calls")]
-async fn a_range_from_another_table_limits_a_volatile_guard() {
-    let sql = "INSERT INTO t SELECT generate_series(4, 1000);
-        CREATE TABLE mark AS SELECT 3 AS id; ANALYZE t, mark;
-        SELECT FROM mark, t, pay(t.id) WHERE t.id < mark.id AND pay(t.id) > 0";
-    assert_calls(sql, 4).await;
-}
-
-const RECEIPTS: &str = "CREATE TABLE receipt (id int PRIMARY KEY); CREATE TABLE paid (id int);
-    INSERT INTO receipt SELECT generate_series(1, 50); CREATE INDEX ON paid (id)";
-
-#[tokio::test]
-async fn a_table_that_is_found_by_the_result_does_not_repeat_the_call() {
-    let sql = "SELECT FROM t, pay(t.id) p, receipt
-        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "3 calls")]
-async fn an_exists_guards_a_call_whose_result_finds_a_table() {
-    let sql = "INSERT INTO paid VALUES (1); ANALYZE t, paid, receipt;
-        SELECT FROM t, pay(t.id) p, receipt
-        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 2).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "150 calls")]
-async fn an_unrelated_table_does_not_repeat_a_guarded_call() {
-    let sql = "SELECT FROM t, pay(t.id), receipt
-        WHERE NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "150 calls")]
-async fn an_exists_in_its_own_on_does_not_repeat_a_call_whose_result_finds_a_table() {
-    let sql = "SELECT FROM t JOIN pay(t.id) p ON NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)
-        JOIN receipt ON receipt.id = p";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
-}
-
-const MARK: &str = "INSERT INTO t SELECT generate_series(4, 1000);
-    CREATE TABLE mark AS SELECT 3 AS id; ANALYZE t, mark";
-
-#[tokio::test]
-#[should_panic(expected = "1002 calls")]
-async fn a_join_by_in_limits_a_volatile_guard() {
-    let sql = "SELECT FROM mark, t, pay(t.id)
-        WHERE t.id IN (mark.id, mark.id + 1) AND pay(t.id) > 0";
-    assert_calls(&format!("{MARK}; {sql}"), 4).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "1002 calls")]
-async fn a_join_by_or_limits_a_volatile_guard() {
-    let sql = "SELECT FROM mark, t, pay(t.id)
-        WHERE (t.id = mark.id OR t.id = mark.id + 1) AND pay(t.id) > 0";
-    assert_calls(&format!("{MARK}; {sql}"), 4).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "1001 calls")]
-async fn an_equality_with_a_later_table_limits_a_volatile_guard() {
-    let sql = "SELECT FROM t, pay(t.id), mark WHERE t.id = mark.id AND pay(t.id) > 0";
-    assert_calls(&format!("{MARK}; {sql}"), 2).await;
-}
-
-/// Known bug W656.
-#[tokio::test]
-#[should_panic(expected = "1 calls")]
-async fn an_exists_stops_before_the_call_in_a_later_branch() {
-    let sql = "SELECT FROM t WHERE id = 2 AND EXISTS (
-        SELECT FROM (SELECT id FROM t UNION ALL SELECT pay(50)) b, t a
-        WHERE b.id = t.id AND a.id = b.id)";
-    assert_calls(sql, 0).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "no error")]
-async fn a_division_by_zero_is_noticed_beside_a_null() {
-    let sql = "CREATE FUNCTION f(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
-        SELECT FROM (SELECT 0 AS n FROM f(1)) d WHERE 6 / n <> 2 AND NULL";
-    let node = Node::writer();
-    let replies = node.raw().await.query(sql).await;
-    assert!(replies.contains("22012"), "no error: {replies}");
-}
-
-#[tokio::test]
-#[should_panic(expected = "3 calls")]
-async fn an_exists_on_a_unique_key_guards_a_call_whose_result_finds_a_table() {
-    let sql = "CREATE TABLE settled (id int PRIMARY KEY); INSERT INTO settled VALUES (1);
-        SELECT FROM t, pay(t.id) p, receipt
-        WHERE receipt.id = p AND NOT EXISTS (SELECT FROM settled WHERE settled.id = t.id)";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 2).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "150 calls")]
-async fn a_later_join_to_the_input_does_not_repeat_a_call_whose_result_finds_a_table() {
-    let sql = "CREATE TABLE payee (id int PRIMARY KEY); INSERT INTO payee VALUES (1), (2), (3);
-        SELECT FROM t, pay(t.id) p, receipt, payee
-        WHERE receipt.id = p AND payee.id = t.id
-            AND NOT EXISTS (SELECT FROM paid WHERE paid.id = t.id)";
-    assert_calls(&format!("{RECEIPTS}; {sql}"), 3).await;
+async fn a_row_that_is_never_read_gets_no_call() {
+    assert_calls(&[
+        ("SELECT FROM bill b, pay(b.id) WHERE UNSETTLED LIMIT 1", "2"),
+        ("SELECT FROM bill WHERE pay(id) > 0 ORDER BY id DESC LIMIT 2", "2 3"),
+        ("WITH paid AS (SELECT pay(id) FROM bill) SELECT FROM paid LIMIT 1", "1"),
+    ])
+    .await;
 }

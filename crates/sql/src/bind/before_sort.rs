@@ -58,7 +58,7 @@ impl Binder<'_> {
         let has_volatile_key = keys.iter().any(|&at| exprs[at].is_volatile());
         let order_shows =
             key_has_effects || select.sort_clause.is_empty() && values.iter().any(has_effects);
-        query = self.extract_last_sets(query, &mut values)?;
+        query = self.extract_sets(query, &mut values)?;
 
         let (mut staged, mut sort_keys) = (Vec::new(), Vec::new());
         for (at, mut value) in early.into_iter().zip(values) {

@@ -445,7 +445,7 @@ impl Binder<'_> {
         );
 
         let query = match [left_nullable, right_nullable] {
-            [false, false] => super::subquery::inner_join(left.query, right.query, on),
+            [false, false] => left.query.join(JoinKind::Inner, right.query, on),
             [false, true] => left.query.join(JoinKind::Left, right.query, on),
             [true, false] => right.query.join(JoinKind::Left, left.query, on),
             [true, true] => left.query.join(JoinKind::Full, right.query, on),

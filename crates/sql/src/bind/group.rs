@@ -13,7 +13,7 @@ use super::scope::Item;
 use super::select::{Clause, Staged, Targets, has_effects, is_target};
 use super::{Binder, Place, folded_keys, inner};
 use crate::expr::{ColId, Expr, Kind};
-use crate::logical::{JoinKind, Logical};
+use crate::logical::{JoinKind, Logical, WindowFunction};
 
 /// PostgreSQL's limit.
 const MAX_SETS: usize = 4096;
@@ -338,8 +338,8 @@ impl Binder<'_> {
             })?;
         }
         folding?;
+        query = self.stage_writing_inputs(query, &mut calls, copies.is_some());
         if let Some((numbers, masked)) = copies {
-            query = self.stage_writing_inputs(query, &mut calls);
             query = query.join(JoinKind::Inner, numbers, Vec::new()).compute(masked);
         }
 
@@ -353,16 +353,30 @@ impl Binder<'_> {
         Ok(Logical::Aggregate { input: Box::new(query), always: always.collect(), keys, calls })
     }
 
-    /// Computes the aggregates' inputs that may write once for each row, before it is copied for each set.
-    fn stage_writing_inputs(&mut self, mut query: Logical, calls: &mut [(ColId, Expr)]) -> Logical {
+    /// Computes the aggregates' inputs that may write once for each row, before the row `is_copied` for
+    /// each grouping set, and before a `FILTER` is copied for each argument that it guards.
+    pub(super) fn stage_writing_inputs(
+        &mut self,
+        mut query: Logical,
+        calls: &mut [(ColId, Expr)],
+        is_copied: bool,
+    ) -> Logical {
         let (mut filters, mut inputs) = (Vec::new(), Vec::new());
-        let writes = |it: &Expr| it.is_volatile() && it.may_write();
+        let writes = Expr::has_calls;
         for (_, call) in calls.iter_mut().filter(|(_, call)| writes(call)) {
+            let is_filtered = match &call.kind {
+                Kind::Aggregate(it) => it.filtered,
+                Kind::Window(it) => {
+                    matches!(&it.function, WindowFunction::Aggregate(it) if it.filtered)
+                }
+                _ => false,
+            };
+            if !is_filtered && !is_copied {
+                continue;
+            }
             let mut args = call.args.clone();
             let mut guard = None;
-            if matches!(&call.kind, Kind::Aggregate(it) if it.filtered)
-                && let Some(filter) = args.last_mut()
-            {
+            if is_filtered && let Some(filter) = args.last_mut() {
                 let id = self.new_column("filter");
                 let column = filter.stored_in(id);
                 filters.push((id, std::mem::replace(filter, column.clone())));

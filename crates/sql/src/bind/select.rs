@@ -209,7 +209,7 @@ impl Binder<'_> {
             order.iter().map(|(at, _)| *at).chain(distinct_on.clone()).collect();
         let mut sort_keys = Vec::new();
         if is_distinct || sorted_by.is_empty() {
-            query = self.extract_last_sets(query, &mut exprs)?;
+            query = self.extract_sets(query, &mut exprs)?;
         } else {
             (query, sort_keys) =
                 self.before_sort(select, query, &mut exprs, &sorted_by, groups_sets)?;
@@ -232,7 +232,7 @@ impl Binder<'_> {
         } else {
             exprs = sorted;
         }
-        query = self.extract_last_sets(query, &mut exprs)?;
+        query = self.extract_sets(query, &mut exprs)?;
         // The rows that OFFSET skips have their effects too, and a stable call sees only the earlier ones.
         let mut staged = Vec::new();
         let order_shows = exprs.iter().any(|it| it.waits && varies(it));
@@ -461,33 +461,6 @@ impl Binder<'_> {
             && one.find(&is_subquery).is_none()
             && one.args.iter().zip(&other.args).all(|(a, b)| (a.location < 0) == (b.location < 0))
             && (!self.dropped_collate || one.location == other.location)
-    }
-
-    /// If each outermost set is a whole output, PostgreSQL computes the other outputs in step with the sets, and so
-    /// once more when those end. Only a call that has effects can tell, and `random()` is none.
-    pub(super) fn extract_last_sets(
-        &mut self,
-        mut query: Logical,
-        exprs: &mut [Expr],
-    ) -> Result<Logical> {
-        let is_nested = |expr: &Expr| expr.returns_set() && expr.args.iter().any(has_set);
-        while exprs.iter().any(|expr| expr.find(&is_nested).is_some()) {
-            query = self.extract_innermost_sets(query, exprs)?;
-        }
-        let in_step = exprs.iter().any(Expr::returns_set)
-            && !exprs.iter().flat_map(|expr| &expr.args).any(has_set)
-            && exprs.iter().any(|expr| !expr.returns_set() && has_effects(expr));
-        if !in_step {
-            return self.extract_sets(query, exprs);
-        }
-        let mut found = Vec::new();
-        for expr in exprs.iter_mut().filter(|expr| expr.waits || expr.returns_set()) {
-            let id = self.new_column("?column?");
-            found.push((id, std::mem::replace(expr, expr.stored_in(id))));
-        }
-        let call = |(id, call)| SetCall { call, columns: vec![id], fields: None, on_demand: true };
-        let calls = found.into_iter().map(call).collect();
-        Ok(Logical::Expand { input: Box::new(query), calls, ordinality: None })
     }
 
     pub(super) fn deduplicate(&mut self, query: Logical, exprs: &mut [Expr]) -> Result<Logical> {

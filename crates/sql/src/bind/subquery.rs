@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Comparison, Field, Result, Type, bail};
+use ledgerline_value::{Field, Result, Type, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{SubLink, SubLinkType};
 
 use super::{Binder, Query, malformed, required, strings};
-use crate::expr::{ColumnSet, Expr, Kind};
+use crate::expr::{Expr, Kind};
 use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
-use crate::stack::with_stack;
 
 /// How many ids had been given out before a subquery, how many volatile calls bound, and its form.
 struct Start {
@@ -138,147 +137,13 @@ impl Binder<'_> {
     }
 }
 
-/// Whether it joins a lateral item that may write.
-fn joins_writing_call(query: &Logical) -> bool {
-    let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = query else {
-        return false;
-    };
-    (right.may_write() && right.free().intersects(&left.made()))
-        || with_stack(|| joins_writing_call(left) || joins_writing_call(right))
-}
-
-/// Whether the planner might test it after a lateral call.
-fn is_guard(term: &Expr) -> bool {
-    term.waits || term.is_volatile()
-}
-
-fn has_subquery(term: &Expr) -> bool {
-    term.find(&|it| matches!(it.kind, Kind::Subquery(_))).is_some()
-}
-
-/// Whether a guard reads the last item of a join, and that item is lateral.
-fn guards_last(query: &Logical, terms: &[Expr]) -> bool {
-    let Logical::Join { left, right, .. } = query else { return false };
-    let made = right.made();
-    right.free().intersects(&left.made())
-        && terms.iter().any(|term| is_guard(term) && term.columns().intersects(&made))
-}
-
-/// Takes the terms that read only what comes before such an item, and applies them there. The planner
-/// does so for most, but it would test an `EXISTS` or a volatile term after the call.
-fn guard_calls(query: Logical, terms: &mut Vec<Expr>) -> Logical {
-    if !(terms.iter().any(is_guard) && joins_writing_call(&query)) {
-        return query;
-    }
-    let (all, results) = (query.made(), lateral_results(&query));
-    guard_sides(query, terms, &all, &results, false)
-}
-
-/// The columns that its lateral items make.
-fn lateral_results(query: &Logical) -> ColumnSet {
-    let Logical::Join { left, right, .. } = query else { return ColumnSet::default() };
-    let is_lateral = right.free().intersects(&left.made());
-    with_stack(|| {
-        lateral_results(left).union(&if is_lateral { right.made() } else { lateral_results(right) })
-    })
-}
-
-/// Whether it reads some of both, and is neither volatile nor has a subquery.
-fn links(term: &Expr, a: &ColumnSet, b: &ColumnSet) -> bool {
-    let read = term.columns();
-    read.intersects(a) && read.intersects(b) && !(term.is_volatile() || has_subquery(term))
-}
-
-/// `all` is what the whole of `FROM` makes, and `results` what its lateral items do. `is_inside` says
-/// that this is only a part of it.
-fn guard_sides(
-    query: Logical,
-    terms: &mut Vec<Expr>,
-    all: &ColumnSet,
-    results: &ColumnSet,
-    is_inside: bool,
-) -> Logical {
-    let Logical::Join { kind, left, right, mut on } = query else { return query };
-    if kind == JoinKind::Inner {
-        // These stay ahead of the `WHERE`, whose casts and divisions they may guard.
-        let stays = |term: &Expr| term.is_volatile() || has_subquery(term);
-        terms.splice(0..0, on.extract_if(.., |term| !stays(term)));
-    }
-    let calls_next = right.may_write();
-    let mut apply = |side: Logical| {
-        let own = side.made();
-        let others = all.without(&own);
-        // A filter over unrelated items would make the planner pair all their rows, and call for each pair.
-        let pairs_rows = has_cross_join(&side, terms) || is_linked_through(&side, terms, &others);
-        // One over the call itself could make it come before a later join that drops most rows.
-        let hides_call = joins_writing_call(&side) && !(calls_next && guards_last(&side, terms));
-        if pairs_rows || hides_call {
-            return Box::new(with_stack(|| guard_sides(side, terms, all, results, true)));
-        }
-        let is_own = |read: ColumnSet| read.intersects(&own) && !read.intersects(&others);
-        let tables = others.without(results);
-        // An `EXISTS` raises the side's estimate. A table that is found only by the call's result
-        // would then be joined first, and the call made for each pair.
-        let call_finds_table = terms.iter().any(|term| links(term, results, &tables))
-            && !terms.iter().any(|term| links(term, &own, &tables));
-        let stays = |term: &Expr| call_finds_table && has_subquery(term) && !term.is_volatile();
-        let taken: Vec<_> =
-            terms.extract_if(.., |term| is_own(term.columns()) && !stays(term)).collect();
-        Box::new(with_stack(|| filtered(side, &taken)))
-    };
-    let left = apply(*left);
-    let is_guarded = joins_writing_call(&right) || (is_inside && !right.free().intersects(all));
-    let right = if kind == JoinKind::Inner && is_guarded { apply(*right) } else { right };
-    Logical::Join { kind, left, right, on }
-}
-
-/// Whether it joins two sides that neither an equality nor a lateral reference ties together.
-fn has_cross_join(query: &Logical, terms: &[Expr]) -> bool {
-    let Logical::Join { kind: JoinKind::Inner, left, right, on } = query else { return false };
-    let (of_left, of_right) = (left.made(), right.made());
-    let ties = |term: &Expr| {
-        matches!(term.kind, Kind::Compare(Comparison::Eq))
-            && term.columns().intersects(&of_left)
-            && term.columns().intersects(&of_right)
-    };
-    !(right.free().intersects(&of_left) || on.iter().chain(terms).any(ties))
-        || with_stack(|| has_cross_join(left, terms) || has_cross_join(right, terms))
-}
-
-/// Whether it joins two sides that are each joined to `others`, and that no guard reads together.
-/// An equality between them may then be as loose as a shared tenant.
-fn is_linked_through(query: &Logical, terms: &[Expr], others: &ColumnSet) -> bool {
-    let Logical::Join { kind: JoinKind::Inner, left, right, .. } = query else { return false };
-    let (of_left, of_right) = (left.made(), right.made());
-    let reads = |term: &Expr, a, b| term.columns().intersects(a) && term.columns().intersects(b);
-    let is_linked = |side| terms.iter().any(|term| reads(term, side, others));
-    let mut guards = terms.iter().filter(|term| is_guard(term));
-    !guards.any(|term| reads(term, &of_left, &of_right))
-        && (is_linked(&of_left) && is_linked(&of_right)
-            || with_stack(|| [left, right].iter().any(|it| is_linked_through(it, terms, others))))
-}
-
-/// Applies an inner join's `ON`, whose terms guard a lateral call as those of a `WHERE` do.
-pub(super) fn inner_join(left: Logical, right: Logical, mut on: Vec<Expr>) -> Logical {
-    if left.is_unit() {
-        return right.filter(on);
-    }
-    let mut join = guard_calls(left.join(JoinKind::Inner, right, Vec::new()), &mut on);
-    if let Logical::Join { on: rest, .. } = &mut join {
-        *rest = on;
-    }
-    join
-}
-
 /// Applies a `WHERE`. A correlated `EXISTS` or `NOT EXISTS` among its terms becomes a join, which
 /// needs no index to be quick.
 pub(super) fn filtered(mut query: Logical, terms: &[Expr]) -> Logical {
     /// Each join makes the tree a level deeper. Further terms stay subqueries, in one flat filter.
     const MAX_JOINS: usize = 100;
-    let mut terms = terms.to_vec();
-    query = guard_calls(query, &mut terms);
     let (made, mut plain, mut joins) = (query.made(), Vec::new(), Vec::new());
-    for term in &terms {
+    for term in terms {
         let (kind, test) = match term.kind {
             Kind::Not => (JoinKind::Anti, &term.args[0]),
             _ => (JoinKind::Semi, term),

@@ -306,7 +306,8 @@ impl Binder<'_> {
             }
         }
         query = query.compute(staged.0);
-        for ((partition, order), calls) in windows {
+        for ((partition, order), mut calls) in windows {
+            query = self.stage_writing_inputs(query, &mut calls, false);
             self.count_from_item()?;
             query = Logical::Window { input: Box::new(query), partition, order, calls };
         }

@@ -93,6 +93,7 @@ pub fn execute<'a>(
                         "cannot execute {tag} in a read-only transaction"
                     );
                 }
+                cx.exec.admit_write()?;
                 let request = Request { statement, arguments, tag: &tag };
                 let filled = attempt::run(cx, &request, attempt_change).await?;
                 if let Some(rows) = filled {

@@ -178,8 +178,9 @@ impl Run<'_> {
         let value = match &expr.kind {
             Kind::Routine(function) => {
                 let (caller, _open) = self.pin_for(function)?;
+                let was_unfenced = self.cx.exec.enter_call(expr.is_fenced);
                 let result = routine::call(self.cx, function, &mut args).await;
-                self.cx.exec.pinned = caller;
+                (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (caller, was_unfenced);
                 result
             }
             Kind::System(function) if function.strict && args.iter().any(Value::is_null) => {

@@ -5,7 +5,7 @@ use ledgerline_value::{Body, Result, Type, Value, apply_typmod, bail};
 use super::evaluate::Args;
 use super::{Operator, Reader, Run};
 use crate::catalog::Function;
-use crate::expr::Kind;
+use crate::expr::{Expr, Kind};
 use crate::logical::SetCall;
 use crate::panics::pure;
 use crate::plan::Node;
@@ -47,7 +47,7 @@ impl<'p> Expand<'p> {
         let mut any = false;
         for (call, set) in self.calls.iter().zip(&mut self.sets) {
             let item = set.items.next().transpose()?;
-            any |= item.is_some() && !call.is_repeated();
+            any |= item.is_some();
             match (&call.fields, item.unwrap_or_default()) {
                 (None, item) => out.push_value(item),
                 (Some(fields), Value::Null) => {
@@ -98,13 +98,11 @@ impl Operator for Expand<'_> {
                 }
                 self.number = 0;
             } else {
-                for (whole @ SetCall { call, .. }, set) in self.calls.iter().zip(&mut self.sets) {
-                    if whole.is_repeated() {
-                        *set = start(run, whole, self.input.row()).await?;
-                    } else if let Some(paused) = set.paused.take()
+                for (SetCall { call, .. }, set) in self.calls.iter().zip(&mut self.sets) {
+                    if let Some(paused) = set.paused.take()
                         && let Kind::Routine(function) = &call.kind
                     {
-                        *set = call_routine(run, function, &call.ty, &mut [], *paused).await?;
+                        *set = call_routine(run, function, call, &mut [], *paused).await?;
                     }
                 }
             }
@@ -141,7 +139,7 @@ async fn start(
             Ok(all(array.as_array().map_or(Vec::new(), |array| array.items().to_vec())))
         }
         Kind::Routine(function) => {
-            call_routine(run, function, &call.ty, &mut args, ReturnedSet::new(*on_demand)).await
+            call_routine(run, function, call, &mut args, ReturnedSet::new(*on_demand)).await
         }
         _ => Ok(all(Vec::new())),
     }
@@ -151,15 +149,16 @@ async fn start(
 async fn call_routine(
     run: &mut Run<'_>,
     function: &Function,
-    ty: &Type,
+    call: &Expr,
     args: &mut [Value],
     mut returned: ReturnedSet,
 ) -> Result<Set> {
     let (caller, _open) = run.pin_for(function)?;
+    let was_unfenced = run.cx.exec.enter_call(call.is_fenced);
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
-    run.cx.exec.pinned = caller;
+    (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
     result?;
-    let (ty, mut rows) = (ty.clone(), std::mem::take(&mut returned.rows));
+    let (ty, mut rows) = (call.ty.clone(), std::mem::take(&mut returned.rows));
     let items = (0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()));
     let paused = returned.is_paused().then(|| Box::new(returned));
     Ok(Set { paused, ..Set::of(Box::new(items)) })

@@ -8,6 +8,7 @@
 use ledgerline_engine::{Error, Followed, Isolation, RowLock, Wait};
 use ledgerline_value::{Result, Value, bail};
 
+use super::unfenced::EarlyWrites;
 use super::{Operator, Run, Source};
 use crate::expr::identical;
 use crate::logical::WhenBusy;
@@ -15,8 +16,9 @@ use crate::plan::{Node, Recheck, RowLocks};
 use crate::{EngineResult, Rows};
 
 pub struct Locker<'p> {
-    pub targets: &'p [RowLocks],
-    pub recheck: &'p [Recheck],
+    targets: &'p [RowLocks],
+    recheck: &'p [Recheck],
+    early_writes: EarlyWrites,
 }
 
 pub(super) struct Locking<'p> {
@@ -27,13 +29,22 @@ pub(super) struct Locking<'p> {
 }
 
 impl<'p> Locking<'p> {
-    pub fn new(input: &'p Node, targets: &'p [RowLocks], recheck: &'p [Recheck]) -> Self {
-        let (input, locker) = (Source::open(input), Locker { targets, recheck });
+    pub fn new(
+        input: &'p Node,
+        targets: &'p [RowLocks],
+        recheck: &'p [Recheck],
+        follows_calls: bool,
+    ) -> Self {
+        let (input, locker) = (Source::open(input), Locker::new(targets, recheck, follows_calls));
         Locking { input, locker, key: Vec::new(), newest: Vec::new() }
     }
 }
 
-impl Locker<'_> {
+impl<'p> Locker<'p> {
+    pub fn new(targets: &'p [RowLocks], recheck: &'p [Recheck], follows_calls: bool) -> Self {
+        Locker { targets, recheck, early_writes: EarlyWrites::new(follows_calls) }
+    }
+
     /// False if the row is to be left out. `key` and `newest` are buffers.
     pub async fn lock(
         &self,
@@ -68,7 +79,11 @@ impl Locker<'_> {
                 other => other.sql()?,
             };
             let has_moved = seen[..] != key[..];
-            let Followed::Locked(value) = found else { return Ok(false) };
+            let value = match found {
+                Followed::Locked(value) => value,
+                Followed::Rewritten => return Ok(false),
+                Followed::Gone => return self.early_writes.allow_change().map(|()| false),
+            };
             newest.resize(target.layout.width, Value::Null);
             target.layout.decode(key, &value, newest)?;
             if target.mode == RowLock::KeyShare {
@@ -95,6 +110,7 @@ impl Locker<'_> {
             }
         }
         let Some(earlier) = earlier else { return Ok(true) };
+        self.early_writes.allow_change()?;
         Box::pin(recheck(run, self.recheck, &earlier, row)).await
     }
 }
@@ -181,7 +197,9 @@ async fn confirm_no_key_update(
 
 impl Operator for Locking<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        let writes = run.cx.exec.writes;
         while out.is_empty() && self.input.pull(run, out, want).await? {
+            self.locker.early_writes.note(writes, &run.cx.exec);
             let mut kept = 0;
             for at in 0..out.len() {
                 if self.locker.lock(run, out.row_mut(at), &mut self.key, &mut self.newest).await? {

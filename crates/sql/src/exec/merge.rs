@@ -7,8 +7,9 @@
 use ledgerline_engine::{Followed, Wait};
 use ledgerline_value::{Result, Value, error};
 
-use super::write::{Scratch, Writer};
-use super::{BATCH_ROWS, Reader, Run};
+use super::Run;
+use super::unfenced::EarlyWrites;
+use super::write::{FoundRows, Scratch, Writer};
 use crate::EngineResult;
 use crate::expr::identical;
 use crate::logical::{Merge, MergeStep};
@@ -36,8 +37,9 @@ impl Merge<Found> {
 impl Writer<'_> {
     pub(super) async fn merge(&mut self, run: &mut Run<'_>, merge: &Merge<Found>) -> Result<()> {
         let (width, tested) = (self.plan.target.layout.width, &merge.source.tested);
-        let mut source = Reader::open(&merge.source.source);
-        while source.has_row(run, BATCH_ROWS).await? {
+        let mut found = FoundRows::open(&merge.source);
+        while found.has_row(run).await? {
+            let FoundRows { source, early_writes } = &mut found;
             run.cx.breathe().await?;
             let (seen, others) = source.row().split_at(1 + tested.len());
             let old = &mut self.scratch.old;
@@ -46,7 +48,9 @@ impl Writer<'_> {
             old.extend_from_slice(others);
             tested.iter().zip(&seen[1..]).for_each(|(&id, value)| old[id] = value.clone());
             let matched = match &seen[0] {
-                Value::Bytea(key) => self.merge_matched(run, merge, key, &seen[1..]).await?,
+                Value::Bytea(key) => {
+                    self.merge_matched(run, merge, key, &seen[1..], *early_writes).await?
+                }
                 _ => false,
             };
             if !matched {
@@ -64,11 +68,14 @@ impl Writer<'_> {
         merge: &Merge<Found>,
         key: &[u8],
         seen: &[Value],
+        mut early_writes: EarlyWrites,
     ) -> Result<bool> {
+        let writes = run.cx.exec.writes;
         let Scratch { writing, old, .. } = self.scratch;
         let Some((mut step, mut target)) = merge.choose(run, true, old).await? else {
             return Ok(true);
         };
+        early_writes.note(writes, &run.cx.exec);
         let assignments = if let MergeStep::Update(it) = step { Some(it) } else { None };
         let lock = target.lock_for(run, assignments, key, &old[target.layout.width..]).await?;
         let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
@@ -77,7 +84,7 @@ impl Writer<'_> {
         let found = txn.follow_and_lock(snapshot, layout.tree, key, lock, Wait::Block);
         let value = match found.await.sql()? {
             Followed::Locked(value) => value,
-            Followed::Gone => return Ok(false),
+            Followed::Gone => return early_writes.allow_change().map(|()| false),
             Followed::Rewritten => {
                 target.may_change(run, &writing.key)?;
                 return Err(error!(
@@ -91,6 +98,7 @@ impl Writer<'_> {
         };
         layout.decode(&writing.key, &value, old)?;
         if !merge.source.tested.iter().zip(seen).all(|(&id, seen)| identical(&old[id], seen)) {
+            early_writes.allow_change()?;
             for term in &merge.on {
                 if !run.passes(Some(term), old).await? {
                     return Ok(false);

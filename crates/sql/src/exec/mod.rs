@@ -18,6 +18,7 @@ pub(crate) use eval;
 
 mod aggregate;
 mod authorship;
+mod call;
 mod cte;
 mod disk_reserve;
 mod evaluate;
@@ -37,6 +38,7 @@ mod sorter;
 mod spill;
 mod spool;
 mod sweep;
+mod unfenced;
 mod window;
 mod write;
 mod write_parts;
@@ -183,6 +185,7 @@ impl<'p> Source<'p> {
                 Source::of(expand::Expand::new(input, calls, *ordinality))
             }
             Op::Join(join) => Source::of(join::Joining::new(join)),
+            Op::Call(call) => Source::of(call::Calling::new(call)),
             Op::Aggregate(plan) => aggregate::open(plan),
             Op::Window(plan) => Source::of(window::Windowing::new(plan)),
             Op::Sort { input, keys, bound } => {
@@ -195,8 +198,8 @@ impl<'p> Source<'p> {
             Op::Recursive { id, first, repeated, distinct } => {
                 Source::of(recursive::Recursive::new(*id, first, repeated, *distinct))
             }
-            Op::Lock { input, targets, recheck } => {
-                Source::of(lock::Locking::new(input, targets, recheck))
+            Op::Lock { input, targets, recheck, follows_calls } => {
+                Source::of(lock::Locking::new(input, targets, recheck, *follows_calls))
             }
         });
         source.node = node.address();

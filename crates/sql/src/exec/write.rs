@@ -10,6 +10,7 @@ use std::cell::RefCell;
 use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Wait};
 use ledgerline_value::{Result, Value, error};
 
+use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::catalog::{ColumnId, ReferentialAction};
 use crate::expr::{Expr, identical};
@@ -56,6 +57,27 @@ impl Scratch {
                 spare.push(self);
             }
         });
+    }
+}
+
+/// The rows that a write has found, which it locks one by one.
+pub(super) struct FoundRows<'p> {
+    pub source: Reader<'p>,
+    pub early_writes: EarlyWrites,
+}
+
+impl<'p> FoundRows<'p> {
+    pub fn open(found: &'p Found) -> Self {
+        let early_writes = EarlyWrites::new(found.follows_calls);
+        FoundRows { source: Reader::open(&found.source), early_writes }
+    }
+
+    #[inline]
+    pub async fn has_row(&mut self, run: &mut Run<'_>) -> Result<bool> {
+        let writes = run.cx.exec.writes;
+        let has_row = self.source.has_row(run, BATCH_ROWS).await?;
+        self.early_writes.note(writes, &run.cx.exec);
+        Ok(has_row)
     }
 }
 
@@ -106,9 +128,9 @@ impl WritePlan {
             },
             WriteAction::Change(change) => match &change.victims {
                 Victims::One(key) => writer.change_one(run, change, key).await?,
-                Victims::Found(Found { source, tested }) => {
-                    let source = &mut Reader::open(source);
-                    Box::pin(writer.change_all(run, change, tested, source)).await?
+                Victims::Found(found) => {
+                    let source = &mut FoundRows::open(found);
+                    Box::pin(writer.change_all(run, change, &found.tested, source)).await?
                 }
             },
             WriteAction::Merge(merge) => Box::pin(writer.merge(run, merge)).await?,
@@ -362,13 +384,14 @@ impl<'a> Writer<'a> {
         run: &mut Run<'_>,
         change: &Change,
         tested: &[ColumnId],
-        source: &mut Reader<'_>,
+        found: &mut FoundRows<'_>,
     ) -> Result<()> {
         let target = &self.plan.target;
         let layout = &target.layout;
         let sweepable = self.plan.sweepable(change).filter(|_| !self.pauses);
-        while !self.is_paused() && source.has_row(run, BATCH_ROWS).await? {
-            if let Some(assignments) = sweepable {
+        while !self.is_paused() && found.has_row(run).await? {
+            let FoundRows { source, early_writes } = found;
+            if let Some(assignments) = sweepable.filter(|_| !early_writes.has_happened) {
                 /// A swept row costs about as much as scanning this many.
                 const SWEPT_ROW: usize = 4;
                 let swept = self.sweep(run, (change, assignments), tested, source)?;
@@ -383,7 +406,9 @@ impl<'a> Writer<'a> {
             let Value::Bytea(key) = &seen[0] else { continue };
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
-            if let Some(increments) = &change.increments {
+            if let Some(increments) =
+                change.increments.as_ref().filter(|_| !early_writes.has_happened)
+            {
                 old.resize(layout.width, Value::Null);
                 old.extend_from_slice(others);
                 if Box::pin(self.increment(run, change, increments)).await? {
@@ -401,12 +426,18 @@ impl<'a> Writer<'a> {
                     target.may_change(run, &writing.key)?;
                     continue;
                 }
-                Followed::Gone => continue,
+                Followed::Gone => {
+                    early_writes.allow_change()?;
+                    continue;
+                }
             };
             old.resize(layout.width, Value::Null);
             layout.decode(&writing.key, &value, old)?;
             old.extend_from_slice(others);
             let same = tested.iter().zip(&seen[1..]).all(|(&id, seen)| identical(&old[id], seen));
+            if !same {
+                early_writes.allow_change()?;
+            }
             if same || run.passes(change.recheck.as_ref(), old).await? {
                 self.change(run, change).await?;
             }

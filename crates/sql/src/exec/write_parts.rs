@@ -6,7 +6,7 @@
 
 use ledgerline_value::Result;
 
-use super::write::{Scratch, Writer};
+use super::write::{FoundRows, Scratch, Writer};
 use super::{Operator, Reader, Run, Spool};
 use crate::Rows;
 use crate::plan::{Victims, WriteAction, WritePlan};
@@ -55,13 +55,14 @@ pub(super) struct WriteRows<'p> {
     scratch: Option<Box<Scratch>>,
     /// The query that finds its rows, once that has been opened.
     source: Option<Reader<'p>>,
+    found: Option<FoundRows<'p>>,
     /// How many rows of `VALUES`, or single keys, it has dealt with.
     given_rows_done: usize,
 }
 
 impl<'p> WriteRows<'p> {
     pub fn new(plan: &'p WritePlan) -> Self {
-        WriteRows { plan, scratch: None, source: None, given_rows_done: 0 }
+        WriteRows { plan, scratch: None, source: None, found: None, given_rows_done: 0 }
     }
 
     /// Goes on until it has written one row. False if it came to its end first.
@@ -90,7 +91,7 @@ impl<'p> WriteRows<'p> {
                     writer.change_one(run, change, key).await?;
                 }
                 Victims::Found(found) => {
-                    let source = self.source.get_or_insert_with(|| Reader::open(&found.source));
+                    let source = self.found.get_or_insert_with(|| FoundRows::open(found));
                     writer.change_all(run, change, &found.tested, source).await?;
                 }
             },

@@ -30,6 +30,9 @@ pub struct Expr {
     /// Whether it holds a subquery or a call that needs the transaction. If not, [`Expr::eval`]
     /// gives its value with no future.
     pub waits: bool,
+    /// Whether it is a call that may write, as the plan makes it just once for each row that should
+    /// have it (`plan/fence.rs`). A rewritten expression is not.
+    pub is_fenced: bool,
     /// The levels of the tree that it heads, those of its subqueries' operators included.
     depth: u16,
     /// Its nodes, which is what a copy of it takes. A subquery is shared, and counts as one.
@@ -149,7 +152,17 @@ impl Expr {
         let depth = args.iter().map(Expr::depth).fold(subquery, usize::max) + 1;
         let depth = u16::try_from(depth).unwrap_or(u16::MAX);
         let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
-        Expr { kind, args, ty, typmod: NO_TYPMOD, location: -1, waits, depth, size }
+        Expr {
+            kind,
+            args,
+            ty,
+            typmod: NO_TYPMOD,
+            location: -1,
+            waits,
+            is_fenced: false,
+            depth,
+            size,
+        }
     }
 
     pub fn constant(value: impl Into<Value>, ty: Type) -> Expr {
@@ -179,6 +192,10 @@ impl Expr {
 
     pub fn at(self, location: i32) -> Expr {
         Expr { location, ..self }
+    }
+
+    pub fn fenced(self, is_fenced: bool) -> Expr {
+        Expr { is_fenced, ..self }
     }
 
     pub fn with_typmod(self, typmod: i32) -> Expr {

@@ -24,7 +24,7 @@ impl Node {
 
     fn has_own_effects(&self) -> bool {
         match &self.op {
-            Op::Lock { .. } => true,
+            Op::Lock { .. } | Op::Call(_) => true,
             Op::Cte(query) => query.node.is_none(),
             Op::Values(rows) => rows.iter().flatten().any(has_effects),
             Op::Filter(_, condition) => has_effects(condition),

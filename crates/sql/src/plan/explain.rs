@@ -168,6 +168,17 @@ impl<'p> Explain<'p> {
                 let keys = self.row(node)[..plan.keys].to_vec();
                 self.detail("Group Key", keys, ", ");
             }
+            Op::Call(call) => match &call.callee {
+                super::Callee::Value(value) => {
+                    let text = self.show(value, &row);
+                    self.give_name(node.layout[row.len()], text.clone());
+                    self.detail("Output", vec![text], "");
+                }
+                super::Callee::Rows { guard, on, .. } => {
+                    self.condition("Filter", guard.as_ref(), &row);
+                    self.condition("Join Filter", on.as_ref(), &self.row(node));
+                }
+            },
             Op::Join(join) => {
                 let Some(bulk) = &join.bulk else { return };
                 let right = self.row(&bulk.right);
@@ -289,6 +300,8 @@ fn title(node: &Node) -> String {
         Op::WorkTable(_) => "WorkTable Scan".into(),
         Op::Expand { .. } => "Function Scan".into(),
         Op::Join(join) => join_title(join),
+        Op::Call(call) if call.keys.is_some() => "Memoized Call".into(),
+        Op::Call(_) => "Call".into(),
         Op::Aggregate(plan) if plan.keys == 0 => "Aggregate".into(),
         Op::Aggregate(plan) if plan.strategy == Grouping::Streaming => "GroupAggregate".into(),
         Op::Aggregate(_) => "HashAggregate".into(),

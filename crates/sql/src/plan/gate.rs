@@ -15,11 +15,6 @@ pub(super) fn take(terms: &mut Vec<Expr>, inputs: &[&Logical]) -> Vec<Expr> {
     if !(terms.iter().any(Expr::may_write) || inputs.iter().any(|input| input.may_write())) {
         return Vec::new();
     }
-    // PostgreSQL tests the `HAVING` of a `ROLLUP` or a `CUBE` only after it has read the rows.
-    if matches!(inputs, [Logical::Aggregate { keys, always, .. }] if !keys.is_empty() && !always.is_empty())
-    {
-        return Vec::new();
-    }
     let made = inputs.iter().fold(ColumnSet::default(), |all, input| all.union(&input.made()));
     terms.extract_if(.., |term| !term.is_volatile() && !term.columns().intersects(&made)).collect()
 }
@@ -34,12 +29,18 @@ impl Planner<'_> {
         let null = terms.iter().find(|term| term.as_constant().is_some_and(Value::is_null));
         let terms = null.map_or(terms, std::slice::from_ref);
         let unit = self.plan(&Logical::unit(), Need::default())?;
-        let left = self.filter(unit, terms)?;
+        Ok(self.filter(unit, terms)?.gating(node))
+    }
+}
+
+impl Node {
+    /// Runs `node` only if this gives a row. It has no columns, and at most one row.
+    pub(super) fn gating(self, node: Node) -> Node {
         let (layout, rows, cost, ordered) =
             (node.layout.clone(), node.rows, node.cost, node.ordered);
-        let lookup = Some(Lookup { right: node, params: Vec::new() });
-        let join =
-            Join { kind: JoinKind::Inner, left, right_width: layout.len(), lookup, bulk: None };
-        Ok(Node::new(Op::Join(Box::new(join)), layout, rows, cost, ordered))
+        let (lookup, right_width) =
+            (Some(Lookup { right: node, params: Vec::new() }), layout.len());
+        let join = Join { kind: JoinKind::Inner, left: self, right_width, lookup, bulk: None };
+        Node::new(Op::Join(Box::new(join)), layout, rows, cost, ordered)
     }
 }

@@ -5,6 +5,7 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result};
 
 use super::access::rejects_null;
+use super::call_order::Item;
 use super::{
     Bulk, Join, Lookup, MAX_EFFORT, Need, Node, Op, Planner, SORT_COST, gate, late, passed_on,
 };
@@ -319,6 +320,20 @@ impl Planner<'_> {
         }
         node.ordered &= can_lead;
         Ok(node)
+    }
+
+    /// Joins one more item to rows that are each read once, and all of them.
+    pub(super) fn join_item(
+        &mut self,
+        left: Node,
+        left_made: &ColumnSet,
+        item: &Item,
+        keep_order: bool,
+        needed: &ColumnSet,
+    ) -> Result<Node> {
+        let (mut right, mut on) = (Side::new(&item.query), item.on.clone());
+        right.filters = take_if(&mut on, |read| !read.intersects(left_made));
+        self.join(left, left_made, &[], keep_order, &Step { kind: item.kind, right, on }, needed)
     }
 
     /// `order` is the one that `left` is in; the result is `ordered` if it still is.

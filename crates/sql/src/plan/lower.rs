@@ -15,11 +15,11 @@ use crate::stack::with_stack;
 pub const LEAST_SEARCHED_ITEMS: usize = 16;
 
 /// Prepares an expression whose columns are numbered by their place in the row, and which holds no
-/// subquery.
+/// subquery. It is computed once for each row, so its calls may write.
 pub fn lower_over_table(cx: &Context, expr: &Expr) -> Expr {
     let kind = expr.as_column().map_or_else(|| expr.kind.clone(), |id| Kind::Slot(id.0));
     let args = with_stack(|| expr.args.iter().map(|arg| lower_over_table(cx, arg)).collect());
-    folded(cx, expr.with_kind(kind, args))
+    folded(cx, expr.with_kind(kind, args).fenced(true))
 }
 
 /// Computes a node whose arguments are constants. One that fails is left to fail if it is reached.
@@ -231,42 +231,49 @@ impl Planner<'_> {
             other => other.clone(),
         };
         let args = with_stack(|| self.lower_all(&expr.args, layout))?;
-        Ok(folded(self.cx, expr.with_kind(kind, args)))
+        Ok(folded(self.cx, expr.with_kind(kind, args).fenced(self.fences_calls)))
     }
 
     pub(super) fn lower_all(&mut self, exprs: &[Expr], layout: &[ColId]) -> Result<Vec<Expr>> {
         exprs.iter().map(|expr| self.lower(expr, layout)).collect()
     }
 
-    /// The terms that never wait are tested first.
+    /// The terms that never wait are tested first, and those that may write last.
     pub(super) fn lower_condition(
         &mut self,
         terms: &[Expr],
         layout: &[ColId],
     ) -> Result<Option<Expr>> {
-        let mut terms = self.lower_all(terms, layout)?;
+        let mut terms: Vec<_> = terms.iter().collect();
+        terms.sort_by_cached_key(|term| term.may_write());
+        let mut terms: Vec<_> =
+            terms.into_iter().map(|term| self.lower(term, layout)).collect::<Result<_>>()?;
         terms.retain(|term| !term.as_constant().is_some_and(Value::is_true));
         terms.sort_by_key(|term| term.waits);
         Ok(Expr::all_of(terms))
     }
 
     fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
-        let key = (query.id, matches!(query.test, SubqueryTest::Members));
+        // One that reads no outer column runs once, wherever it stands.
+        let runs_again = !query.params.is_empty();
+        let is_fenced = self.fences_calls || !runs_again;
+        let key = (query.id, matches!(query.test, SubqueryTest::Members), is_fenced);
         if let Some(subplan) = self.subplans.get(&key) {
             return Ok(subplan.clone());
         }
         self.depth += 1;
         let is_exists = matches!(query.test, SubqueryTest::Exists);
         let stores_batches = std::mem::replace(&mut self.stores_batches, is_exists);
-        let node = match as_hashed(query) {
+        let node = self.with_runs(is_fenced, runs_again, |planner| match as_hashed(query) {
             Some(Hashed { table, keys }) => {
                 let read = ColumnSet::read_by(&keys).without(&query.body.query.free());
-                let node = self.plan_batch(&table, read)?;
-                let node = self.filter(node, &keys)?;
-                self.project(node, Vec::new())?
+                let is_fenced = is_fenced && !super::fence::has_guard(&table, &keys);
+                let node = planner.with_fence(is_fenced, |it| it.plan_batch(&table, read))?;
+                let node = planner.filter(node, &keys)?;
+                planner.project(node, Vec::new())
             }
-            None => self.plan_branch(&query.body)?,
-        };
+            None => planner.plan_branch(&query.body),
+        })?;
         self.stores_batches = stores_batches;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());

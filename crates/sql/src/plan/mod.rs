@@ -10,8 +10,10 @@
 mod access;
 mod alternatives;
 mod barrier;
+mod call_order;
 mod effects;
 mod explain;
+mod fence;
 mod gate;
 mod group;
 mod implication;
@@ -21,12 +23,14 @@ mod late;
 mod lower;
 mod node;
 mod recheck;
+mod row_identity;
 mod write;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 pub use explain::{Explain, Step, Subject};
+pub use fence::is_limited;
 pub use implication::implies;
 pub use increments::{Bound, Increments, Sum};
 use ledgerline_engine::RowLock;
@@ -72,9 +76,16 @@ pub struct Planner<'c> {
     written: Option<ColId>,
     /// Whether they are found through a lateral batch that is picked again and again for the same input.
     repeats_batch: bool,
-    /// By id, and by whether it gives [`crate::logical::SubqueryTest::Members`].
-    subplans: FxHashMap<(usize, bool), Arc<Subplan>>,
-    /// By the same key, one for each list of outer values that the subquery has been given.
+    /// Whether what is being planned will run just as often as it should, and no operator above it
+    /// tests a condition that should have guarded its calls (`fence.rs`).
+    is_fenced: bool,
+    /// Whether it runs for each row of an outer query, or for each round of a recursion.
+    runs_again: bool,
+    /// Whether the calls that are being lowered may write.
+    fences_calls: bool,
+    /// By id, by whether it gives [`crate::logical::SubqueryTest::Members`], and by whether it is fenced.
+    subplans: FxHashMap<(usize, bool, bool), Arc<Subplan>>,
+    /// By the first two of those, one for each list of outer values that the subquery has been given.
     inlined: FxHashMap<(usize, bool), Vec<late::Inlined>>,
     ctes: FxHashMap<usize, Arc<StoredQuery>>,
     system: FxHashMap<u32, Arc<StoredQuery>>,
@@ -160,6 +171,9 @@ impl<'c> Planner<'c> {
             stores_batches: false,
             written: None,
             repeats_batch: false,
+            is_fenced: true,
+            runs_again: false,
+            fences_calls: false,
             subplans,
             inlined,
             ctes,
@@ -195,7 +209,7 @@ impl<'c> Planner<'c> {
 
     fn project(&mut self, mut input: Node, outputs: Vec<(ColId, Expr)>) -> Result<Node> {
         let (layout, exprs): (Vec<_>, Vec<_>) = outputs.into_iter().unzip();
-        let exprs = self.lower_all(&exprs, &input.layout)?;
+        let exprs = self.lower_once(&exprs, &input.layout)?;
         let slot = |expr: &Expr| if let Kind::Slot(at) = expr.kind { Some(at) } else { None };
         let slots: Option<Vec<usize>> = exprs.iter().map(slot).collect();
         if slots.as_ref().is_some_and(|slots| slots.iter().copied().eq(0..input.layout.len())) {
@@ -243,12 +257,17 @@ impl<'c> Planner<'c> {
         }
         self.count_nodes(need.filters.iter().map(Expr::size).sum())?;
         let unordered = need.order.is_empty();
-        let mut node = with_stack(|| self.plan_operator(query, need))?;
+        let mut node = with_stack(|| match self.is_fenced && query.has_calls() {
+            true => self.plan_calls(query, need),
+            false => self.plan_operator(query, need),
+        })?;
         node.ordered |= unordered;
         Ok(node)
     }
 
     fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<Node> {
+        let may_guard = self.is_fenced && !need.filters.is_empty() && query.has_calls();
+        let whole_need = may_guard.then(|| need.clone());
         let (node, filters) = match query {
             _ if self.stores_batches && query.is_varying_batch() => {
                 let above = need.hold_back(|_| false);
@@ -256,7 +275,7 @@ impl<'c> Planner<'c> {
             }
             Logical::Scan(table) => return self.plan_table(table, &need),
             Logical::Join { kind, left, right, on } => {
-                return self.plan_join(*kind, left, right, on, need);
+                return self.with_fence(false, |it| it.plan_join(*kind, left, right, on, need));
             }
             Logical::Filter { input, terms } => {
                 let above = need.hold_back(|_| true);
@@ -269,7 +288,7 @@ impl<'c> Planner<'c> {
             Logical::Compute { input, exprs } => return self.plan_compute(input, exprs, need),
             Logical::System { relation, columns } => (self.system(relation, columns), need.filters),
             Logical::Values { rows, columns } => {
-                let lowered = rows.iter().map(|row| self.lower_all(row, &[]));
+                let lowered = rows.iter().map(|row| self.lower_once(row, &[]));
                 let op = Op::Values(lowered.collect::<Result<_>>()?);
                 (Node::leaf(op, columns, rows.len() as f64), need.filters)
             }
@@ -291,12 +310,6 @@ impl<'c> Planner<'c> {
                 }
             }
             Logical::Expand { input, calls, ordinality } => {
-                let read = need.columns.and_read_by(&need.filters);
-                let is_needed = |it: &&SetCall| {
-                    !it.is_repeated() || it.call.is_volatile() || read.contains(it.columns[0])
-                };
-                let calls: &[SetCall] =
-                    &calls.iter().filter(is_needed).cloned().collect::<Vec<_>>();
                 let made: Vec<_> = calls
                     .iter()
                     .flat_map(|call| &call.columns)
@@ -368,7 +381,9 @@ impl<'c> Planner<'c> {
                 self.depth += 1;
                 // Each round has other rows to choose from, though it reads no outer column.
                 let stores_batches = std::mem::take(&mut self.stores_batches);
-                let repeated = Box::new(self.plan_branch(&branches[1])?);
+                let repeated =
+                    self.with_runs(self.is_fenced, true, |it| it.plan_branch(&branches[1]));
+                let repeated = Box::new(repeated?);
                 self.stores_batches = stores_batches;
                 self.depth -= 1;
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
@@ -380,6 +395,9 @@ impl<'c> Planner<'c> {
                 (self.plan_lock(input, targets, sort_keys, need)?, above)
             }
         };
+        if let Some(need) = whole_need.filter(|_| fence::has_guard(query, &filters)) {
+            return self.with_fence(false, |planner| planner.plan_operator(query, need));
+        }
         self.filter(node, &filters)
     }
 
@@ -387,7 +405,8 @@ impl<'c> Planner<'c> {
     /// batch for each outer row would let a write go far beyond the batch's limit.
     fn plan_batch(&mut self, query: &Logical, columns: ColumnSet) -> Result<Node> {
         self.stores_batches = false;
-        let node = self.plan(query, Need::columns(columns))?;
+        let need = Need::columns(columns);
+        let node = self.with_runs(self.is_fenced, false, |planner| planner.plan(query, need))?;
         self.stores_batches = true;
         let (id, name) = (self.fresh_id(), "batch".to_owned());
         let (layout, rows) = (node.layout.clone(), node.rows);
@@ -410,7 +429,10 @@ impl<'c> Planner<'c> {
 
     fn stored(&mut self, cte: &Cte, columns: &[ColId]) -> Result<Node> {
         if !self.ctes.contains_key(&cte.id) {
-            let node = cte.body.as_ref().map(|body| self.plan_branch(body)).transpose()?;
+            let runs_again = !cte.params.is_empty();
+            let node = self.with_runs(self.is_fenced || !runs_again, runs_again, |planner| {
+                cte.body.as_ref().map(|body| planner.plan_branch(body)).transpose()
+            })?;
             let (id, name, params) = (cte.id, cte.name.clone(), cte.params.clone());
             self.ctes.insert(id, Arc::new(StoredQuery { id, name, node, params }));
         }
@@ -461,15 +483,6 @@ impl<'c> Planner<'c> {
             expr.waits || expr.is_volatile() || expr.size() >= MAX_COPIED_NODES
         });
         let costly: ColumnSet = costly.map(|(id, _)| *id).collect();
-        // Computing a slow column twice is better than writing for a row that is then dropped. As in
-        // PostgreSQL, that is not done for a filter that has a subquery.
-        let writes = exprs.iter().any(|(_, expr)| expr.visibly_writes());
-        let harmless = exprs.iter().filter(|(_, expr)| {
-            writes
-                && !(expr.is_volatile() || expr.visibly_writes())
-                && expr.size() < MAX_COPIED_NODES
-        });
-        let uncopied = costly.without(&harmless.map(|(id, _)| *id).collect());
         // A stable call is worth copying if it keeps a lock off rows that are not returned. PostgreSQL
         // copies it too, unless the filter has a subquery, which it may join instead.
         let sort_keys = volatile_sort_keys(input);
@@ -478,15 +491,15 @@ impl<'c> Planner<'c> {
         let kept: ColumnSet = kept.map(|(id, _)| *id).collect();
         // A filter on a volatile sort key stays above the lock, and takes no row from another call.
         let has_effects = exprs.iter().any(|(_, it)| it.waits && it.is_volatile());
-        // Nor does one on a slow column, if the calls' own `LIMIT` has picked their rows.
+        let keys = sort_keys.filter(|_| has_effects).unwrap_or_default();
+        // No filter takes a row from the calls whose own `LIMIT` has picked it.
         let is_limited = owes_calls(input);
-        let keys = sort_keys.filter(|_| has_effects || is_limited).unwrap_or_default();
         let above = need.hold_back(|filter| {
             let copies = match filter.size() {
                 MAX_COPIED_NODES.. => &made,
-                _ if is_limited || filter.find(&is_subquery).is_some() => &costly,
-                _ if locks => &kept,
-                _ => &uncopied,
+                _ if is_limited => return false,
+                _ if locks && filter.find(&is_subquery).is_none() => &kept,
+                _ => &costly,
             };
             !filter.columns().intersects(copies) && !filter.columns().intersects(&keys)
         });
@@ -496,9 +509,7 @@ impl<'c> Planner<'c> {
         let ordered = need.keep_order_without(&made);
 
         let keep = need.columns.clone();
-        let used = exprs
-            .iter()
-            .filter(|(id, expr)| keep.contains(*id) || expr.is_volatile() || expr.visibly_writes());
+        let used = exprs.iter().filter(|(id, expr)| keep.contains(*id) || expr.must_run());
         let used: Vec<_> = used.map(|(id, it)| (*id, late::within_branches(it, input))).collect();
         need.columns = keep.and_read_by(used.iter().map(|(_, expr)| expr));
         let mut node = self.plan(input, need)?;
@@ -522,7 +533,7 @@ impl<'c> Planner<'c> {
         let ordinality = made.len() > calls.iter().map(|call| call.columns.len()).sum();
         let mut calls = calls.to_vec();
         for call in &mut calls {
-            call.call = self.lower(&call.call, &input.layout)?;
+            call.call = self.lower_once(std::slice::from_ref(&call.call), &input.layout)?.remove(0);
         }
         let mut node = input.wrap(|input| Op::Expand { input, calls, ordinality });
         node.layout.extend(made);
@@ -540,7 +551,7 @@ impl<'c> Planner<'c> {
         const UNKNOWN_ROWS: f64 = 20.0;
         let mut bounds = || -> Result<Box<Bounds>> {
             let mut lower =
-                |expr: &Option<Expr>| expr.as_ref().map(|e| self.lower(e, &[])).transpose();
+                |expr: &Option<Expr>| self.lower_once(expr.as_slice(), &[]).map(|mut it| it.pop());
             Ok(Box::new(Bounds { count: lower(count)?, offset: lower(offset)? }))
         };
         let (bounds, for_sort) = (bounds()?, bounds()?);
@@ -608,7 +619,8 @@ impl<'c> Planner<'c> {
         });
         let targets = locks.collect::<Result<_>>()?;
         let recheck = self.lower_rechecks(&recheck, &node)?;
-        Ok(node.wrap(|input| Op::Lock { input, targets, recheck }))
+        let follows_calls = input.has_calls();
+        Ok(node.wrap(|input| Op::Lock { input, targets, recheck, follows_calls }))
     }
 }
 
@@ -629,10 +641,7 @@ fn volatile_sort_keys(query: &Logical) -> Option<ColumnSet> {
         Logical::Lock { sort_keys, .. } => {
             Some(sort_keys.iter().filter(|(_, key)| varies(key)).map(|(id, _)| *id).collect())
         }
-        Logical::Limit { input, owes_calls: true, .. } => volatile_sort_keys(input),
-        Logical::Compute { input, exprs }
-            if matches!(**input, Logical::Lock { .. } | Logical::Limit { .. }) =>
-        {
+        Logical::Compute { input, exprs } if matches!(**input, Logical::Lock { .. }) => {
             let mut keys = volatile_sort_keys(input)?;
             for (id, copy) in exprs {
                 if keys.contains(copy.as_column()?) {

@@ -6,6 +6,7 @@ use ledgerline_engine::{Direction, RowLock, TreeId};
 use ledgerline_value::key::Order;
 use ledgerline_value::{Type, Value};
 
+use super::Recheck;
 use crate::catalog::Relation;
 use crate::expr::{AggregateCall, ColId, Expr, Kind};
 use crate::logical::{JoinKind, SetCall, SubqueryTest, Table, WhenBusy, WindowCall};
@@ -69,6 +70,10 @@ impl Node {
                 let bulk = join.bulk.iter().map(|bulk| &bulk.right);
                 [&join.left].into_iter().chain(lookup).chain(bulk).collect()
             }
+            Op::Call(call) => match &call.callee {
+                Callee::Value(_) => vec![&call.input],
+                Callee::Rows { node, .. } => vec![&call.input, node],
+            },
             Op::Aggregate(aggregate) => vec![&aggregate.input],
             Op::Window(window) => vec![&window.input],
             Op::Append(branches) | Op::Merge { branches, .. } => branches.iter().collect(),
@@ -87,6 +92,7 @@ pub enum Op {
     Project(Box<Node>, Vec<Expr>),
     Expand { input: Box<Node>, calls: Vec<SetCall>, ordinality: bool },
     Join(Box<Join>),
+    Call(Box<Call>),
     Aggregate(Box<Aggregate>),
     Window(Box<Window>),
     Sort { input: Box<Node>, keys: Vec<SlotOrder>, bound: Option<Box<Bounds>> },
@@ -95,7 +101,7 @@ pub enum Op {
     Append(Vec<Node>),
     Merge { branches: Vec<Node>, keys: Vec<SlotOrder> },
     Recursive { id: usize, first: Box<Node>, repeated: Box<Node>, distinct: bool },
-    Lock { input: Box<Node>, targets: Vec<RowLocks>, recheck: Vec<super::Recheck> },
+    Lock { input: Box<Node>, targets: Vec<RowLocks>, recheck: Vec<Recheck>, follows_calls: bool },
 }
 
 /// Reads ranges of one tree: the table's own, or an index and through it the table's.
@@ -189,6 +195,28 @@ pub struct Bulk {
     pub residual: Option<Expr>,
     /// The tables that the right side reads.
     pub trees: Vec<TreeId>,
+}
+
+/// Adds a volatile value or a lateral item's columns to each row.
+pub struct Call {
+    pub input: Node,
+    pub callee: Callee,
+    /// Input rows that are equal in these share one call. With `None` each has its own.
+    pub keys: Option<Vec<usize>>,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]
+pub enum Callee {
+    Value(Expr),
+    Rows {
+        node: Node,
+        /// The input row's values that it reads.
+        params: Vec<(usize, ColId)>,
+        /// A left join's conditions on the input row, which come before the call, and on the pair.
+        guard: Option<Expr>,
+        on: Option<Expr>,
+        is_left: bool,
+    },
 }
 
 /// Its input has the keys, then the inputs of each call. It gives the keys, then the results.

@@ -93,6 +93,8 @@ pub struct Found {
     pub source: Node,
     /// The table's columns that the conditions read.
     pub tested: Vec<ColumnId>,
+    /// Whether a function may write for a row before that is locked.
+    pub follows_calls: bool,
 }
 
 /// What else a statement has beside a write.
@@ -134,13 +136,13 @@ impl Planner<'_> {
                 };
                 let input = source.as_ref().map_or(&[][..], |source| &source.layout);
                 let rows =
-                    rows.iter().map(|row| self.lower_all(row, input)).collect::<Result<_>>()?;
+                    rows.iter().map(|row| self.lower_once(row, input)).collect::<Result<_>>()?;
                 let (arbiters, mut update) =
                     on_conflict.map(|on| (on.arbiters, on.update)).unwrap_or_default();
                 if let Some(update) = &mut update {
                     let both = [&layout[..], &update.excluded].concat();
                     self.lower_assignments(&mut update.assignments, &both)?;
-                    update.condition = self.lower_condition(update.condition.as_slice(), &both)?;
+                    update.condition = self.lower_condition_once(update.condition.take(), &both)?;
                 }
                 let is_plain_load =
                     !(company.other_mentions || company.other_writes || company.routines)
@@ -196,7 +198,7 @@ impl Planner<'_> {
             }
         };
         layout.extend(xmax);
-        let returning = returning.map(|exprs| self.lower_all(&exprs, &layout)).transpose()?;
+        let returning = returning.map(|exprs| self.lower_once(&exprs, &layout)).transpose()?;
         Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some() })
     }
 
@@ -223,9 +225,9 @@ impl Planner<'_> {
         let later = ColumnSet::read_by(clauses.iter().flat_map(MergeClause::exprs));
         let source = self.find_victims(table, &source, &conditions, &later, layout)?;
         for MergeClause { condition, step, .. } in &mut clauses {
-            *condition = self.lower_condition(condition.as_slice(), layout)?;
+            *condition = self.lower_condition_once(condition.take(), layout)?;
             match step {
-                MergeStep::Insert(row) => *row = self.lower_all(row, layout)?,
+                MergeStep::Insert(row) => *row = self.lower_once(row, layout)?,
                 MergeStep::Update(assignments) => self.lower_assignments(assignments, layout)?,
                 MergeStep::Delete | MergeStep::Nothing => {}
             }
@@ -235,7 +237,7 @@ impl Planner<'_> {
 
     fn lower_assignments(&mut self, assignments: &mut Assignments, layout: &[ColId]) -> Result<()> {
         for (_, value) in assignments {
-            *value = self.lower(value, layout)?;
+            *value = self.lower_once(std::slice::from_ref(value), layout)?.remove(0);
         }
         Ok(())
     }
@@ -243,7 +245,7 @@ impl Planner<'_> {
     /// The key and the rest of the condition, if that fixes the whole primary key.
     fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
         let Logical::Filter { input, terms } = source else { return Ok(None) };
-        if !matches!(**input, Logical::Scan(_)) {
+        if !matches!(**input, Logical::Scan(_)) || terms.iter().any(Expr::has_calls) {
             return Ok(None);
         }
         let mut filters = terms.clone();
@@ -275,6 +277,7 @@ impl Planner<'_> {
             .chain(others.iter())
             .collect();
         layout.extend(others.iter());
+        let follows_calls = source.has_calls() || condition.iter().any(Expr::has_calls);
         self.written = Some(table.key);
         let node = self.plan(source, Need::columns(columns.iter().copied().collect()))?;
         self.written = None;
@@ -284,6 +287,6 @@ impl Planner<'_> {
             let keys = source.slot_orders(&[(table.key, Order::ASC)]);
             source = source.wrap(|input| Op::Sort { input, keys, bound: None });
         }
-        Ok(Found { source, tested })
+        Ok(Found { source, tested, follows_calls })
     }
 }

@@ -415,6 +415,9 @@ impl<'a> Frame<'a> {
         if cx.exec.in_immutable && error.message.starts_with(MIXED_NULL_IF) {
             self.protected.clear();
         }
+        if error.escapes_handlers {
+            self.protected.clear();
+        }
         let by_others =
             error.state != state::QUERY_CANCELED && error.state != state::ASSERT_FAILURE;
         let matches = |handler: &&Handler| {

@@ -216,7 +216,7 @@ impl Session {
         let is_fatal = demoted || backend.is_terminated();
 
         self.reveal(Reveals::Anything);
-        self.cx.exec.pinned = None;
+        (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (None, false);
         self.undo_innermost();
         match self.block {
             Block::None => self.cx.session.in_block = false,

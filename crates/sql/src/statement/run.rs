@@ -122,6 +122,9 @@ impl Plan {
                     "cannot execute {name} in a read-only transaction"
                 );
             }
+            if matches!(self.body, Body::Write(_)) || !self.writes.is_empty() {
+                cx.exec.admit_write()?;
+            }
         }
         if self.reads_views && cx.session.settings.restricts_views {
             bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "access to non-system views is restricted");
@@ -285,7 +288,7 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
         op => (op, None),
     };
     let (op, locking) = match op {
-        Op::Lock { input, targets, recheck } => (&input.op, Some((targets, recheck))),
+        Op::Lock { input, targets, recheck, .. } => (&input.op, Some((targets, recheck))),
         op => (op, None),
     };
     match (op, outputs, locking) {
@@ -297,7 +300,7 @@ async fn read_in_place(run: &mut Run<'_>, node: &Node, out: &mut Rows) -> Result
             let Scratch { writing, old, rows: found, .. } = &mut *scratch;
             exec::read_one(run, scan, &mut writing.key, found).await?;
             if let Some((targets, recheck)) = locking.filter(|_| !found.is_empty()) {
-                let locker = Locker { targets, recheck };
+                let locker = Locker::new(targets, recheck, false);
                 if !locker.lock(run, found.row_mut(0), &mut writing.key, old).await? {
                     found.clear();
                 }

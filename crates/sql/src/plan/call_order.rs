@@ -1,0 +1,383 @@
+//! The order of a join's conditions, tables and volatile calls, when one of the calls may write.
+//!
+//! The join is taken apart, down through its subqueries, into plain tables, plain conditions and
+//! steps. A step is a volatile condition, an output of a subquery, or an item of `FROM` that makes
+//! calls. Each step is then put after every table and condition that does not depend on it. If some
+//! such condition has to come later all the same, the step is not fenced, and so may not write.
+
+use super::{MAX_COPIED_NODES, Planner, fence};
+use crate::expr::{ColId, ColumnSet, Expr};
+use crate::logical::{JoinKind, Logical};
+use crate::stack::with_stack;
+
+/// Planning cannot be cancelled, and ordering takes time that grows with the cube of the parts.
+const MAX_PARTS: usize = 300;
+
+/// An item of `FROM`, and how it is joined to the rows so far.
+#[derive(Clone)]
+pub(super) struct Item {
+    pub kind: JoinKind,
+    pub query: Logical,
+    pub on: Vec<Expr>,
+    made: ColumnSet,
+    /// The other items' columns that it or `on` reads.
+    reads: ColumnSet,
+}
+
+pub(super) enum Work {
+    Value(ColId, Expr),
+    /// `inside` are conditions on its own rows, which it must apply before its calls.
+    Rows {
+        item: Item,
+        inside: Vec<Expr>,
+    },
+}
+
+pub(super) struct Step {
+    pub work: Work,
+    /// It is done once for each row of the items that make these columns.
+    pub once_for: ColumnSet,
+    /// The columns that tell those rows apart, if one of them may come several times.
+    pub keys: Option<Vec<ColId>>,
+    pub is_fenced: bool,
+    /// Whether it is a condition.
+    is_test: bool,
+}
+
+pub(super) enum Action {
+    /// The first tables, which the ordinary planner joins.
+    Start(Logical),
+    /// Tables that are joined later. If this has no row, nor has the whole join.
+    Require(Logical),
+    Join(Item),
+    Filter(Vec<Expr>),
+    Step(Step),
+}
+
+/// What has yet to be put in order.
+#[derive(Default)]
+struct Pending {
+    items: Vec<Item>,
+    terms: Vec<Expr>,
+    steps: Vec<Step>,
+    /// What the whole join makes, and the parts of that which have been joined or required.
+    all: ColumnSet,
+    joined: ColumnSet,
+    required: ColumnSet,
+    actions: Vec<Action>,
+}
+
+impl Item {
+    fn new(kind: JoinKind, query: Logical, on: Vec<Expr>) -> Item {
+        let made = query.made();
+        let reads = query.free().and_read_by(&on).without(&made);
+        Item { kind, query, on, made, reads }
+    }
+
+    fn drops_rows(&self) -> bool {
+        self.kind != JoinKind::Left && !self.query.is_one_row()
+    }
+}
+
+impl Step {
+    fn new(work: Work, once_for: ColumnSet) -> Step {
+        Step { work, once_for, keys: None, is_fenced: false, is_test: false }
+    }
+
+    fn made(&self) -> ColumnSet {
+        match &self.work {
+            Work::Value(id, _) => [*id].into_iter().collect(),
+            Work::Rows { item, .. } => item.made.clone(),
+        }
+    }
+
+    fn reads(&self) -> &ColumnSet {
+        match &self.work {
+            Work::Value(..) => &self.once_for,
+            Work::Rows { item, .. } => &item.reads,
+        }
+    }
+
+    fn has_calls(&self) -> bool {
+        match &self.work {
+            Work::Value(_, value) => value.has_calls(),
+            Work::Rows { item, .. } => item.query.has_calls(),
+        }
+    }
+
+    /// Whether a condition has the same value for a row of this item wherever that row is joined.
+    fn takes_inside(&self, term: &Expr, all: &ColumnSet) -> bool {
+        let (read, made) = (term.columns(), self.made());
+        matches!(self.work, Work::Rows { .. })
+            && !term.is_volatile()
+            && !term.has_calls()
+            && read.intersects(&made)
+            && !read.without(&made).without(&self.once_for).intersects(all)
+    }
+}
+
+impl Planner<'_> {
+    /// The actions that give the rows of `query` that pass `filters`. `None` if it has too many parts.
+    pub(super) fn order_calls(&mut self, query: &Logical, filters: &[Expr]) -> Option<Vec<Action>> {
+        let mut pending = Pending::default();
+        self.take_apart(query, &mut pending);
+        self.add_terms(filters, query, &mut pending);
+        if pending.items.len() + pending.terms.len() + pending.steps.len() > MAX_PARTS {
+            return None;
+        }
+        let steps = pending.steps.iter().map(Step::made);
+        pending.all = steps.fold(query.made(), |all, made| all.union(&made));
+        pending.read_through_outputs();
+        while !pending.steps.is_empty() {
+            pending.add_next_step();
+        }
+        let rest = std::mem::take(&mut pending.items);
+        pending.join(rest);
+        Some(pending.actions)
+    }
+
+    fn take_apart(&mut self, query: &Logical, pending: &mut Pending) {
+        let has_calls = query.has_calls();
+        let opens = has_calls && !self.runs_again_unchanged(query);
+        with_stack(|| match query {
+            Logical::Join { kind: JoinKind::Inner, left, right, on } if opens || !has_calls => {
+                self.take_apart(left, pending);
+                self.take_apart(right, pending);
+                self.add_terms(on, query, pending);
+            }
+            Logical::Join { kind, left, right, on } if opens && *kind != JoinKind::Full => {
+                self.take_apart(left, pending);
+                pending.add_item(Item::new(*kind, Logical::clone(right), on.clone()));
+            }
+            Logical::Filter { input, terms } if opens => {
+                self.take_apart(input, pending);
+                self.add_terms(terms, query, pending);
+            }
+            Logical::Compute { input, exprs } if opens && !fence::is_limited(query) => {
+                let earlier = pending.steps.len();
+                self.take_apart(input, pending);
+                let beneath = pending.steps[earlier..].iter().map(Step::made);
+                let rows = beneath.fold(input.made().union(&query.free()), |a, b| a.union(&b));
+                for (id, value) in exprs {
+                    let varies = value.is_volatile() || value.has_calls();
+                    let once_for = if varies { rows.clone() } else { value.columns() };
+                    pending.steps.push(Step::new(Work::Value(*id, value.clone()), once_for));
+                }
+            }
+            _ if query.is_unit() => {}
+            _ => pending.add_item(Item::new(JoinKind::Inner, query.clone(), Vec::new())),
+        })
+    }
+
+    /// A volatile condition on the rows of `query` becomes a step, and a plain condition on its value.
+    fn add_terms(&mut self, terms: &[Expr], query: &Logical, pending: &mut Pending) {
+        for term in terms {
+            if !term.is_volatile() && !term.has_calls() {
+                pending.terms.push(term.clone());
+                continue;
+            }
+            let (id, made, read) = (ColId(self.fresh_id()), query.made(), term.columns());
+            let once_for = if read.intersects(&made) { read } else { made.union(&query.free()) };
+            let step = Step::new(Work::Value(id, term.clone()), once_for.and_read_by([term]));
+            pending.steps.push(Step { is_test: true, ..step });
+            pending.terms.push(term.stored_in(id));
+        }
+    }
+}
+
+impl Pending {
+    fn add_item(&mut self, item: Item) {
+        let once_for = item.query.free();
+        let earlier = self.items.iter().map(|it| it.made.clone());
+        let is_lateral =
+            earlier.chain(self.steps.iter().map(Step::made)).any(|it| it.intersects(&once_for));
+        let gives_rows = matches!(item.kind, JoinKind::Inner | JoinKind::Left);
+        if gives_rows && (item.query.has_calls() || is_lateral && !item.query.is_repeatable()) {
+            self.steps.push(Step::new(Work::Rows { item, inside: Vec::new() }, once_for));
+        } else {
+            self.items.push(item);
+        }
+    }
+
+    /// Makes the conditions read the tables in place of a subquery's plain outputs, so that they can
+    /// join those tables and use their indexes.
+    fn read_through_outputs(&mut self) {
+        for step in self.steps.iter().rev() {
+            let Work::Value(id, value) = &step.work else { continue };
+            if value.is_volatile() || value.has_calls() {
+                continue;
+            }
+            let ons = self.items.iter_mut().flat_map(|item| &mut item.on);
+            for term in self.terms.iter_mut().chain(ons) {
+                if term.size().max(value.size()) < MAX_COPIED_NODES {
+                    *term = term.substitute(&|read| (read == *id).then(|| value.clone()));
+                }
+            }
+        }
+        for item in &mut self.items {
+            item.reads = item.query.free().and_read_by(&item.on).without(&item.made);
+        }
+    }
+
+    /// These columns, and those that must be made before them.
+    fn with_inputs(&self, columns: &ColumnSet) -> ColumnSet {
+        let mut found = columns.clone();
+        loop {
+            let items = self.items.iter().map(|it| (it.made.clone(), &it.reads));
+            let makers = items.chain(self.steps.iter().map(|it| (it.made(), it.reads())));
+            let more = makers
+                .filter(|(made, _)| made.intersects(&found))
+                .fold(ColumnSet::default(), |more, (_, reads)| more.union(reads));
+            if more.without(&found).is_empty() {
+                return found;
+            }
+            found = found.union(&more);
+        }
+    }
+
+    fn waits_for_step(&self, columns: &ColumnSet) -> bool {
+        let needed = self.with_inputs(columns);
+        self.steps.iter().any(|step| step.made().intersects(&needed))
+    }
+
+    /// Whether a condition that does not depend on a step's calls would be tested after them.
+    fn has_later_guard(&self, at: usize) -> bool {
+        let step = &self.steps[at];
+        let (results, own) = match &step.work {
+            Work::Value(..) => (vec![step.made()], None),
+            Work::Rows { item, .. } => (item.query.call_results(), Some(item)),
+        };
+        let is_inner = own.is_some_and(|item| item.kind == JoinKind::Inner);
+        let terms = self.terms.iter().filter(|it| !(is_inner && step.takes_inside(it, &self.all)));
+        let ons = own.iter().flat_map(|it| &it.on).filter(|it| !step.takes_inside(it, &self.all));
+        let others = self.steps.iter().enumerate().filter_map(|(other, it)| match &it.work {
+            Work::Rows { item, .. } if other != at && item.drops_rows() => Some(item.made.clone()),
+            _ => None,
+        });
+        let items = self.items.iter().filter(|it| it.drops_rows()).map(|it| it.reads.clone());
+        terms.chain(ons).map(Expr::columns).chain(others).chain(items).any(|read| {
+            let inputs = self.with_inputs(&read);
+            self.waits_for_step(&read) && !results.iter().all(|it| it.intersects(&inputs))
+        })
+    }
+
+    fn add_next_step(&mut self) {
+        let ready =
+            || (0..self.steps.len()).filter(|&at| !self.waits_for_step(self.steps[at].reads()));
+        let fenced = ready().find(|&at| !self.has_later_guard(at));
+        // Otherwise the steps guard each other. One that cannot write loses nothing by going first,
+        // and after those the conditions keep their written order.
+        let tested = self.with_inputs(&ColumnSet::read_by(&self.terms));
+        let rank = |&at: &usize| {
+            let step = &self.steps[at];
+            let is_guard = step.made().intersects(&tested)
+                || matches!(&step.work, Work::Rows { item, .. } if item.drops_rows());
+            (!is_guard, step.has_calls(), !step.is_test)
+        };
+        let at =
+            fenced.or_else(|| ready().min_by_key(rank)).expect("an item reads only earlier ones");
+        let is_fenced = fenced.is_some();
+        self.join_before(at, is_fenced && self.steps[at].has_calls());
+
+        let mut step = Step { is_fenced, ..self.steps.remove(at) };
+        let inner = matches!(&step.work, Work::Rows { item, .. } if item.kind == JoinKind::Inner);
+        let mut on = match &mut step.work {
+            Work::Rows { item, .. } => std::mem::take(&mut item.on),
+            Work::Value(..) => Vec::new(),
+        };
+        let terms = if inner { &mut self.terms } else { &mut on };
+        let taken = terms.extract_if(.., |it| step.takes_inside(it, &self.all)).collect();
+        self.joined = self.joined.union(&step.made());
+        if let Work::Rows { item, inside } = &mut step.work {
+            *inside = taken;
+            item.on = if inner { self.take_ready_terms() } else { on };
+        }
+        self.actions.push(Action::Step(step));
+    }
+
+    /// Joins the tables that a step reads, and all that are tied to those without a step's help. Any
+    /// other would only multiply the rows, so it is enough to know that it has one.
+    fn join_before(&mut self, at: usize, must_have_rows: bool) {
+        let (mut free, waiting): (Vec<_>, Vec<_>) =
+            self.items.iter().cloned().partition(|it| !self.waits_for_step(&it.reads));
+        let terms: Vec<_> =
+            self.terms.iter().filter(|it| !self.waits_for_step(&it.columns())).cloned().collect();
+        let links = terms.iter().map(Expr::columns);
+        let links = links.chain(free.iter().map(|it| it.made.union(&it.reads)));
+        let links: Vec<_> = links.map(|it| it.without(&it.without(&self.all))).collect();
+
+        let mut near = connected(self.joined.union(self.steps[at].reads()), &links);
+        for item in &free {
+            if !item.query.is_repeatable() || item.on.iter().any(Expr::is_volatile) {
+                near = connected(near.union(&item.made), &links);
+            }
+        }
+        let is_near = |it: &mut Item| it.made.is_empty() || it.made.intersects(&near);
+        let now: Vec<_> = free.extract_if(.., is_near).collect();
+        self.items.retain(|it| !it.made.is_empty() && !it.made.intersects(&near));
+        self.items.extend(waiting.into_iter().filter(|it| it.made.is_empty()));
+        self.join(now);
+
+        while must_have_rows && let Some(first) = free.first() {
+            let group = connected(first.made.clone(), &links);
+            let items = free.extract_if(.., |it| it.made.intersects(&group)).collect();
+            if !group.without(&self.required).is_empty() {
+                let terms = terms.iter().filter(|it| it.columns().intersects(&group)).cloned();
+                self.actions.push(Action::Require(joined(items).filter(terms.collect())));
+                self.required = self.required.union(&group);
+            }
+        }
+    }
+
+    /// Joins these items, and tests each condition as soon as its columns are there.
+    fn join(&mut self, mut items: Vec<Item>) {
+        if self.actions.is_empty() {
+            self.joined = items.iter().fold(ColumnSet::default(), |all, it| all.union(&it.made));
+            let start = joined(items).filter(self.take_ready_terms());
+            return self.actions.push(Action::Start(start));
+        }
+        loop {
+            let terms = self.take_ready_terms();
+            self.actions.extend((!terms.is_empty()).then_some(Action::Filter(terms)));
+            let missing = self.all.without(&self.joined);
+            let ready = || (0..items.len()).filter(|&at| !items[at].reads.intersects(&missing));
+            let is_linked = |&at: &usize| {
+                let Item { made, reads, .. } = &items[at];
+                let links = |read: ColumnSet| {
+                    read.intersects(made)
+                        && read.intersects(&self.joined)
+                        && !read.without(made).intersects(&missing)
+                };
+                reads.intersects(&self.joined) || self.terms.iter().map(Expr::columns).any(links)
+            };
+            let Some(at) = ready().find(is_linked).or_else(|| ready().next()) else {
+                return assert!(items.is_empty(), "an item reads only earlier ones");
+            };
+            let mut item = items.remove(at);
+            self.joined = self.joined.union(&item.made);
+            if item.kind == JoinKind::Inner {
+                item.on = self.take_ready_terms();
+            }
+            self.actions.push(Action::Join(item));
+        }
+    }
+
+    fn take_ready_terms(&mut self) -> Vec<Expr> {
+        let missing = self.all.without(&self.joined);
+        self.terms.extract_if(.., |term| !term.columns().intersects(&missing)).collect()
+    }
+}
+
+fn joined(items: Vec<Item>) -> Logical {
+    items.into_iter().fold(Logical::unit(), |left, it| left.join(it.kind, it.query, it.on))
+}
+
+/// These columns, with every link that they touch, directly or through other links.
+fn connected(mut columns: ColumnSet, links: &[ColumnSet]) -> ColumnSet {
+    while let Some(link) =
+        links.iter().find(|it| it.intersects(&columns) && !it.without(&columns).is_empty())
+    {
+        columns = columns.union(link);
+    }
+    columns
+}
