@@ -115,6 +115,11 @@ impl LocalMark {
         first
     }
 
+    /// A mark that no boot follows on from. It clears no doubt, but still shows a disk that is below it.
+    pub fn interrupted(self) -> Self {
+        Self { boot: 0, ..self }
+    }
+
     /// Whether a disk that is not below the mark is the marked one, and not another copy of it. A
     /// process can die between an fsync and its mark.
     fn leads_to(self, found: Reach) -> bool {

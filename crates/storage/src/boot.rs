@@ -28,7 +28,7 @@ use crate::files::{
 };
 use crate::holdings::{Holdings, Prefix};
 use crate::load::{Loaded, load};
-use crate::local_mark::{Beginning, Keeper};
+use crate::local_mark::{self, Beginning, Keeper};
 use crate::namesake::{self, Whereabouts};
 use crate::node::{Ending, Node};
 use crate::orders::OrdersFiles;
@@ -167,9 +167,13 @@ impl Process {
         let (sound, former) = self.examine(&records, accused, suspected_loss).await?;
         let Records { cluster, registered, volume, .. } = records;
 
+        let is_new = sound.is_none();
+        let replaced = registered.as_ref().map(|it| it.id);
+        if let Some(id) = replaced.filter(|&id| sound.as_ref().is_none_or(|it| it.0.id != id)) {
+            local_mark::interrupt(&**disk, &self.identity_for(cluster, id));
+        }
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
         // never will.
-        let is_new = sound.is_none();
         let (identity, mut loaded) = match sound {
             Some(sound) => sound,
             None => {

@@ -30,8 +30,7 @@ pub struct Beginning {
 
 impl Beginning {
     pub fn read(disk: &dyn Disk, identity: &Identity, found: Reach) -> Self {
-        let name = format!("{:016x}-{:016x}", identity.cluster, identity.id.0);
-        let memo = disk.memo(&name).inspect_err(warn).ok();
+        let memo = disk.memo(&memo_name(identity)).inspect_err(warn).ok();
         let (last, noted) = memo.as_ref().and_then(|memo| decode(&memo.read()?)).unzip();
         let (noted, shown) = (noted.flatten(), disk.vm_generation());
         if let Some(value) = shown {
@@ -71,6 +70,19 @@ impl Beginning {
         let mark = self.last.filter(|_| self.is_marked).expect("the boot has a number");
         Keeper { memo: self.memo, mark, generation: self.generation }
     }
+}
+
+/// To be called before another disk stands in for this one, which may only be unmounted. The metadata may
+/// forget that, so the machine must remember it, and speak for the disk no more.
+pub fn interrupt(disk: &dyn Disk, identity: &Identity) {
+    let Ok(memo) = disk.memo(&memo_name(identity)) else { return };
+    if let Some((mark, generation)) = memo.read().and_then(|bytes| decode(&bytes)) {
+        memo.write(&encode(&mark.interrupted(), generation)).inspect_err(warn).ok();
+    }
+}
+
+fn memo_name(identity: &Identity) -> String {
+    format!("{:016x}-{:016x}", identity.cluster, identity.id.0)
 }
 
 /// The generation follows the mark in the same memo, so that neither can vanish without the other.

@@ -272,6 +272,7 @@ fn each_disk_gets_its_verdict() {
 fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before() {
     let reach = |position| Reach { author: 5, position, orders: 1 };
     let last = Some(LocalMark { boot: 5, continuity: Continuity::default(), reach: reach(10) });
+    let interrupted = last.map(LocalMark::interrupted);
     // The mark, whether it is from a snapshot, the disk's position and the highest known boot. Then the
     // boots that the disk has come through whole, and whether it is old.
     let table = [
@@ -280,6 +281,8 @@ fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before(
         ("a reboot", None, false, 10, 5, (0, false)),
         ("a boot elsewhere in between", last, false, 10, 6, (0, false)),
         ("an old disk", last, false, 9, 5, (0, true)),
+        ("another disk in between", interrupted, false, 10, 5, (0, false)),
+        ("an old disk after that", interrupted, false, 9, 5, (0, true)),
         ("a snapshot", last, true, 10, 5, (0, false)),
         ("a snapshot with a still older disk", last, true, 9, 5, (0, true)),
     ];

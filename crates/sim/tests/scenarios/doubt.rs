@@ -49,6 +49,26 @@ fn two_old_disks_and_two_that_missed_a_commit_wait_for_a_fifth() {
     }
 }
 
+/// Two nodes run on empty folders for a while, and the metadata that says so is then put back.
+#[test]
+fn a_machine_does_not_speak_for_a_disk_that_another_has_stood_in_for() {
+    play(six_nodes, async |stage| {
+        stage.commit().await;
+        stage.all().iter().for_each(KILL);
+        let unmounted = stage.nodes("meta a1 a2");
+        let images = Vec::from_iter(unmounted.iter().map(|node| node.drive().image()));
+        unmounted[1..].iter().for_each(|node| node.drive().restore(&Default::default()));
+        stage.restart(&unmounted);
+        stage.wait(2 * SECOND).await;
+        unmounted.iter().for_each(KILL);
+        unmounted.iter().zip(&images).for_each(|(node, image)| node.drive().restore(image));
+        stage.referee().forget_metadata();
+        stage.restart(&[unmounted, stage.storage_in(2), stage.of_kind(Kind::Database)].concat());
+        stage.always("there is no writer", 20 * SECOND, || stage.writer().is_none()).await;
+        assert_eq!(stage.blockage().unwrap().doubt.unwrap().doubtful, ["a1", "a2"]);
+    });
+}
+
 #[test]
 fn restarting_an_old_disk_again_does_not_clear_it() {
     for (first, again) in [(KILL, KILL), (POWER_CUT, KILL), (KILL, POWER_CUT)] {
