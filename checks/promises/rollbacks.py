@@ -1,8 +1,13 @@
 """Disks that are put back to old copies, where one rule alone keeps the volume from opening without commits."""
 import shutil
 from time import monotonic as now, sleep
+from typing import TYPE_CHECKING
 
+from network import Networked
 from partitions import NET, others, settle
+
+if TYPE_CHECKING:
+    from scenarios import Run
 
 
 def stores(run, zone):
@@ -31,6 +36,27 @@ def two_old_disks(run, cluster, marked):
         put_back(cluster, name)
     cluster.mend()
     cluster.start(*old, *missed, *run.load.dsns)
+    run.stay_closed(killed)
+    settle(run)
+
+
+def three_old_disks(run: "Run", cluster: Networked) -> None:
+    """Three disks go back with no sign of it, two missed the last commits, and the node that has those is away."""
+    order = run.storage()
+    old, missed, away = order[:3], order[3:5], order[5]
+    cluster.cut(cluster.names("meta"), cluster.names("replica", "storage"))  # marks age
+    run.await_writes(cluster.kill(*missed))
+    for name in old:
+        cluster.copy_disk(name)
+    run.await_writes(now())
+    sleep(2)
+    killed = cluster.kill(*run.load.dsns, *old, away)
+    for name in old:
+        cluster.overwrite_disk(name)
+        shutil.rmtree(cluster.memory / name, ignore_errors=True)
+    cluster.mend()
+    cluster.start(*old, *missed, *run.load.dsns)
+    sleep(run.deadline)  # every grace runs out
     run.stay_closed(killed)
     settle(run)
 
@@ -96,5 +122,6 @@ SCENARIOS = {
     "old-disks-marked": (lambda *a: two_old_disks(*a, marked=True), 6, *PATIENT),
     "old-disks-unmarked": (lambda *a: two_old_disks(*a, marked=False), 6, *PATIENT),
     "old-disks-some-groups": (lambda *a: two_old_disks(*a, marked=False), 9, *PATIENT),
+    "old-disks-three": (three_old_disks, 6, *PATIENT),
     "old-disk-swapped": (run_on_a_copy, 6, *PATIENT), "old-disks-rebuilt": (rebuilt_with_old_disks, 6, *PATIENT),
 }
