@@ -63,7 +63,9 @@ Those bytes are the same only if the copies are put back in place. A copy in a n
 such folders reply, which no power cut brings about ([W470](bugs/W470-three-copied-folders-lost-commits.md)). So has a new journal file in the old folder
 ([W620](bugs/W620-files-copied-into-the-old-folder.md)).
 
-## What still stands
+## What still stood
+The argument above takes a silent node for a dead disk. [Waiting for silent nodes](silent-nodes.md) has since mended the first of these.
+
 - **Three old disks on rebooted machines,** as above, unless two are in new folders or new files. Four cannot be noticed by any rule, except by local marks.
 - **Two old disks, if one fits its local mark.** That takes a stay on another machine that old metadata forgets, or a virtual machine that is put back with its memory. One such
   disk is allowed for, as disks that are cleared only by their marks need four replies ([W150](bugs/W150-one-old-disk-that-fits-its-local-mark.md)).

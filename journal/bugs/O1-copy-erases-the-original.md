@@ -77,3 +77,6 @@ it, even with a store of its own; the operations guide says how to make one that
 and `the_verdict_on_a_copy_does_not_fall_on_the_disk_at_another_address` and
 `a_disk_that_went_backwards_within_a_boot_does_not_escape_by_moving` in the protocol's rules.
 `a_copied_data_folder_starts_at_a_new_address_only_on_an_operators_word`, in `crates/ledgerline/tests/cluster/slips.rs`, uses a real file system.
+
+## Since then
+Clones are mended too: a name moves to another machine only by [`adopt`](../adopt.md).

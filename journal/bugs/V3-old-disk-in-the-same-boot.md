@@ -90,3 +90,6 @@ opens, like any other, where three used to do.
 ## Test
 `crates/protocol/tests/rules/resuming.rs` has a test for each rule. Its last test shows what remains, and is expected to fail.
 `a_cut_waits_for_the_report_of_its_fourth_copy_and_takes_in_what_that_has` in `recovering.rs` has the group without slices.
+
+## Since then
+This is the [one stated limit](../put-back-with-memory.md), where further attempts on its proof are recorded.

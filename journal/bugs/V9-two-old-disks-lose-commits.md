@@ -24,3 +24,6 @@ Reports and recorded marks each gain a field, within wire version 7.
 ## Test
 `two_old_disks_and_two_that_missed_a_commit_wait_for_a_fifth` and the rest of `sim/tests/scenarios/doubt.rs`, each with local marks and without; `protocol/tests/rules/doubting.rs`; and
 `protocol/tests/model/restarts.rs`. The outside check's `old-metadata` is to be run with `LEDGERLINE_MEMORY_DIR=none` as well.
+
+## Since then
+Three old disks are mended too: recovery [waits for the silent node](../silent-nodes.md) that has the commit.

@@ -42,3 +42,6 @@ of [V6](V6-operator-needed-after-a-restart-on-three-copies.md).
 ## Test
 `one_old_disk_that_fits_its_local_mark_loses_no_commit` in `protocol/tests/rules/doubting.rs`, and `a_disk_that_is_taken_for_whole_is_so_after_a_move_that_old_metadata_forgets` in
 `protocol/tests/model/restarts.rs`. `two_old_disks_that_fit_their_local_marks_lose_no_commit` shows what remains, and is expected to fail.
+
+## Since then
+This is part of the [one stated limit](../put-back-with-memory.md). A stay on another machine now takes [`adopt`](../adopt.md).

@@ -24,3 +24,6 @@ None.
 ## Test
 `three_intact_disks_open_the_volume_when_the_other_three_are_known_to_be_old` and the test after it, in `crates/sim/tests/scenarios/doubt.rs`, are expected to fail.
 So is the outside scenario `old-metadata-three`. `three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata`, in `rollback.rs`, checks the advice.
+
+## Since then
+The wait stays. `old-metadata-three` now demands it, and every commit after `vouch`, and passes.

@@ -85,3 +85,6 @@ Of the two older tests, the one of a reused epoch fails if it leaves the outline
 With the outline damaged, each still fails once the guards against erasing are taken out. Neither checked any longer that the layers stay if only the orders are damaged, so both of those cases were put back.
 
 An outline whose write is refused leaves its draft until a later flush succeeds. It is about 140 bytes for 8 groups, and grows with the groups and the history.
+
+## Since then
+Every disk that is set aside [pages as a possible loss](../set-aside-disks.md), and the two small files are gone. Layers that cannot be bounded still wait for an operator.
