@@ -218,7 +218,6 @@ const PLACES: &[Place] = &[
     Place {
         name: "subquery inside EXISTS",
         condition: "EXISTS (SELECT FROM (SELECT id, pay(payee) FROM bill) q WHERE q.id = b.id)",
-        may_fail: true,
         ..PLAIN
     },
 ];

@@ -86,6 +86,7 @@ async fn a_join_does_not_repeat_a_call() {
         ("SELECT FROM (VALUES (7), (7)) v (n), line WHERE line.id < n AND pay(n) > 0", "7 7"),
         ("SELECT FROM unnest('{7,7}'::int[]) n, line, pay(n) WHERE line.id < n", "7 7"),
         ("SELECT FROM bill b JOIN line l ON l.bill = b.id LEFT JOIN pay(b.id) ON l.id > 13", "1 3"),
+        ("SELECT FROM line l WHERE EXISTS (SELECT FROM (SELECT id, pay(id) FROM bill) q WHERE id = l.bill)", "1 2 3"),
         ("SELECT FROM line l LEFT JOIN pay(2) p ON p = l.bill", "2"),
         ("SELECT FROM bill b, pay(b.id) p, line l, pay(-p) WHERE l.bill = b.id", "-3 -2 -1 1 2 3"),
     ])

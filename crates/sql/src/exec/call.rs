@@ -31,7 +31,7 @@ enum Results<'p> {
 }
 
 /// The results of the calls so far.
-struct Kept {
+pub(super) struct Kept {
     keys: KeyTable,
     /// Where each key's rows end. Any rows after the last end are for the current input row alone.
     ends: Vec<usize>,
@@ -136,6 +136,17 @@ fn open<'p>(run: &mut Run<'_>, callee: &'p Callee, row: &[Value]) -> Reader<'p> 
 
 impl Operator for Calling<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, _want: usize) -> Result<()> {
+        let Some(id) = self.plan.lasting else { return self.next_row(run, out).await };
+        let at = run.state.calls.iter().position(|(other, _)| *other == id);
+        self.kept = at.map(|at| run.state.calls.swap_remove(at).1);
+        self.next_row(run, out).await?;
+        run.state.calls.extend(self.kept.take().map(|kept| (id, kept)));
+        Ok(())
+    }
+}
+
+impl Calling<'_> {
+    async fn next_row(&mut self, run: &mut Run<'_>, out: &mut Rows) -> Result<()> {
         while out.is_empty() && self.input.has_row(run, BATCH_ROWS).await? {
             run.cx.breathe().await?;
             if let Call { callee: Callee::Value(value), keys: None, .. } = self.plan {

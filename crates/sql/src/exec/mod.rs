@@ -89,6 +89,8 @@ pub struct RunState {
     /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
+    /// By [`crate::plan::Call::lasting`].
+    calls: Vec<(usize, Box<call::Kept>)>,
     own_stamps: authorship::OwnStamps,
     /// The queue that all of a statement's writes share, while it is run in parts.
     pub after: Option<Box<AfterQueue>>,

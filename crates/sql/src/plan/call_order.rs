@@ -40,6 +40,8 @@ pub(super) struct Step {
     /// The columns that tell those rows apart, if one of them may come several times.
     pub keys: Option<Vec<ColId>>,
     pub is_fenced: bool,
+    /// Whether its results are kept from one run of its subquery to the next.
+    pub is_lasting: bool,
     /// Whether it is a condition.
     is_test: bool,
 }
@@ -81,7 +83,7 @@ impl Item {
 
 impl Step {
     fn new(work: Work, once_for: ColumnSet) -> Step {
-        Step { work, once_for, keys: None, is_fenced: false, is_test: false }
+        Step { work, once_for, keys: None, is_fenced: false, is_lasting: false, is_test: false }
     }
 
     fn made(&self) -> ColumnSet {
@@ -139,6 +141,11 @@ impl Planner<'_> {
     fn take_apart(&mut self, query: &Logical, pending: &mut Pending) {
         let has_calls = query.has_calls();
         let opens = has_calls && !self.runs_again_unchanged(query);
+        // An `EXISTS` acts as a join, so its outer rows share the outputs of a subquery inside it.
+        let is_lasting = has_calls
+            && !opens
+            && self.stores_batches
+            && matches!(query, Logical::Compute { input, .. } if input.is_repeatable());
         with_stack(|| match query {
             Logical::Join { kind: JoinKind::Inner, left, right, on } if opens || !has_calls => {
                 self.take_apart(left, pending);
@@ -153,7 +160,9 @@ impl Planner<'_> {
                 self.take_apart(input, pending);
                 self.add_terms(terms, query, pending);
             }
-            Logical::Compute { input, exprs } if opens && !fence::is_limited(query) => {
+            Logical::Compute { input, exprs }
+                if (opens || is_lasting) && !fence::is_limited(query) =>
+            {
                 let earlier = pending.steps.len();
                 self.take_apart(input, pending);
                 let beneath = pending.steps[earlier..].iter().map(Step::made);
@@ -161,7 +170,8 @@ impl Planner<'_> {
                 for (id, value) in exprs {
                     let varies = value.is_volatile() || value.has_calls();
                     let once_for = if varies { rows.clone() } else { value.columns() };
-                    pending.steps.push(Step::new(Work::Value(*id, value.clone()), once_for));
+                    let step = Step::new(Work::Value(*id, value.clone()), once_for);
+                    pending.steps.push(Step { is_lasting, ..step });
                 }
             }
             _ if query.is_unit() => {}

@@ -111,7 +111,7 @@ impl Planner<'_> {
         for at in 0..actions.len() {
             let (earlier, [Action::Step(step), ..]) = actions.split_at_mut(at) else { continue };
             if !matches!(&step.work, Work::Value(_, it) if !it.is_volatile() && !it.has_calls()) {
-                step.keys = self.row_keys(earlier, &step.once_for);
+                step.keys = self.row_keys(earlier, step);
             }
         }
         let mut needed = needed_after(&mut actions, &need.columns);
@@ -180,7 +180,7 @@ impl Planner<'_> {
         &mut self,
         input: Node,
         made: &ColumnSet,
-        Step { work, keys, .. }: Step,
+        Step { work, keys, is_lasting, .. }: Step,
         keeps_order: bool,
         columns: &ColumnSet,
     ) -> Result<Node> {
@@ -220,7 +220,9 @@ impl Planner<'_> {
         // The arguments count too, since an outer join may have made some of them null.
         let arguments = (0..input.layout.len()).filter(|&at| read.contains(input.layout[at]));
         let keys = keys.map(|keys| input.slots(&keys).into_iter().chain(arguments).collect());
-        let mut node = input.wrap(|input| Op::Call(Box::new(Call { input: *input, callee, keys })));
+        let lasting = is_lasting.then(|| self.fresh_id());
+        let call = |input: Box<Node>| Box::new(Call { input: *input, callee, keys, lasting });
+        let mut node = input.wrap(|input| Op::Call(call(input)));
         node.layout.extend(added);
         Ok(Node { rows: node.rows * rows, cost: node.cost + node.rows * rows, ..node })
     }

@@ -203,6 +203,8 @@ pub struct Call {
     pub callee: Callee,
     /// Input rows that are equal in these share one call. With `None` each has its own.
     pub keys: Option<Vec<usize>>,
+    /// Set if all its runs share those calls. The statement keeps the results under this id.
+    pub lasting: Option<usize>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]

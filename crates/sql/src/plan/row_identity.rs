@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use ledgerline_value::Type;
 
 use super::Planner;
-use super::call_order::{Action, Work};
+use super::call_order::{Action, Step, Work};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{
     Cte, Exclude, Frame, FrameBound, FrameUnit, JoinKind, Logical, WindowCall, WindowFunction,
@@ -27,16 +27,11 @@ struct Search {
 }
 
 impl Planner<'_> {
-    /// The columns that tell apart the rows of the items that make `columns`, which it adds to those
-    /// items where they are lacking. `None` if each such row comes out of the actions only once.
-    pub(super) fn row_keys(
-        &mut self,
-        actions: &mut [Action],
-        columns: &ColumnSet,
-    ) -> Option<Vec<ColId>> {
-        self.search(actions, columns, false)
-            .repeats
-            .then(|| self.search(actions, columns, true).keys)
+    /// The columns that tell apart the rows for which a step is done, which it adds to the `earlier`
+    /// actions where they are lacking. `None` if each such row comes only once.
+    pub(super) fn row_keys(&mut self, earlier: &mut [Action], step: &Step) -> Option<Vec<ColId>> {
+        let repeats = step.is_lasting || self.search(earlier, &step.once_for, false).repeats;
+        repeats.then(|| self.search(earlier, &step.once_for, true).keys)
     }
 
     fn search(&mut self, actions: &mut [Action], columns: &ColumnSet, numbers: bool) -> Search {
