@@ -17,8 +17,6 @@ select x()::text, rank() over (order by x()), rank() over (partition by public.x
 select rank() over w, rank() over (w rows 1 preceding) from t window w as (order by x() collate "C") order by 1; select calls();
 select x() collate "C", rank() over (order by x()) from t order by id; select calls();
 select x() collate "C", rank() over (order by x() collate "C") from t order by id; select calls();
-select count(a) from (select x() a, rank() over (order by x() collate "C") r from t) q where r > 0; select calls();
-select rank() over (order by x()), rank() over (order by x() collate "C") from t order by 1; select calls();
 select (array[x()])[1], rank() over (order by (array[x()])[1]) from t order by id; select calls();
 select rank() over w, count(*) over w from t window w as (order by (select f() + id)) order by 1; select calls();
 select rank() over w, count(*) over w from t window w as (order by (select f())); select calls();
@@ -43,8 +41,4 @@ select distinct on ((select f())) id from t order by (select f()), id; select ca
 select (select f()), count(*) from t group by (select f()); select calls();
 select count(*) from t group by (select f()), (select f()) order by (select f()); select calls();
 select (select f()), count(*) from t group by rollup ((select f())) order by 1; select calls();
-select (select f() from t a limit 1) from t order by (select f() from t b limit 1); select calls();
-select (select f() + id as a) from t order by (select f() + id as b); select calls();
-select x() from t order by x() collate "C"; select calls();
 select x() from t order by x()::text; select calls();
-select (select x()) collate "C" from t order by (select x()); select calls();

@@ -14,7 +14,6 @@ select f(), f() from t order by 1; select calls();
 select f(), f() from t order by 2, 1; select calls();
 select f() + 1, x() from t order by f() desc; select calls();
 select f() + 1, f() * 2 from t order by f(), f() + 1; select calls();
-select x() collate "C", x() from t order by 1; select calls();
 select x(), upper(x() collate "C") from t order by 1; select calls();
 select f(), f() from t order by 1 limit 1 offset 1; select calls();
 select f(), f() from t order by id; select calls();

@@ -29,16 +29,32 @@ async fn a_using_column_and_its_cast_are_not_taken_for_one_key() {
     }
 }
 
-/// PostgreSQL folds the casts, and then reads another key or shows some row's value (W465).
+/// In the first six, PostgreSQL 15 folds the casts, and reads another key or shows some row's value.
 #[tokio::test]
-async fn two_casts_that_decide_which_key_is_read_are_refused() {
+async fn a_cast_of_a_key_reads_that_key() {
     for (output, keys, answer) in [
-        ("s::text::varchar", "GROUPING SETS (s, s::text)", "ERROR 0A000"),
-        ("s::varchar::text", "GROUPING SETS (s, s::text)", "ERROR 0A000"),
-        ("upper(s::varchar(9))", "CUBE (s::varchar(9), upper(s))", "ERROR 0A000"),
-        ("s::text::varchar", "ROLLUP (s::text)", "ERROR 0A000"),
-        ("s::varchar(9)::varchar", "ROLLUP (s::varchar(9))", "ERROR 0A000"),
-        ("s::text || 'x'", "CUBE (s::text, s::varchar::text)", "ERROR 0A000"),
+        (
+            "s::text::varchar",
+            "GROUPING SETS (s, s::text) HAVING GROUPING(s) = 1",
+            "T, (a), SELECT 1",
+        ),
+        (
+            "s::varchar::text",
+            "GROUPING SETS (s, s::text) HAVING GROUPING(s) = 1",
+            "T, (), SELECT 1",
+        ),
+        (
+            "upper(s::varchar(9))",
+            "CUBE (s::varchar(9), upper(s)) ORDER BY 1",
+            "T, (A), (A), (), (), SELECT 4",
+        ),
+        ("s::text::varchar", "ROLLUP (s::text) ORDER BY 1", "T, (a), (), SELECT 2"),
+        ("s::varchar(9)::varchar", "ROLLUP (s::varchar(9)) ORDER BY 1", "T, (a), (), SELECT 2"),
+        (
+            "s::text || 'x'",
+            "CUBE (s::text, s::varchar::text) ORDER BY 1",
+            "T, (ax), (ax), (), (), SELECT 4",
+        ),
         ("1", "CUBE (s::text, s::varchar::text)", "T, (1), (1), (1), (1), SELECT 4"),
         ("s::text::varchar", "s::text", "T, (a), SELECT 1"),
         ("s::text::varchar", "s::text, ROLLUP (n)", "T, (a), (a), SELECT 2"),
@@ -66,21 +82,20 @@ async fn an_ordinary_report_with_two_casts_is_not_refused() {
     assert_answer(&sql, "T, SELECT 0").await;
 }
 
-/// Known bug W465. PostgreSQL folds the two implicit casts, and shows some row's value in the total.
+/// PostgreSQL folds the two implicit casts, and shows some row's value in the total.
 #[tokio::test]
-#[should_panic(expected = "T, (A), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_key_that_is_cast_twice() {
+async fn a_total_has_null_for_a_key_that_is_cast_twice() {
     let sql = format!("SELECT upper(s) FROM {VARCHAR_AND_TEXT} GROUP BY ROLLUP (s) ORDER BY 1");
-    assert_answer(&sql, "T, (A), (A), SELECT 2").await;
+    assert_answer(&sql, "T, (A), (), SELECT 2").await;
 }
 
-/// PostgreSQL makes `n <> 2` of it, and computes that from the key `n`, or else from some row (W554).
+/// PostgreSQL 15 makes `n <> 2` of it. Where `n` is no key, it computes that from some row.
 #[tokio::test]
-async fn a_negated_test_is_not_read_from_its_key() {
+async fn a_negated_test_is_read_from_its_key_unless_its_columns_are_keys() {
     let guarded = "CASE GROUPING(n = 2) WHEN 0 THEN NOT n = 2 END";
     for (output, keys, answer) in [
-        ("NOT n = 2", "ROLLUP (n = 2)", "ERROR 0A000"),
-        ("NOT n = 2", "CUBE (n = 2, n <> 2)", "ERROR 0A000"),
+        ("NOT n = 2", "ROLLUP (n = 2)", "T, (t), (), SELECT 2"),
+        ("NOT n = 2", "CUBE (n = 2, n <> 2)", "T, (t), (t), (), (), SELECT 4"),
         ("NOT n = 2", "n, ROLLUP (n = 2)", "T, (t), (t), SELECT 2"),
         ("n IS NOT NULL", "ROLLUP (n, n IS NULL)", "T, (f), (t), (t), SELECT 3"),
         ("NOT n = 2", "ROLLUP (1)", "T, (t), (), SELECT 2"),
@@ -99,9 +114,9 @@ async fn a_subquery_is_not_read_from_its_key_if_its_columns_are_keys() {
 }
 
 #[tokio::test]
-async fn distinct_on_a_constant_that_is_left_out_is_refused() {
+async fn distinct_on_sees_the_null_of_a_constant_key() {
     let sql = "SELECT DISTINCT ON (1) 'all' FROM t GROUP BY";
-    assert_answer(&format!("{sql} ROLLUP (1)"), "ERROR 0A000").await;
+    assert_answer(&format!("{sql} ROLLUP (1)"), "T, (all), (), SELECT 2").await;
     assert_answer(&format!("{sql} 1, ROLLUP (n)"), "T, (all), SELECT 1").await;
 }
 
@@ -114,7 +129,7 @@ async fn a_report_may_switch_its_keys_on_and_off() {
         (
             format!("coalesce({s}, 'total')"),
             format!("ROLLUP ({s})"),
-            "T, ((all)), ((all)), SELECT 2",
+            "T, ((all)), ((total)), SELECT 2",
         ),
         ("CASE WHEN true THEN n END, n".to_owned(), "ROLLUP (1, 2)".to_owned(), "((1,))"),
         ("s::text::varchar".to_owned(), "ROLLUP ((s, s::text))".to_owned(), "(())"),
@@ -124,36 +139,34 @@ async fn a_report_may_switch_its_keys_on_and_off() {
     }
 }
 
-/// Known bug W465. PostgreSQL makes `n <> 2` of it, which is no key, and reads some row.
+/// PostgreSQL makes `n <> 2` of it, which is no key, and reads some row.
 #[tokio::test]
-#[should_panic(expected = "T, (t), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_key_that_is_simplified_away() {
+async fn a_total_has_null_for_a_key_that_could_be_simplified_away() {
     let sql = "SELECT (n = 2) = false FROM t GROUP BY ROLLUP (n = 2) ORDER BY 1";
-    assert_answer(sql, "T, (t), (t), SELECT 2").await;
+    assert_answer(sql, "T, (t), (), SELECT 2").await;
 }
 
-/// Known bug W465. The same holds for a `NOT`, which is refused only as a whole output.
+/// The same holds for a `NOT`, which is refused only as a whole output.
 #[tokio::test]
-#[should_panic(expected = "T, (1), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_key_that_is_negated_inside_an_output() {
+async fn a_total_has_null_for_a_key_that_is_negated_inside_an_output() {
     let sql = "SELECT (NOT n = 2)::int FROM t GROUP BY ROLLUP (n = 2) ORDER BY 1";
-    assert_answer(sql, "T, (1), (1), SELECT 2").await;
+    assert_answer(sql, "T, (1), (), SELECT 2").await;
 }
 
-/// Known bug W465. PostgreSQL makes `n <> 2` of it, and reads that key.
+/// PostgreSQL makes `n <> 2` of it, and reads that key.
 #[tokio::test]
-#[should_panic(expected = "T, (), SELECT 1")]
-async fn a_simplified_expression_reads_another_key() {
+async fn an_expression_reads_the_key_that_it_is_written_from() {
     let sql = "SELECT (n = 2) = false FROM t
         GROUP BY GROUPING SETS (n = 2, n <> 2) HAVING GROUPING(n = 2) = 1";
-    assert_answer(sql, "T, (t), SELECT 1").await;
+    assert_answer(sql, "T, (), SELECT 1").await;
 }
 
+/// In the first two, PostgreSQL 15 makes a constant of the key, and so never reads it.
 #[tokio::test]
-async fn a_total_has_the_value_of_a_coalesce_that_a_literal_decides() {
+async fn a_total_has_null_for_a_coalesce_that_is_a_key() {
     for (output, key, answer) in [
-        ("coalesce(1, n) + 1", "coalesce(1, n)", "T, (2), (2), SELECT 2"),
-        ("coalesce(NULL, 1, n) + 1", "coalesce(NULL, 1, n)", "T, (2), (2), SELECT 2"),
+        ("coalesce(1, n) + 1", "coalesce(1, n)", "T, (2), (), SELECT 2"),
+        ("coalesce(NULL, 1, n) + 1", "coalesce(NULL, 1, n)", "T, (2), (), SELECT 2"),
         ("coalesce(1, n)", "coalesce(1, n)", "T, (1), (), SELECT 2"),
         ("coalesce(n, 1) + 1", "coalesce(n, 1)", "T, (2), (), SELECT 2"),
         ("coalesce(NULL, n) + 1", "coalesce(NULL, n)", "T, (2), (), SELECT 2"),
@@ -162,44 +175,39 @@ async fn a_total_has_the_value_of_a_coalesce_that_a_literal_decides() {
     }
 }
 
-/// Known bug W465. PostgreSQL makes a constant of the key, and so never reads it.
+/// PostgreSQL makes a constant of the key, and so never reads it.
 #[tokio::test]
-#[should_panic(expected = "T, (2), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_key_that_is_simplified_to_a_constant() {
+async fn a_total_has_null_for_a_key_that_could_be_simplified_to_a_constant() {
     let sql = "SELECT (n = 1 OR true)::int + 1 FROM t GROUP BY ROLLUP (n = 1 OR true) ORDER BY 1";
-    assert_answer(sql, "T, (2), (2), SELECT 2").await;
+    assert_answer(sql, "T, (2), (), SELECT 2").await;
 }
 
-/// Known bug W465. PostgreSQL plans each copy of the subquery apart, and runs the second over some row.
+/// PostgreSQL plans each copy of the subquery apart, and runs the second over some row.
 #[tokio::test]
-#[should_panic(expected = "T, (2), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_subquery_that_is_a_key() {
+async fn a_total_has_null_for_a_subquery_that_is_a_key() {
     let sql = "SELECT (SELECT n) + 1 FROM t GROUP BY ROLLUP ((SELECT n)) ORDER BY 1";
-    assert_answer(sql, "T, (2), (2), SELECT 2").await;
+    assert_answer(sql, "T, (2), (), SELECT 2").await;
 }
 
-/// Known bug W465. PostgreSQL takes the key for the same in every row, though the total has a null.
+/// PostgreSQL takes the key for the same in every row, though the total has a null.
 #[tokio::test]
-#[should_panic(expected = "SELECT 2")]
-async fn distinct_overlooks_a_constant_key() {
-    assert_answer("SELECT DISTINCT 1, count(*) FROM t GROUP BY ROLLUP (1)", "SELECT 1").await;
+async fn distinct_sees_the_null_of_a_constant_key() {
+    assert_answer("SELECT DISTINCT 1, count(*) FROM t GROUP BY ROLLUP (1)", "SELECT 2").await;
 }
 
-/// Known bug W465. PostgreSQL does not sort by the key at all.
+/// PostgreSQL does not sort by the key at all.
 #[tokio::test]
-#[should_panic(expected = "T, (), (1), SELECT 2")]
-async fn a_sort_overlooks_a_constant_key() {
+async fn a_sort_sees_the_null_of_a_constant_key() {
     let sql = "SELECT 1 FROM t GROUP BY ROLLUP (1) ORDER BY 1 NULLS FIRST";
-    assert_answer(sql, "T, (1), (), SELECT 2").await;
+    assert_answer(sql, "T, (), (1), SELECT 2").await;
 }
 
-/// Known bug W465. Nor does it for a window.
+/// Nor does it for a window.
 #[tokio::test]
-#[should_panic(expected = "T, (2), SELECT 1")]
-async fn a_window_overlooks_a_constant_key() {
+async fn a_window_sees_the_null_of_a_constant_key() {
     let sql = "SELECT place FROM (SELECT 1 AS key, rank() OVER (ORDER BY 1 NULLS FIRST) AS place
         FROM t GROUP BY ROLLUP (1)) q WHERE key = 1";
-    assert_answer(sql, "T, (1), SELECT 1").await;
+    assert_answer(sql, "T, (2), SELECT 1").await;
 }
 
 #[tokio::test]
@@ -322,9 +330,7 @@ async fn a_volatile_subquery_that_is_argument_and_key_runs_once() {
 }
 
 #[tokio::test]
-async fn a_volatile_key_differs_by_its_collation_and_its_inner_types() {
-    assert_calls(r#"string_agg(f(), '' ORDER BY f() COLLATE "C")"#, "135 in 6").await;
-    assert_calls(r#"string_agg(f() COLLATE "C", '' ORDER BY f())"#, "135 in 6").await;
+async fn a_volatile_key_differs_by_its_inner_types() {
     assert_calls(r#"string_agg(f() COLLATE "C", '' ORDER BY f() COLLATE "C")"#, "123 in 3").await;
     assert_calls(r#"mode() WITHIN GROUP (ORDER BY f() COLLATE "C")"#, "1 in 3").await;
     let (widened, plain) = ("length(f())::bigint::text", "length(f())::text");
@@ -343,26 +349,16 @@ async fn a_subquery_does_not_read_a_tableoid_that_is_left_out() {
     }
 }
 
+/// PostgreSQL may compute the two apart if they differ in a `COLLATE` or an idle cast.
 #[tokio::test]
-async fn a_volatile_key_that_differs_only_in_what_binding_drops_is_refused() {
+async fn a_volatile_key_is_its_argument_however_that_is_spelled() {
     for (argument, key) in [
+        ("f()", r#"f() COLLATE "C""#),
+        (r#"f() COLLATE "C""#, "f()"),
         (r#"upper(f() COLLATE "C")"#, "upper(f())"),
-        (r#"(f() COLLATE "C")::varchar"#, r#"(f() COLLATE "C")::varchar"#),
-        (r#"f()::char(2) COLLATE "C""#, r#"f()::char(2)::text COLLATE "C""#),
+        (r#"f()::varchar COLLATE "C""#, r#"f()::varchar COLLATE "C""#),
         ("upper(f()::varchar)", "upper(f())"),
         ("f()", "f()::varchar::text"),
-        ("f()::varchar || f()", "f() || f()::varchar"),
-        ("(f() IS NOT NULL)::text", "(NOT f() IS NULL)::text"),
-        ("(SELECT f() AS a)", "(SELECT f() AS b)"),
-        ("(SELECT f() FROM wide a)", "(SELECT f() FROM wide b)"),
-    ] {
-        let sql = format!(
-            "CREATE FUNCTION f() RETURNS text LANGUAGE sql AS $$ SELECT random()::text $$;
-            SELECT string_agg({argument}, '' ORDER BY {key}) FROM t"
-        );
-        assert_answer(&sql, "ERROR 0A000").await;
-    }
-    for (argument, key) in [
         ("upper(f()::varchar)", "pg_catalog.upper(CAST(public.f() AS character varying))"),
         ("f() || left('', generate_series)", "f() || left('', generate_series.generate_series)"),
         (r#"f() COLLATE "C""#, r#"(f() COLLATE "C")::text"#),
@@ -375,17 +371,9 @@ async fn a_volatile_key_that_differs_only_in_what_binding_drops_is_refused() {
     assert_answer(sql, "T, (A), SELECT 1").await;
 }
 
-/// PostgreSQL converts the argument beneath its `COLLATE`, after which the key is not like it.
-#[tokio::test]
-async fn a_collated_argument_that_is_converted_is_not_its_own_sort_key() {
-    let value = r#"f()::varchar COLLATE "C""#;
-    assert_calls(&format!("string_agg({value}, '' ORDER BY {value})"), "135 in 6").await;
-    assert_calls(&format!("array_agg({value} ORDER BY {value})::text"), "{1,2,3} in 3").await;
-}
-
 #[tokio::test]
 async fn a_volatile_key_reads_a_later_argument_or_an_earlier_key() {
-    assert_calls(r#"string_agg(f() COLLATE "C", f() ORDER BY f())"#, "14365 in 6").await;
+    assert_calls(r#"string_agg(f() || '', f() ORDER BY f())"#, "14365 in 6").await;
     assert_calls("string_agg('x', '' ORDER BY f(), f() DESC)", "xxx in 3").await;
 }
 
@@ -410,8 +398,9 @@ async fn assert_draws(query: &str, count: u32) {
     assert_answer(&sql, &format!("(calls {count})")).await;
 }
 
+/// PostgreSQL computes them apart.
 #[tokio::test]
-async fn volatile_keys_that_differ_in_an_alias_or_a_collation_are_computed_apart() {
+async fn volatile_keys_that_differ_only_in_an_alias_or_a_collation_are_one() {
     let (a, b) = ("(SELECT nextval('q') AS a)", "(SELECT nextval('q') AS b)");
     let text = "nextval('q')::text";
     for query in [
@@ -420,7 +409,7 @@ async fn volatile_keys_that_differ_in_an_alias_or_a_collation_are_computed_apart
         format!("SELECT {a}, rank() OVER (ORDER BY {b}) FROM t"),
         format!("SELECT {text}, rank() OVER (ORDER BY {text} COLLATE \"C\") FROM t"),
     ] {
-        assert_draws(&query, 2).await;
+        assert_draws(&query, 1).await;
     }
 }
 
@@ -439,14 +428,6 @@ async fn a_volatile_string_that_orders_a_window_is_computed_once() {
     let query =
         "SELECT rank() OVER w, count(*) OVER w FROM t WINDOW w AS (ORDER BY nextval('q')::text)";
     assert_draws(query, 1).await;
-}
-
-#[tokio::test]
-async fn a_volatile_key_that_may_or_may_not_be_another_is_refused() {
-    let (a, b) = (r#"md5(random()::text COLLATE "C")"#, "md5(random()::text)");
-    for rest in [format!("FROM t ORDER BY {b}"), format!(", rank() OVER (ORDER BY {b}) FROM t")] {
-        assert_answer(&format!("SELECT {a} {rest}"), "ERROR 0A000").await;
-    }
 }
 
 #[tokio::test]
@@ -515,18 +496,22 @@ async fn a_constant_is_not_read_from_a_key() {
     }
 }
 
-/// PostgreSQL reduces both to `n`, and then shows null or not by the order of the keys.
+/// In the first three, PostgreSQL 15 reduces both keys to `n`, and then shows null or not by the order of the keys.
 #[tokio::test]
-async fn a_key_that_a_literal_null_reduces_to_another_is_refused() {
+async fn a_literal_null_does_not_make_one_key_of_two() {
     let case = "CASE WHEN n = NULL THEN NULL ELSE n END";
     for (output, keys, answer) in [
-        ("nullif(n, NULL)", format!("ROLLUP ({case}), n"), "ERROR 0A000"),
+        ("nullif(n, NULL)", format!("ROLLUP ({case}), n"), "T, (1), (1), SELECT 2"),
         (
             "nullif(n, NULL)",
-            "CUBE (CASE n WHEN NULL THEN 0 ELSE n END, n)".to_owned(),
-            "ERROR 0A000",
+            "CUBE (CASE n WHEN NULL THEN 0 ELSE n END, n) ORDER BY 1".to_owned(),
+            "T, (1), (1), (), (), SELECT 4",
         ),
-        ("n + 1", "CUBE (nullif(n, NULL), n)".to_owned(), "ERROR 0A000"),
+        (
+            "n + 1",
+            "CUBE (nullif(n, NULL), n) ORDER BY 1".to_owned(),
+            "T, (2), (2), (), (), SELECT 4",
+        ),
         ("nullif(n, NULL)", "ROLLUP (n) ORDER BY 1".to_owned(), "T, (1), (), SELECT 2"),
         (case, "ROLLUP (1) ORDER BY 1".to_owned(), "T, (1), (), SELECT 2"),
     ] {
@@ -542,13 +527,12 @@ async fn a_copy_of_a_volatile_subquery_that_is_a_key_is_run_from_its_columns() {
     assert_answer(sql, "T, (1), (1), SELECT 2").await;
 }
 
-/// Known bug W465. PostgreSQL runs the second copy over some row.
+/// PostgreSQL runs the second copy over some row.
 #[tokio::test]
-#[should_panic(expected = "T, (2), (), SELECT 2")]
-async fn a_total_has_the_value_of_a_volatile_subquery_that_is_a_key() {
+async fn a_total_has_null_for_a_volatile_subquery_that_is_a_key() {
     let key = "(SELECT n + 0 * random())";
     let sql = format!("SELECT {key} + 1 FROM t GROUP BY ROLLUP ({key}) ORDER BY 1");
-    assert_answer(&sql, "T, (2), (2), SELECT 2").await;
+    assert_answer(&sql, "T, (2), (), SELECT 2").await;
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use pg_query::protobuf::SelectStmt;
 use super::Binder;
 use super::group::is_subquery;
 use super::select::{has_effects, has_set};
-use super::volatile_keys::varies;
+use super::shared_keys::{read_key, varies};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::Logical;
 
@@ -80,7 +80,7 @@ impl Binder<'_> {
         largest_first.sort_by_key(|(_, key)| std::cmp::Reverse(key.size()));
         for key in largest_first {
             for &at in &late {
-                self.read_key(select, &mut exprs[at], key)?;
+                read_key(&mut exprs[at], key);
             }
         }
         Ok((query.compute(staged), sort_keys))

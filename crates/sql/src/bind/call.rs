@@ -13,8 +13,8 @@ use pg_query::protobuf::{FuncCall, Node};
 use super::coerce::{require_known_fields, uncast};
 use super::operator::applied;
 use super::scope::field_of;
-use super::volatile_keys::{Input, varies};
-use super::{Binder, Place, each, malformed, required, strings};
+use super::shared_keys::varies;
+use super::{Binder, Place, each, malformed, strings};
 use crate::catalog::{self, Privileges};
 use crate::expr::{AggregateCall, Expr, Kind};
 use crate::system;
@@ -509,11 +509,9 @@ impl Binder<'_> {
         if is_ordered_set(name) && !call.agg_within_group {
             bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}");
         }
-        let input = |(position, (node, value)): (usize, (_, &Expr))| {
-            let converted = inputs.get(position).filter(|it| it.ty != value.ty).cloned();
-            Input { position, node, value: value.clone(), converted }
-        };
-        let mut earlier: Vec<_> = call.args.iter().zip(written).enumerate().map(input).collect();
+        // The arguments, before and after their conversion, and then the keys so far.
+        let both = written.iter().enumerate().chain(inputs.iter().enumerate().take(written.len()));
+        let mut earlier: Vec<_> = both.map(|(at, value)| (at, value.clone())).collect();
         let mut order = Vec::new();
         for key in each!(call.agg_order, SortBy) {
             let value = self.operand(&key.node)?;
@@ -541,11 +539,9 @@ impl Binder<'_> {
             } else if call.agg_distinct {
                 argument.or_else(|| inputs[..arguments].iter().position(is_value))
             } else {
-                let (node, position) = (&**required(&key.node)?, inputs.len());
-                let shared = self.input_like(&earlier, node, &value)?;
-                if shared.is_none() {
-                    earlier.push(Input { position, node, value: value.clone(), converted: None });
-                }
+                let shared =
+                    earlier.iter().find(|(_, it)| it.is_written_like(&value)).map(|it| it.0);
+                earlier.extend(shared.is_none().then(|| (inputs.len(), value.clone())));
                 shared
             };
             order.push((shared.unwrap_or(inputs.len()), super::select::order_of(key)?));

@@ -11,7 +11,7 @@ use super::coerce::uncast;
 use super::limits::check_width;
 use super::scope::Item;
 use super::select::{Clause, Staged, Targets, has_effects, is_target};
-use super::{Binder, Place, folded_keys, inner};
+use super::{Binder, Place, inner};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{JoinKind, Logical, WindowFunction};
 
@@ -62,7 +62,7 @@ fn key_like(keys: &[Key], expr: &Expr) -> Option<usize> {
 }
 
 /// Whether it reads a `USING` column that is the cast of a side, which the statement does not name there.
-pub(super) fn reads_merged_cast(expr: &Expr) -> bool {
+fn reads_merged_cast(expr: &Expr) -> bool {
     let is_unnamed = |arg: &Expr| arg.as_column().is_some() && arg.location < 0;
     expr.find(&|it| matches!(it.kind, Kind::Cast(_)) && is_unnamed(&it.args[0])).is_some()
 }
@@ -126,7 +126,7 @@ impl Binder<'_> {
     ) -> Result<Groups> {
         let mut groups = Groups { keys: Vec::new(), sets: vec![Vec::new()] };
         for node in &select.group_clause {
-            let sets = self.grouping_item(select, node, &mut groups.keys, targets)?;
+            let sets = self.grouping_item(node, &mut groups.keys, targets)?;
             groups.sets = product(&groups.sets, &sets)?;
         }
         if select.group_distinct {
@@ -138,13 +138,12 @@ impl Binder<'_> {
 
     fn grouping_item(
         &mut self,
-        select: &SelectStmt,
         node: &Node,
         keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let mut parts = |nodes: &[Node]| -> Result<Vec<Vec<Set>>> {
-            nodes.iter().map(|node| self.grouping_item(select, node, keys, targets)).collect()
+            nodes.iter().map(|node| self.grouping_item(node, keys, targets)).collect()
         };
         match inner(node)? {
             NodeEnum::RowExpr(row)
@@ -155,7 +154,7 @@ impl Binder<'_> {
             NodeEnum::GroupingSet(set) if set.kind() == GroupingSetKind::GroupingSetSets => {
                 let mut sets = Vec::new();
                 for node in &set.content {
-                    sets.extend(self.grouping_item(select, node, keys, targets)?);
+                    sets.extend(self.grouping_item(node, keys, targets)?);
                     check_set_count(sets.len())?;
                 }
                 Ok(sets)
@@ -184,7 +183,7 @@ impl Binder<'_> {
                     }
                     None => {
                         let key = self.expr_in(Place::plain("GROUP BY"), node)?;
-                        self.shared_key(select, targets, key)?
+                        self.shared_key(targets, key)?
                     }
                 };
                 match key.find(&|expr| {
@@ -231,10 +230,6 @@ impl Binder<'_> {
         let key_of = |output: usize, expr: &Expr| {
             written.iter().position(|key| key.output == Some(output) && key.value == *expr)
         };
-        let others = exprs.iter().enumerate().filter(|(at, expr)| key_of(*at, expr).is_none());
-        // Reported last, since an ungrouped column is the better error.
-        let folding =
-            folded_keys::check(&values, &sets, &others.map(|(_, it)| it).collect::<Vec<_>>());
         query = self.extract_sets(query, &mut values)?;
         let mut staged = Staged::default();
         let mut keys: Vec<ColId> =
@@ -293,9 +288,6 @@ impl Binder<'_> {
                     if self.is_constant(node) {
                         return Ok(Some(node.clone()));
                     }
-                    if let Some(literal) = folded_keys::decided_literal(node) {
-                        return Ok(Some(literal));
-                    }
                     // Its planner matches neither of these to the key, and computes them afresh.
                     let is_unmatched = negated.contains(&std::ptr::from_ref(node))
                         || node.find(&is_subquery).is_some();
@@ -337,7 +329,6 @@ impl Binder<'_> {
                 }
             })?;
         }
-        folding?;
         query = self.stage_writing_inputs(query, &mut calls, copies.is_some());
         if let Some((numbers, masked)) = copies {
             query = query.join(JoinKind::Inner, numbers, Vec::new()).compute(masked);
@@ -425,36 +416,6 @@ impl Binder<'_> {
         // PostgreSQL runs each copy of a subquery apart, even if it is volatile.
         let may_repeat = !value.is_volatile() || value.find(&is_subquery).is_some();
         value.find(&is_lacking).is_none() && may_repeat
-    }
-
-    /// Where a set lacks the key that an output negates, PostgreSQL shows the value of some row.
-    pub(super) fn check_negation(&self, groups: &Groups, output: &Expr) -> Result<()> {
-        let Groups { keys, sets } = groups;
-        if let (Kind::Not, [test]) = (&output.kind, &output.args[..])
-            && has_opposite(test)
-            && key_like(keys, output).is_none()
-            && let Some(at) = key_like(keys, test)
-            && sets.iter().any(|set| !set.contains(&at))
-            && !self.follows_from_columns(at, keys, sets)
-        {
-            let what = "an output that negates a test which a grouping set leaves out";
-            return Err(SqlError::unsupported(what)
-                .with_hint("Compute the test in a subquery, and group by its column."));
-        }
-        Ok(())
-    }
-
-    /// PostgreSQL takes a key that reads no row for the same in all rows, though some have null.
-    pub(super) fn check_distinct_on(&self, groups: &Groups, value: &Expr) -> Result<()> {
-        let is_left_out = |at| groups.sets.iter().any(|set| !set.contains(&at));
-        if key_like(&groups.keys, value).is_some_and(is_left_out)
-            && self.is_constant(value)
-            && !value.as_constant().is_some_and(Value::is_null)
-        {
-            let what = "DISTINCT ON a constant that a grouping set leaves out";
-            return Err(SqlError::unsupported(what).with_hint("Use GROUPING() of it."));
-        }
-        Ok(())
     }
 
     /// A whole row that is no key needs its table's primary key among the keys, even if all its columns

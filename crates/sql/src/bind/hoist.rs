@@ -8,7 +8,7 @@ use ledgerline_value::{Result, SqlError, Type, Value};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AExpr, AExprKind};
 
-use super::volatile_keys::varies;
+use super::shared_keys::varies;
 use super::{Binder, Found, Place, strings};
 use crate::expr::{Expr, Kind, identical};
 use crate::plan::LEAST_SEARCHED_ITEMS;

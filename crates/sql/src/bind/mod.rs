@@ -7,7 +7,6 @@ mod choices;
 mod coerce;
 mod doomed;
 mod expr;
-mod folded_keys;
 mod from;
 mod group;
 mod hoist;
@@ -20,10 +19,10 @@ mod pulled_up;
 mod scope;
 mod select;
 mod set_op;
+mod shared_keys;
 mod spelling;
 mod stored;
 mod subquery;
-mod volatile_keys;
 mod window;
 mod with;
 mod write;
@@ -48,7 +47,7 @@ pub use stored::{bind_default, bind_generated, bind_index, bind_stored, bind_tri
 pub use write::lacks_arbiter;
 
 pub(crate) use self::group::is_subquery;
-pub(crate) use self::volatile_keys::varies;
+pub(crate) use self::shared_keys::varies;
 use crate::catalog::{ColumnId, FIRST_USER_OID, Oid, Privileges, Relation, SearchPath};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};

@@ -12,7 +12,7 @@ use pg_query::protobuf::{
 use super::group::{distinct, is_subquery};
 use super::limits::{check_depth, check_width};
 use super::pulled_up::Moved;
-use super::volatile_keys::varies;
+use super::shared_keys::varies;
 use super::{Binder, Item, Place, each, inner, naming, required, strings, subquery};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{Branch, LockTarget, Logical, SetCall, SortKey, WhenBusy};
@@ -140,7 +140,7 @@ impl Binder<'_> {
 
         let mut order = Vec::new();
         for key in each!(select.sort_clause, SortBy) {
-            let at = self.target(select, required(&key.node)?, Clause::OrderBy, &mut targets)?;
+            let at = self.target(required(&key.node)?, Clause::OrderBy, &mut targets)?;
             if !order.iter().any(|(other, _)| *other == at) {
                 order.push((at, order_of(key)?));
             }
@@ -154,17 +154,10 @@ impl Binder<'_> {
         }
         let mut distinct_on = Vec::new();
         for node in select.distinct_clause.iter().filter(|node| node.node.is_some()) {
-            distinct_on.push(self.target(select, node, Clause::DistinctOn, &mut targets)?);
+            distinct_on.push(self.target(node, Clause::DistinctOn, &mut targets)?);
         }
         let mut groups = self.group_by(select, &mut targets)?;
-        if let [only] = distinct_on[..] {
-            self.check_distinct_on(&groups, &targets.exprs[only])?;
-        }
-        // `HAVING` may drop the rows that would differ.
-        for output in targets.exprs.iter().filter(|_| select.having_clause.is_none()) {
-            self.check_negation(&groups, output)?;
-        }
-        self.share_window_keys(select, &mut targets)?;
+        self.share_window_keys(&mut targets)?;
         let Targets { names, mut exprs, .. } = targets;
         let having = Place { aggregates: true, ..Place::plain("HAVING") };
         let count = exprs.len();
@@ -202,7 +195,7 @@ impl Binder<'_> {
         if exprs.iter().any(has_effects) && self.found.references.is_none() {
             self.pull_up(&query, &mut exprs, Moved::Nulls)?;
         }
-        query = self.extract_windows(select, query, &mut exprs)?;
+        query = self.extract_windows(query, &mut exprs)?;
         // As in PostgreSQL, sets are expanded after ORDER BY and DISTINCT ON unless any key has one.
         let is_distinct = !select.distinct_clause.is_empty() && distinct_on.is_empty();
         let sorted_by: Vec<_> =
@@ -336,18 +329,12 @@ impl Binder<'_> {
     }
 
     /// Finds a sort key among the targets, or adds it.
-    fn target(
-        &mut self,
-        select: &SelectStmt,
-        node: &Node,
-        clause: Clause,
-        targets: &mut Targets,
-    ) -> Result<usize> {
+    fn target(&mut self, node: &Node, clause: Clause, targets: &mut Targets) -> Result<usize> {
         let at = match self.output_position(node, clause, targets)? {
             Some(at) => at,
             None => {
                 let expr = self.expr_in(Place::OUTPUT, node)?;
-                let expr = self.shared_key(select, targets, expr)?;
+                let expr = self.shared_key(targets, expr)?;
                 targets.exprs.iter().position(|other| is_target(other, &expr)).unwrap_or_else(
                     || {
                         targets.exprs.push(expr);

@@ -6,12 +6,12 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{
     Category, Coercion, Result, Signature, SqlError, Type, bail, error, resolve_function,
 };
-use pg_query::protobuf::{Node, SelectStmt, WindowDef};
+use pg_query::protobuf::{Node, WindowDef};
 use prost::Message;
 
 use super::limits::check_width;
 use super::select::{Staged, Targets, order_of};
-use super::volatile_keys::varies;
+use super::shared_keys::{read_key, varies};
 use super::{Binder, Place, each};
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{Exclude, Frame, FrameBound, FrameUnit, Logical, WindowCall, WindowFunction};
@@ -224,11 +224,7 @@ impl Binder<'_> {
     }
 
     /// Applies [`Binder::shared_key`] to the keys of the targets' windows.
-    pub(super) fn share_window_keys(
-        &self,
-        select: &SelectStmt,
-        targets: &mut Targets,
-    ) -> Result<()> {
+    pub(super) fn share_window_keys(&self, targets: &mut Targets) -> Result<()> {
         let is_volatile_window = |it: &Expr| matches!(it.kind, Kind::Window(_)) && varies(it);
         for at in 0..targets.exprs.len() {
             if targets.exprs[at].find(&is_volatile_window).is_none() {
@@ -238,7 +234,7 @@ impl Binder<'_> {
                 let Kind::Window(call) = &node.kind else { return Ok(None) };
                 let mut args = node.args.clone();
                 for key in &mut args[call.arguments..] {
-                    *key = self.shared_key(select, targets, key.clone())?;
+                    *key = self.shared_key(targets, key.clone())?;
                 }
                 Ok(Some(node.with_kind(node.kind.clone(), args)))
             })?;
@@ -249,27 +245,23 @@ impl Binder<'_> {
     /// As in PostgreSQL, volatile keys that are written alike have one value in all windows.
     fn stage_key(
         &mut self,
-        select: &SelectStmt,
         staged: &mut Staged,
         volatile: &mut Vec<(ColId, Expr)>,
         key: &Expr,
-    ) -> Result<ColId> {
-        for (id, other) in &*volatile {
-            if self.is_same_key(select, other, key)? {
-                return Ok(*id);
-            }
+    ) -> ColId {
+        if let Some((id, _)) = volatile.iter().find(|(_, other)| other.is_written_like(key)) {
+            return *id;
         }
         let id = self.stage(staged, key);
         if varies(key) {
             volatile.push((id, key.clone()));
         }
-        Ok(id)
+        id
     }
 
     /// Moves the window calls out of `exprs`, into one operator for each distinct window.
     pub(super) fn extract_windows(
         &mut self,
-        select: &SelectStmt,
         mut query: Logical,
         exprs: &mut [Expr],
     ) -> Result<Logical> {
@@ -280,9 +272,8 @@ impl Binder<'_> {
         for (id, mut expr) in calls {
             let Kind::Window(call) = expr.kind.clone() else { continue };
             let keys = expr.args.split_off(call.arguments);
-            let keys =
-                keys.iter().map(|key| self.stage_key(select, &mut staged, &mut volatile, key));
-            let keys = keys.collect::<Result<Vec<_>>>()?;
+            let keys = keys.iter().map(|key| self.stage_key(&mut staged, &mut volatile, key));
+            let keys = keys.collect::<Vec<_>>();
             let (partition, sorted) = keys.split_at(call.partition);
             let window = (
                 partition.to_vec(),
@@ -296,7 +287,7 @@ impl Binder<'_> {
         for key in &volatile {
             let calls = windows.iter_mut().flat_map(|(_, calls)| calls).map(|(_, call)| call);
             for expr in exprs.iter_mut().chain(calls) {
-                self.read_key(select, expr, key)?;
+                read_key(expr, key);
             }
         }
         // An output that is a key is computed with it, before any later call could change its value.

@@ -14,7 +14,7 @@ use super::from::{aliased, item_of};
 use super::limits::check_width;
 use super::pulled_up::Moved;
 use super::select::has_effects;
-use super::volatile_keys::varies;
+use super::shared_keys::varies;
 use super::{Binder, Place, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::catalog::{Column, ColumnId, Identity, Privileges, Relation, RelationKind};
