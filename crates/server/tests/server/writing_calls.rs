@@ -125,6 +125,31 @@ async fn no_condition_crosses_a_limit() {
 }
 
 #[tokio::test]
+async fn a_correlated_with_query_runs_once_for_each_outer_row() {
+    let sql = "SELECT (WITH paid AS (SELECT pay(b.payee) p)
+        SELECT count(*) FROM line WHERE id > (SELECT p FROM paid)) FROM bill b";
+    assert_calls(&[(sql, "7 7 7")]).await;
+}
+
+/// A function is volatile by default, so many that only read are planned as if they wrote.
+#[tokio::test]
+async fn a_volatile_call_leaves_a_join_its_indexes() {
+    let node = Node::writer();
+    let client = node.client().await;
+    client.batch_execute(SCHEMA).await.unwrap();
+    for sql in [
+        "SELECT FROM (TABLE bill UNION ALL TABLE bill) b, line l
+            WHERE b.id = 1 AND l.id = b.payee AND looks_due(b.id)",
+        "SELECT FROM bill b, pay(b.id) p, receipt r WHERE b.id < 3 AND r.id = p AND looks_due(r.id)",
+    ] {
+        let steps = client.query(&format!("EXPLAIN {sql}"), &[]).await.unwrap();
+        let plan: Vec<String> = steps.iter().map(|row| row.get(0)).collect();
+        let scans = |table| plan.iter().any(|it| it.contains(&format!("using {table}_pkey")));
+        assert!(scans("bill") && (scans("line") || scans("receipt")), "{plan:#?}");
+    }
+}
+
+#[tokio::test]
 async fn a_filter_of_an_aggregate_is_tested_once() {
     assert_calls(&[
         ("SELECT sum(id + 1) FILTER (WHERE pay(id) > 0) FROM bill", "1 2 3"),
@@ -141,6 +166,7 @@ const UNPROVABLE: &[&str] = &[
     "SELECT FROM (SELECT id, sum(pay(id)) FROM bill GROUP BY id) q JOIN settled USING (id)",
     "SELECT FROM (VALUES (1, pay(1)), (2, pay(2))) v (id) WHERE id = 1",
     "SELECT (SELECT p + l.id FROM (SELECT pay(id) p FROM settled) q) FROM line l",
+    "SELECT FROM bill b, pay(b.id) p, receipt r WHERE r.id = p AND looks_due(r.id)",
     "SELECT FROM bill WHERE pay(id) > 0 FOR UPDATE SKIP LOCKED",
     "MERGE INTO bill USING settled s ON s.id = bill.id AND pay(s.id) > 0
         WHEN NOT MATCHED THEN INSERT VALUES (9)",

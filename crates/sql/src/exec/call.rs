@@ -129,7 +129,7 @@ fn open<'p>(run: &mut Run<'_>, callee: &'p Callee, row: &[Value]) -> Reader<'p> 
     let Callee::Rows { node, params, .. } = callee else { unreachable!("a value has no rows") };
     set_params(run, callee, row);
     for &(_, id) in params {
-        run.state.restart_ctes_over(id);
+        run.state.restart_ctes_over(id, 0);
     }
     Reader::open(node)
 }

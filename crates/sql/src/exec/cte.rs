@@ -67,9 +67,10 @@ impl Progress {
 
 impl RunState {
     /// Call when a new outer row gives this column its value. The queries that read it then run
-    /// again, even if the value is the same, because they may be volatile.
-    pub(super) fn restart_ctes_over(&mut self, column: ColId) {
-        self.ctes.retain(|started| started.params.iter().all(|(id, _)| *id != column));
+    /// again, even if the value is the same, because they may be volatile. Those with ids below `first_id`
+    /// belong to a query further out, whose row is still the same.
+    pub(super) fn restart_ctes_over(&mut self, column: ColId, first_id: usize) {
+        self.ctes.retain(|it| it.id < first_id || it.params.iter().all(|(id, _)| *id != column));
     }
 }
 

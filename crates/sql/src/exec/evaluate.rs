@@ -206,7 +206,7 @@ impl Run<'_> {
         if !outer.is_empty() {
             for (id, value) in subplan.params.iter().zip(outer) {
                 self.set_outer(*id, value.clone());
-                self.state.restart_ctes_over(*id);
+                self.state.restart_ctes_over(*id, subplan.first_id);
             }
             return self.run_subplan(subplan, left).await;
         }

@@ -154,7 +154,7 @@ impl LookingUp<'_> {
             for &(at, id) in &self.plan.params {
                 run.set_outer(id, left.rows.row()[at].clone());
                 if self.right.is_none() {
-                    run.state.restart_ctes_over(id);
+                    run.state.restart_ctes_over(id, 0);
                 }
             }
             let right = self.right.get_or_insert_with(|| Reader::open(&self.plan.right));

@@ -119,12 +119,15 @@ impl Step {
 }
 
 impl Planner<'_> {
-    /// The actions that give the rows of `query` that pass `filters`. `None` if it has too many parts.
+    /// The actions that give the rows of `query` that pass `filters`. `None` if it cannot be ordered.
     pub(super) fn order_calls(&mut self, query: &Logical, filters: &[Expr]) -> Option<Vec<Action>> {
         let mut pending = Pending::default();
         self.take_apart(query, &mut pending);
         self.add_terms(filters, query, &mut pending);
-        if pending.items.len() + pending.terms.len() + pending.steps.len() > MAX_PARTS {
+        // An item is known by its columns.
+        let is_unnamed = pending.items.iter().any(|it| it.made.is_empty());
+        if pending.items.len() + pending.terms.len() + pending.steps.len() > MAX_PARTS || is_unnamed
+        {
             return None;
         }
         let steps = pending.steps.iter().map(Step::made);
@@ -275,17 +278,7 @@ impl Pending {
         let ready =
             || (0..self.steps.len()).filter(|&at| !self.waits_for_step(self.steps[at].reads()));
         let fenced = ready().find(|&at| !self.has_later_guard(at));
-        // Otherwise the steps guard each other. One that cannot write loses nothing by going first,
-        // and after those the conditions keep their written order.
-        let tested = self.with_inputs(&ColumnSet::read_by(&self.terms));
-        let rank = |&at: &usize| {
-            let step = &self.steps[at];
-            let is_guard = step.made().intersects(&tested)
-                || matches!(&step.work, Work::Rows { item, .. } if item.drops_rows());
-            (!is_guard, step.has_calls(), !step.is_test)
-        };
-        let at =
-            fenced.or_else(|| ready().min_by_key(rank)).expect("an item reads only earlier ones");
+        let at = fenced.unwrap_or_else(|| self.first_unfenced(ready().collect()));
         let is_fenced = fenced.is_some();
         self.join_before(at, is_fenced && self.steps[at].has_calls());
 
@@ -305,27 +298,55 @@ impl Pending {
         self.actions.push(Action::Step(step));
     }
 
+    /// Chooses among steps that guard each other. One that cannot write loses nothing by going first,
+    /// and after those the conditions keep their written order. But a table that is found by a step's
+    /// result waits for that, or every row of it would be paired with every input of the step.
+    fn first_unfenced(&self, ready: Vec<usize>) -> usize {
+        let (links, mut found) = (self.links(), ColumnSet::default());
+        for step in self.steps.iter().filter(|it| !it.is_test) {
+            let made = step.made();
+            let read =
+                ColumnSet::read_by(self.terms.iter().filter(|it| it.columns().intersects(&made)));
+            if !read.is_empty() {
+                let inputs = connected(self.joined.union(step.reads()), &links);
+                found = found.union(&read.without(&inputs).without(&made));
+            }
+        }
+        let found = connected(found, &links);
+        let tested = self.with_inputs(&ColumnSet::read_by(&self.terms));
+        let rank = |&at: &usize| {
+            let step = &self.steps[at];
+            let is_guard = step.made().intersects(&tested)
+                || matches!(&step.work, Work::Rows { item, .. } if item.drops_rows());
+            (!is_guard, step.reads().intersects(&found), step.has_calls(), !step.is_test)
+        };
+        ready.into_iter().min_by_key(rank).expect("an item reads only earlier ones")
+    }
+
+    /// The columns that each item or condition ties together, unless it waits for a step.
+    fn links(&self) -> Vec<ColumnSet> {
+        let items = self.items.iter().map(|it| it.made.union(&it.reads));
+        let links = self.terms.iter().map(Expr::columns).chain(items);
+        let links = links.filter(|it| !self.waits_for_step(it));
+        links.map(|it| it.without(&it.without(&self.all))).collect()
+    }
+
     /// Joins the tables that a step reads, and all that are tied to those without a step's help. Any
     /// other would only multiply the rows, so it is enough to know that it has one.
     fn join_before(&mut self, at: usize, must_have_rows: bool) {
-        let (mut free, waiting): (Vec<_>, Vec<_>) =
-            self.items.iter().cloned().partition(|it| !self.waits_for_step(&it.reads));
+        let (links, is_free) = (self.links(), |it: &&Item| !self.waits_for_step(&it.reads));
+        let mut free: Vec<_> = self.items.iter().filter(is_free).cloned().collect();
         let terms: Vec<_> =
             self.terms.iter().filter(|it| !self.waits_for_step(&it.columns())).cloned().collect();
-        let links = terms.iter().map(Expr::columns);
-        let links = links.chain(free.iter().map(|it| it.made.union(&it.reads)));
-        let links: Vec<_> = links.map(|it| it.without(&it.without(&self.all))).collect();
-
         let mut near = connected(self.joined.union(self.steps[at].reads()), &links);
         for item in &free {
             if !item.query.is_repeatable() || item.on.iter().any(Expr::is_volatile) {
                 near = connected(near.union(&item.made), &links);
             }
         }
-        let is_near = |it: &mut Item| it.made.is_empty() || it.made.intersects(&near);
-        let now: Vec<_> = free.extract_if(.., is_near).collect();
-        self.items.retain(|it| !it.made.is_empty() && !it.made.intersects(&near));
-        self.items.extend(waiting.into_iter().filter(|it| it.made.is_empty()));
+        let is_near = |it: &Item| it.made.intersects(&near);
+        let now: Vec<_> = free.extract_if(.., |it| is_near(it)).collect();
+        self.items.retain(|it| !is_near(it));
         self.join(now);
 
         while must_have_rows && let Some(first) = free.first() {

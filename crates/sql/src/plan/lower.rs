@@ -277,7 +277,8 @@ impl Planner<'_> {
         self.stores_batches = stores_batches;
         self.depth -= 1;
         let (id, test, params) = (query.id, query.test.clone(), query.params.clone());
-        let subplan = Subplan { id, node, test, params, volatile: query.volatile };
+        let subplan =
+            Subplan { id, first_id: query.first_id, node, test, params, volatile: query.volatile };
         Ok(self.subplans.entry(key).or_insert(Arc::new(subplan)).clone())
     }
 }

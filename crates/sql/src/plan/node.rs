@@ -272,6 +272,8 @@ pub struct StoredQuery {
 
 pub struct Subplan {
     pub id: usize,
+    /// Lower ids were given out before it, as those of the enclosing queries' CTEs were.
+    pub first_id: usize,
     pub node: Node,
     pub test: SubqueryTest,
     pub params: Vec<ColId>,

@@ -12,7 +12,8 @@ use super::Planner;
 use super::call_order::{Action, Step, Work};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{
-    Cte, Exclude, Frame, FrameBound, FrameUnit, JoinKind, Logical, WindowCall, WindowFunction,
+    Branch, Cte, Exclude, Frame, FrameBound, FrameUnit, JoinKind, Logical, WindowCall,
+    WindowFunction,
 };
 use crate::stack::with_stack;
 
@@ -110,9 +111,35 @@ impl Planner<'_> {
                 let mentions = AtomicUsize::new(1);
                 *cte = Arc::new(self::Cte { name, body: Some(body), params, mentions, ..**cte });
             }
+            Append { branches, columns } if search.numbers => {
+                let added = self.identify_branches(branches);
+                columns.extend(&added);
+                search.keys.extend(added);
+            }
             _ if search.numbers => self.number(query, search),
             _ => {}
         })
+    }
+
+    /// Makes each branch give its own number and its rows' keys too, and gives columns for those.
+    /// Numbering the rows instead would keep conditions out of the branches, and off their indexes.
+    fn identify_branches(&mut self, branches: &mut [Branch]) -> Vec<ColId> {
+        let mut keys = Vec::new();
+        for Branch { query, .. } in &mut *branches {
+            let (read, numbers) = (query.made(), true);
+            let mut search = Search { read, keys: Vec::new(), repeats: false, numbers };
+            self.identify(query, &mut search);
+            keys.push(search.keys);
+        }
+        let width = 1 + keys.iter().map(Vec::len).max().unwrap_or(0);
+        for (number, (branch, keys)) in branches.iter_mut().zip(keys).enumerate() {
+            let constant = Expr::constant(number as i64, Type::Int8);
+            let fillers: Vec<_> =
+                (keys.len()..width).map(|_| (ColId(self.fresh_id()), constant.clone())).collect();
+            branch.columns.extend(keys.into_iter().chain(fillers.iter().map(|(id, _)| *id)));
+            branch.query = std::mem::replace(&mut branch.query, Logical::unit()).compute(fillers);
+        }
+        (0..width).map(|_| ColId(self.fresh_id())).collect()
     }
 
     fn number(&mut self, query: &mut Logical, search: &mut Search) {
