@@ -91,6 +91,21 @@ pub async fn vouch(observer: &Observer, names: &[String]) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// The disk of a node that answers is not lost, and the verdict cannot be taken back.
+pub async fn declare_lost(observer: &Observer, names: &[String]) -> anyhow::Result<()> {
+    let status = observer.observe(false).await;
+    for name in names {
+        let node = status.node(name)?;
+        ensure!(node.role == NodeRole::Storage, "{name} is not a storage node");
+        ensure!(!node.up, "{name} is running; `ledgerline remove` takes a running node out");
+    }
+    for name in names {
+        admin::declare_lost(&*observer.meta, name).await?;
+        println!("{name} has lost its vote. Empty its folder before it starts again.");
+    }
+    Ok(())
+}
+
 pub async fn accept_tear(observer: &Observer, at: Lsn) -> anyhow::Result<()> {
     let Some(tear) = observer.observe(false).await.tear.filter(|tear| tear.at == at) else {
         bail!("recovery is not waiting at a tear at {at}; see `ledgerline status`");

@@ -130,6 +130,14 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
+    /// State that these storage nodes' disks will never run again, so that repair need not wait for
+    /// them. It cannot be undone
+    DeclareLost {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        cluster: Locate,
+    },
     /// Accept that the commits which these storage nodes report are lost. The nodes then delete
     /// them, so copy their data folders first
     AcknowledgeLoss {
@@ -270,6 +278,9 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Remove { name, cluster } => admin::remove(&observe(cluster).await?, &name).await,
         Command::Adopt { names, cluster } => admin::adopt(&observe(cluster).await?, &names).await,
+        Command::DeclareLost { names, cluster } => {
+            admin::declare_lost(&observe(cluster).await?, &names).await
+        }
         Command::Vouch { names, cluster } => admin::vouch(&observe(cluster).await?, &names).await,
         Command::AcknowledgeLoss { names, cluster } => {
             admin::acknowledge_loss(&observe(cluster).await?, &names).await

@@ -44,10 +44,6 @@ const CHECKSUM_BITS: u32 = 24;
 /// A write carries the value that it replaces only while both fit well within etcd's limit of 1.5 MB
 /// on a request.
 const MOST_COMPARED_BYTES: usize = 512 << 10;
-/// Each entry of etcd's log that changes no key hides a restored revision, so those are counted coarsely.
-const RESTORED_STEP: u64 = 4096;
-/// gRPC's codes for a call that is not permitted, or not implemented.
-const NEVER_TOLD: [i32; 2] = [7, 12];
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -201,21 +197,6 @@ impl Client {
         }
     }
 
-    /// About how many revisions came from a snapshot. An etcd that is restored from one has the same id, and
-    /// may come to the same term. But its log begins again, and every other revision has an entry there.
-    async fn restored_revisions(&self, member: &Member) -> Result<u64, Unavailable> {
-        match self.connect(member).await.map_err(Unavailable)?.maintenance_client().status().await {
-            Ok(status) => {
-                let revision = status.header().map_or(0, |it| it.revision() as u64);
-                Ok(revision.saturating_sub(status.raft_index()))
-            }
-            Err(etcd_client::Error::GRpcStatus(it)) if NEVER_TOLD.contains(&it.code().into()) => {
-                Ok(0)
-            }
-            Err(error) => Err(Unavailable(gist(&error))),
-        }
-    }
-
     /// Makes a conditional write. Returns the revision written, or `None` after a conflict.
     async fn write_if(
         &self,
@@ -365,16 +346,6 @@ impl Store for Client {
         self.limited(async move {
             let written = self.write_if(key, Some(expected), None).await?;
             Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
-        })
-    }
-
-    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
-        self.limited(async move {
-            let key = self.full_key("any");
-            let (member, (_, found)) = self.read_anywhere(&key, GetOptions::new()).await?;
-            let header = found.header().ok_or_else(|| Unavailable("etcd gave no term".into()))?;
-            let restored = self.restored_revisions(member).await?.div_ceil(RESTORED_STEP);
-            Ok(header.cluster_id().wrapping_add(header.raft_term()).wrapping_add(restored << 24))
         })
     }
 }

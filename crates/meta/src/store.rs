@@ -69,8 +69,4 @@ pub trait Store: Send + Sync {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
-
-    /// A number that changes whenever the store may have been put back to a copy: at each start of the
-    /// embedded one, and in etcd at each election and each restore from a snapshot.
-    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>>;
 }

@@ -92,6 +92,8 @@ impl Writer {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            generation: Default::default(),
+            former_voters: Default::default(),
             store_mark: None,
             sealed: false,
         };

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::GroupId;
 
 use crate::NodeId;
-use crate::layout::{Seat, Seats};
+use crate::layout::Seat;
 use crate::message::{Assign, Assigned, AssignmentId};
 use crate::metadata::VolumeState;
 use crate::roster::Contact;
@@ -28,8 +27,6 @@ struct Assignment {
 #[derive(Clone, Debug, Default)]
 pub struct Assignments {
     nodes: BTreeMap<NodeId, Assignment>,
-    /// Each group's seats, and the first layout of this epoch since which they have been so.
-    groups: Vec<(Seats, AssignmentId)>,
 }
 
 impl Assignments {
@@ -58,14 +55,6 @@ impl Assignments {
             }
         }
         let id = AssignmentId { epoch: state.epoch, layout_version: layout.version };
-        let since = |(group, seats): (GroupId, &Seats)| {
-            self.groups
-                .get(group.index())
-                .copied()
-                .filter(|it| it.0 == *seats)
-                .unwrap_or((*seats, id))
-        };
-        self.groups = layout.iter().map(since).collect();
         let mut before = std::mem::take(&mut self.nodes);
         for (node, segments) in lists {
             let peers: BTreeSet<NodeId> =
@@ -80,12 +69,9 @@ impl Assignments {
         }
     }
 
-    /// Whether a voter of `group` has stored an assignment with the group's seats as they are recorded.
-    pub fn knows_seats(&self, group: GroupId, node: NodeId, contact: &Contact) -> bool {
-        let (seats, latest) = (self.groups.get(group.index()), self.nodes.get(&node));
-        seats
-            .zip(latest)
-            .is_some_and(|(&(_, since), it)| contact.assignment >= Some(since.min(it.id)))
+    /// Whether the node has stored its latest assignment.
+    pub fn is_stored(&self, node: NodeId, contact: &Contact) -> bool {
+        self.nodes.get(&node).is_some_and(|it| contact.assignment == Some(it.id))
     }
 
     /// The node's assignment, if it lacks it. `contact` must be of a boot that passed its check.

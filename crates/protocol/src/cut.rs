@@ -13,7 +13,6 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{BatchHeader, GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Seat, Segment};
 use crate::message::Report;
 use crate::{DurablePoint, History, Layout, NodeId, SegmentId};
 
@@ -33,34 +32,18 @@ pub struct Finding {
     pub torn_at: Option<Lsn>,
 }
 
-/// Whose slices a cut is made of.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sources {
-    Voters,
-    /// The layout may be an old copy, whose newcomers have since been seated and counted on (R13).
-    VotersAndNewcomers,
-}
-
-impl Sources {
-    pub fn of(self, seat: &Seat) -> impl Iterator<Item = Segment> + use<> {
-        let newcomer = seat.newcomer.filter(|_| self == Self::VotersAndNewcomers);
-        std::iter::once(seat.voter).chain(newcomer)
-    }
-}
-
 /// Starts from the highest durable point, which is `recorded` at least.
 pub fn find_cut(
     layout: &Layout,
     history: &History,
     recorded: DurablePoint,
     reports: &Reports,
-    sources: Sources,
 ) -> Finding {
     let last_cut = history.durable_point();
     let highest = reports.values().map(Report::durable_point).fold(recorded, Ord::max);
     // A cut that an operator has accepted as torn has a smaller digest than the nodes were told.
     let start = if highest.lsn > last_cut.lsn { highest } else { last_cut };
-    let found = Found::gather(layout, history, reports, sources);
+    let found = Found::gather(layout, history, reports);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
     let torn_at = start.contradicts(&tails).then_some(start.lsn);
     Finding { cut: found.walk(tails), torn_at }
@@ -68,7 +51,7 @@ pub fn find_cut(
 
 /// Takes `cut` on over the whole batches that `reports` have after it.
 pub fn extend_cut(layout: &Layout, history: &History, cut: &Tails, reports: &Reports) -> Tails {
-    Found::gather(layout, history, reports, Sources::Voters).walk(cut.clone())
+    Found::gather(layout, history, reports).walk(cut.clone())
 }
 
 /// What the reports hold between them.
@@ -81,12 +64,10 @@ struct Found {
 }
 
 impl Found {
-    fn gather(layout: &Layout, history: &History, reports: &Reports, sources: Sources) -> Self {
+    fn gather(layout: &Layout, history: &History, reports: &Reports) -> Self {
         let mut counted: BTreeMap<(NodeId, SegmentId), GroupId> = BTreeMap::new();
         for (group, seats) in layout.iter() {
-            for seat in seats {
-                counted.extend(sources.of(seat).map(|it| ((it.node, it.id), group)));
-            }
+            counted.extend(seats.map(|seat| ((seat.voter.node, seat.voter.id), group)));
         }
 
         let mut settled = vec![Lsn::ZERO; layout.groups.len()];

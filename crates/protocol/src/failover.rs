@@ -15,6 +15,7 @@ use crate::layout::{COPIES, READ_QUORUM, Seats, WRITE_QUORUM};
 use crate::metadata::{Registration, VolumeState};
 use crate::placement::Placer;
 use crate::status::{Blockage, Reason};
+use crate::trust::generation::{self, Testimony, missing_witnesses};
 use crate::{History, Layout, NodeId};
 
 /// Silence that we put up with from a holder whose process seems to be there: enough for a busy
@@ -60,7 +61,8 @@ pub fn allowance(usual: Duration, epoch: Epoch, history: &History) -> Duration {
 }
 
 /// Whether a successor that these nodes answer would have a fourth copy to make, and need no operator for it.
-/// It doubts a boot whose check the holder has not recorded (R9), and after a rebuild awaits its witnesses.
+/// It doubts a boot whose check the holder has not recorded (R9), after a rebuild awaits its witnesses,
+/// and seats nobody without a fourth voter of some group (R13).
 pub fn could_repair_unaided(
     state: &VolumeState,
     registrations: &BTreeMap<String, Registration>,
@@ -86,7 +88,18 @@ pub fn could_repair_unaided(
     let doubtful = answering.iter().filter(|it| !layout.nodes.contains_key(it) || !is_believed(it));
     let has_witnesses = (state.rebuilt_from.as_ref())
         .is_none_or(|it| it.awaited(|node| answering.contains(&node), doubtful.count()).is_empty());
+    let is_gone = |node| {
+        let entry = layout.nodes.get(&node).map(|it| registrations.get(&it.name));
+        entry.is_none_or(|it| it.is_some_and(|it| it.id != node || it.condemned.contains(&node)))
+    };
+    let testimony = |node| match answering.contains(&node) {
+        true => Testimony::Proven,
+        false if is_gone(node) => Testimony::Gone,
+        false => Testimony::Silent,
+    };
     has_witnesses
+        && missing_witnesses(&state.former_voters, testimony).is_none()
+        && missing_witnesses(&generation::voters(layout), testimony).is_none()
         && layout
             .groups
             .iter()

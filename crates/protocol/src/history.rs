@@ -3,8 +3,8 @@
 use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
-use crate::DurablePoint;
 use crate::codec::decode_only_if_sound;
+use crate::{DurablePoint, Generation};
 
 /// `epoch` opened on the log up to `at`. What earlier epochs wrote after `at` is annulled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,6 +38,9 @@ pub struct View {
     /// Part of the nonce of the epoch's claim, or zero if the sender does not know it. A metadata store
     /// that has been split can grant one epoch twice, and a node serves only one of the claims (R13).
     pub claim: u32,
+    /// A holder's is the one that it has recorded, and a storage node's the one that it has stored (R13).
+    #[serde(default)]
+    pub generation: Generation,
 }
 
 impl View {
@@ -61,7 +64,7 @@ impl History {
     pub fn view(&self, epoch: Epoch) -> View {
         let lineage = self.0.last().map_or(0, |cut| cut.nonce as u32);
         let claim = self.opener(epoch).unwrap_or(0);
-        View { epoch, history_len: self.0.len() as u32, lineage, claim }
+        View { epoch, history_len: self.0.len() as u32, lineage, claim, ..View::default() }
     }
 
     /// The claim that made the last cut, if that is `epoch`'s, as in a [`View`].

@@ -3,11 +3,11 @@
 //! This file routes events to the rules' own state machines. `sending` has what goes out to storage
 //! nodes, and `upkeep` what goes to the metadata store.
 
-mod announcing;
 mod ferry;
 mod sending;
 mod status;
 mod upkeep;
+mod witnessing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -28,9 +28,11 @@ use crate::quorum::Quorum;
 use crate::recovery::{Facts, Recovery};
 use crate::relay::{FanOut, Relays};
 use crate::repair::{Repair, RepairPolicy};
-use crate::rollback::OldMetadata;
+use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
+use crate::trust::generation::Witnesses;
+use crate::trust::lapse::Lapse;
 use crate::{NodeId, View, codec};
 
 /// How often [`Holder::tick`] is to be called.
@@ -91,6 +93,9 @@ pub struct Holder {
     /// The last round that was begun for the sake of reads, and when.
     read_round: (u64, Instant),
     changes: Changes,
+    /// To the generation of `state`.
+    witnesses: Witnesses,
+    lapse: Lapse,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -147,6 +152,7 @@ impl Holder {
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),
             claimed_layout_version: state.layout.version,
+            witnesses: Witnesses::new(state.generation, state.former_voters.clone()),
             state,
             proposed: None,
             registrations,
@@ -154,6 +160,7 @@ impl Holder {
             rounds: Rounds::default(),
             read_round: Default::default(),
             changes: Changes::default(),
+            lapse: Lapse::new(now),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -182,13 +189,6 @@ impl Holder {
         }
     }
 
-    /// The claim may have been made on an old copy of the metadata. To be called before any reply is handled.
-    pub fn doubt_layout(&mut self) {
-        if let Phase::Recovering(recovery) = &mut self.phase {
-            recovery.doubt_layout();
-        }
-    }
-
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }
@@ -198,7 +198,8 @@ impl Holder {
     }
 
     pub fn view(&self) -> View {
-        View { claim: self.state.holder.nonce as u32, ..self.state.history.view(self.state.epoch) }
+        let (claim, generation) = (self.state.holder.nonce as u32, self.state.generation);
+        View { claim, generation, ..self.state.history.view(self.state.epoch) }
     }
 
     pub fn is_open(&self) -> bool {
@@ -277,6 +278,8 @@ impl Holder {
         if self.roster.get(from).is_none() {
             return;
         }
+        // What a node acknowledged before it heard of our latest change of voters still holds.
+        let (stored, view) = (view.generation, View { generation: self.state.generation, ..view });
         if let Answer::Ack(ack) = &body
             && view == self.view()
         {
@@ -290,6 +293,15 @@ impl Holder {
         }
         if view.epoch > self.state.epoch {
             return self.actions.push_back(Action::Deposed);
+        }
+        // R13: one node that knows of other voters ends the claim, however many agree with it.
+        if !self.is_open()
+            && let Some(old) = OldMetadata::find(
+                Revision { generation: stored, ..Revision::of(&self.state) },
+                &self.state,
+            )
+        {
+            return self.actions.push_back(Action::Refuted(old));
         }
         match body {
             Answer::Behind => self.send_direct(from, Ask::Learn(self.state.history.clone())),
@@ -306,6 +318,7 @@ impl Holder {
                 }
                 self.note_durable(ack.durable);
                 self.roster.note(now, from, &ack);
+                self.witnesses.handle_reply(from, ack.boot.number, stored);
                 self.rounds.handle_echo(now, ack.round);
                 for progress in ack.segments {
                     self.quorum.handle_progress(from, progress);
@@ -318,6 +331,7 @@ impl Holder {
                     return self.actions.push_back(Action::Refuted(old));
                 }
                 self.note_durable(report.durable);
+                self.witnesses.handle_reply(from, report.boot.number, stored);
                 for segment in &report.segments {
                     let complete = segment.above.last().copied().unwrap_or(segment.settled);
                     self.quorum
@@ -361,7 +375,10 @@ impl Holder {
         let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
         let verdict = self.roster.check(now, node, boot, position);
         match verdict {
-            Verdict::Sound if known_boot != Some(boot.number) => self.due.marks = now,
+            Verdict::Sound if known_boot != Some(boot.number) => {
+                self.due.marks = now;
+                self.lapse.handle_boot(now, self.rounds.latest());
+            }
             Verdict::Sound | Verdict::Outdated => {}
             Verdict::Condemned => {
                 if self.forgotten.insert(node) {
@@ -380,7 +397,10 @@ impl Holder {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
-        if let Phase::Open(shipping) = &mut self.phase {
+        self.count_witnesses(now);
+        if self.is_entitled()
+            && let Phase::Open(shipping) = &mut self.phase
+        {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }
@@ -438,14 +458,15 @@ impl Holder {
     }
 
     fn confirm(&mut self) {
-        if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
+        if !self.is_open() || !self.is_entitled() || self.rounds.confirmed() == self.rounds.latest()
+        {
             return;
         }
         let round = self
             .quorum
             .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
         if let Some(until) = self.rounds.confirm(round) {
-            self.working_until = until;
+            (self.working_until, self.lapse) = (until, Lapse::new(until));
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

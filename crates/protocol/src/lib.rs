@@ -38,3 +38,4 @@ pub mod trust;
 pub use durable::DurablePoint;
 pub use history::{History, View};
 pub use layout::{Geometry, Layout, NodeId, SegmentId};
+pub use trust::generation::Generation;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Encoding, Message};
 use crate::doubt::Continuity;
 use crate::rollback::Revision;
-use crate::{DurablePoint, Geometry, History, NodeId, SegmentId, View};
+use crate::{DurablePoint, Generation, Geometry, History, NodeId, SegmentId, View};
 
 /// Before it looks at `body`, a node that is not `to` answers [`Answer::WrongNode`]; one with an
 /// older epoch stores the new one; and one with a shorter history takes the one in the body, if
@@ -37,8 +37,8 @@ impl Message for Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ask {
-    // From the epoch's holder. From an older epoch, or from a second claim of the node's epoch, these
-    // do nothing, and get `Answer::Fenced`.
+    // From the epoch's holder. From an older epoch or generation, or from a second claim of the node's
+    // epoch, these do nothing, and get `Answer::Fenced`.
     Append(Append),
     Fence(Fence),
     /// Answered by an [`Ack`] of every segment.
@@ -150,9 +150,6 @@ pub enum Answer {
         /// What the holder said in an [`Ask::Stalled`] just now, or else zero.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stalled_for: Duration,
-        /// The node's wall clock. A leap in it tells the asker that its own clock stood still (R13).
-        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-        wall_micros: i64,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.
@@ -405,6 +402,8 @@ pub struct Description {
     pub name: String,
     pub zone: String,
     pub history: History,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub generation: Generation,
     /// The last one stored.
     pub assignment: Option<Assign>,
     /// If a running node was asked, how far each segment is complete and has no known damage.

@@ -11,22 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::decode_only_if_sound;
 use crate::cut::Tear;
-use crate::feed::MapVersion;
 use crate::rebuild::Evidence;
 use crate::rollback::{LostCommits, OldMetadata};
+use crate::trust::generation::{Voters, changes_voters};
 use crate::trust::name::{Applicant, MachineId};
-use crate::{DurablePoint, History, Layout, NodeId};
+use crate::{DurablePoint, Generation, History, Layout, NodeId};
 
 pub const VOLUME_KEY: &str = "volume";
 /// A `u64`, drawn by the first storage node. A disk that bears another is refused.
 pub const CLUSTER_KEY: &str = "cluster";
-/// A `u64`: the store's own incarnation when a writer last found the volume's value current, and
-/// mixed into it that value's [`VolumeState::store_mark`] and the store's version of the next key, unless
-/// that is being changed. From when the volume is made, rebuilt or put back until a writer first finds
-/// that, it is the mark of a new store, which has a label in place of the first two.
-pub const CONFIRMED_KEY: &str = "confirmed";
-/// A `u64`: [`VolumeState::settled_layout`] at that time. It shows a volume's value that was put back alone.
-pub const CONFIRMED_LAYOUT_KEY: &str = "confirmed-layout";
 /// Followed by the node's name; the value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// Followed by the node's name; the value is a [`DatabaseNode`].
@@ -55,9 +48,13 @@ pub struct VolumeState {
     /// Set by a rebuild, and cleared with the first cut after it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub rebuilt_from: Option<Evidence>,
-    /// The label of the mark under [`CONFIRMED_KEY`], mixed with the store's incarnation, when this volume
-    /// was made, rebuilt or put back. A mark, and each confirmation after it, speaks only for a value
-    /// that names it so (R13). A new volume that could make no mark has its maker's nonce here.
+    /// Rises with each change of voters, and whenever groups are added (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub generation: Generation,
+    /// The voters from before that change, until they have witnessed it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub former_voters: Voters,
+    /// Ignored. Stored values may have it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_mark: Option<u64>,
     /// Earlier builds set this while commits were stalled. It is ignored, as it may be from an old copy.
@@ -68,14 +65,22 @@ pub struct VolumeState {
 decode_only_if_sound!(VolumeState);
 
 impl VolumeState {
-    /// The layout's version, without the changes of recoveries that have made no cut. It never falls.
-    pub fn settled_layout(&self) -> u64 {
-        self.inherited_layout.unwrap_or(self.layout.version)
-    }
-
-    /// The map's version, with the settled layout's in place of the layout's.
-    pub fn settled_map(&self) -> MapVersion {
-        MapVersion { history_len: self.history.cuts().len() as u32, layout: self.settled_layout() }
+    /// Says what would fall, if this value took the place of `before` in the metadata store.
+    pub fn check_follows(&self, before: &Self) -> Result<(), &'static str> {
+        let is_new_generation = self.generation != before.generation;
+        let is_new_holder = self.holder != before.holder;
+        let faults = [
+            (self.epoch < before.epoch, "the epoch falls"),
+            (is_new_holder && self.epoch == before.epoch, "the epoch gets a second holder"),
+            (!self.history.cuts().starts_with(before.history.cuts()), "a cut is taken back"),
+            (self.layout.version < before.layout.version, "the layout's version falls"),
+            (self.generation.misses(before.generation), "the generation falls"),
+            (
+                changes_voters(&before.layout, &self.layout) && !is_new_generation,
+                "the voters change within a generation",
+            ),
+        ];
+        faults.into_iter().find(|(is_found, _)| *is_found).map_or(Ok(()), |(_, fault)| Err(fault))
     }
 
     /// Whether the next epoch can be claimed, and its cut recorded.
@@ -150,8 +155,7 @@ pub struct Registration {
     pub draining: bool,
     /// An operator vouches that this boot's disk lost nothing.
     pub vouched_boot: Option<u64>,
-    /// The store as it was when that word was given. The word shows that the store is no old copy only
-    /// while it is still the same, so whoever reads this for a holder clears it otherwise (R13).
+    /// Ignored. Stored values may have it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub vouched_store: Option<u64>,
     /// Kept across starts, whatever the disk, until it is acknowledged (R13).

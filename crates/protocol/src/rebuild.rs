@@ -20,9 +20,9 @@ pub use self::evidence::{Account, Evidence};
 use crate::layout::{COPIES, COPIES_PER_ZONE, WRITE_QUORUM};
 use crate::message::{AssignmentId, Description};
 use crate::metadata::{Claimant, Mark, Registration, VolumeState, boots_before};
-use crate::{DurablePoint, History, Layout, NodeId, SegmentId, placement};
+use crate::{DurablePoint, Generation, History, Layout, NodeId, SegmentId, placement};
 
-/// Epochs, layouts and segments may have been recorded that no node had yet heard of. Numbering
+/// Epochs, generations, layouts and segments may have been recorded that no node had yet heard of. Numbering
 /// resumes this far above the highest seen, so that none is used twice.
 const GAP: u32 = 10_000;
 /// Nothing can listen here.
@@ -251,6 +251,8 @@ pub fn rebuild_on(
     }
 
     let epoch = Epoch(witnesses.iter().map(|witness| witness.epoch.0).max().unwrap_or(0) + GAP);
+    let generations = witnesses.iter().map(|witness| witness.description.generation.number);
+    let number = generations.max().unwrap_or(0) + u64::from(GAP);
     let evidence = Evidence {
         epoch,
         accounts: witnesses.iter().map(|witness| (witness.id, witness.account())).collect(),
@@ -268,6 +270,8 @@ pub fn rebuild_on(
         cluster: Some(*cluster),
         inherited_layout: None,
         rebuilt_from: Some(evidence),
+        generation: Generation { number, claim: 0 },
+        former_voters: BTreeSet::new(),
         store_mark: None,
         sealed: false,
     };

@@ -3,14 +3,14 @@
 //! The claim comes before all this, in the metadata store. Copying is done by [`crate::repair`],
 //! which is told the cut as its target; this file decides when there is enough of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
-use crate::cut::{Finding, Reports, Sources, Tear, extend_cut, find_cut};
-use crate::layout::{COPIES, READ_QUORUM, Seat, Seats, WRITE_QUORUM};
+use crate::cut::{Finding, Reports, Tear, extend_cut, find_cut};
+use crate::layout::{Seats, WRITE_QUORUM};
 use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
@@ -18,7 +18,7 @@ use crate::rebuild::Evidence;
 use crate::roster::{Condition, Roster};
 use crate::stall::Stall;
 use crate::status::Doubt;
-use crate::trust::votes::{self, Shortfall, Tally, repliers};
+use crate::trust::votes::{self, Shortfall, Tally};
 use crate::{DurablePoint, History, Layout, NodeId};
 
 /// What recovery reads of its holder.
@@ -75,8 +75,6 @@ pub struct Recovery {
     accepted_tear: Option<Tear>,
     /// Set if the layout was rebuilt. Three of its voters may then all lack a commit.
     evidence: Option<Evidence>,
-    /// Set if the layout may be an old one. Three of its voters may then all have been replaced (R13).
-    is_layout_in_doubt: bool,
 }
 
 impl Recovery {
@@ -92,7 +90,6 @@ impl Recovery {
             recorded: DurablePoint::default(),
             accepted_tear: None,
             evidence: None,
-            is_layout_in_doubt: false,
         }
     }
 
@@ -127,25 +124,12 @@ impl Recovery {
         self.evidence = evidence;
     }
 
-    pub fn doubt_layout(&mut self) {
-        self.is_layout_in_doubt = true;
-    }
-
-    /// The groups that fencing is waiting for because the layout is in doubt.
-    pub fn unconfirmed_groups(&self, facts: Facts<'_>) -> Vec<GroupId> {
+    /// The node's report in this attempt, until the cut goes to the metadata store.
+    pub fn report(&self, node: NodeId) -> Option<&Report> {
         match &self.step {
-            Step::Fencing { reports, .. } if self.is_layout_in_doubt => unconfirmed(reports, facts),
-            _ => Vec::new(),
+            Step::Fencing { reports, .. } | Step::Copying { reports, .. } => reports.get(&node),
+            _ => None,
         }
-    }
-
-    /// The newcomers whose replies would help those groups.
-    pub fn awaited_newcomers(&self, facts: Facts<'_>) -> BTreeSet<NodeId> {
-        let Step::Fencing { reports, .. } = &self.step else { return BTreeSet::new() };
-        let groups = self.unconfirmed_groups(facts).into_iter();
-        let seats = groups.flat_map(|group| &facts.layout.groups[group.index()]);
-        let seats = seats.filter(|seat| reports.contains_key(&seat.voter.node));
-        seats.filter_map(|seat| silent_newcomer(seat, reports, facts.roster)).collect()
     }
 
     /// The nodes that fencing is waiting for because the metadata was rebuilt from their accounts.
@@ -189,8 +173,6 @@ impl Recovery {
     /// Makes the cut once there are reports enough, or starts over if it is too low or cannot be copied.
     pub fn advance(&mut self, now: Instant, facts: Facts<'_>) {
         self.stall.advance(now);
-        let sources =
-            if self.is_layout_in_doubt { Sources::VotersAndNewcomers } else { Sources::Voters };
         match &mut self.step {
             Step::Fencing { reports, enough_since, lacking, tear } => {
                 *tear = None;
@@ -201,7 +183,6 @@ impl Recovery {
                 };
                 if tallies().any(|tally| tally.shortfall().is_some())
                     || !awaited(self.evidence.as_ref(), reports, facts.roster).is_empty()
-                    || self.is_layout_in_doubt && !unconfirmed(reports, facts).is_empty()
                 {
                     *enough_since = None;
                     return;
@@ -212,7 +193,7 @@ impl Recovery {
                     return;
                 }
                 let Finding { cut, torn_at } =
-                    find_cut(facts.layout, facts.history, self.recorded, reports, sources);
+                    find_cut(facts.layout, facts.history, self.recorded, reports);
                 // A disk that came back with the missing slices would disagree with its group for good.
                 let is_final = torn_at.is_some() && has_heard_every_disk(now, reports, facts);
                 let found = torn_at.map(|at| Tear { at, digest: DurablePoint::of(&cut).digest });
@@ -249,7 +230,7 @@ impl Recovery {
                     tracing::info!(cut = %cut.lsn, "the last copy of a kept batch is gone; fencing afresh");
                     self.attempt += 1;
                     self.step = Step::fencing();
-                } else if self.stall.gives_up(now, cut, sources, self.told_durable, facts) {
+                } else if self.stall.gives_up(now, cut, self.told_durable, facts) {
                     tracing::warn!(cut = %cut.lsn, "a kept batch does not get copied; fencing afresh");
                     self.attempt += 1;
                     self.step = Step::fencing();
@@ -326,8 +307,7 @@ impl Recovery {
     /// What would end the wait of the groups that have three replies and need more.
     pub fn doubt(&self, facts: Facts<'_>) -> Option<Doubt> {
         let Step::Fencing { reports, .. } = &self.step else { return None };
-        let doubt = votes::doubt(facts.layout, reports, facts.roster)?;
-        Some(Doubt { store_restarted: self.is_layout_in_doubt, ..doubt })
+        votes::doubt(facts.layout, reports, facts.roster)
     }
 }
 
@@ -353,33 +333,6 @@ fn awaited<'a>(evidence: Option<&'a Evidence>, reports: &Reports, roster: &Roste
     let Some(evidence) = evidence else { return Vec::new() };
     let doubtful = reports.iter().filter(|&(&node, it)| roster.is_doubtful(node, it.boot.number));
     evidence.awaited(|node| reports.contains_key(&node), doubtful.count())
-}
-
-/// The groups with too few replies to include one from a node that would know of a replacement, unless
-/// an operator vouches for them. Three of six know, and a disk that was put back has forgotten.
-fn unconfirmed(reports: &Reports, facts: Facts<'_>) -> Vec<GroupId> {
-    let is_unconfirmed = |seats: &Seats| {
-        let is_half_heard = |node| {
-            let mut own = seats.iter().filter(|seat| seat.voter.node == node);
-            own.any(|seat| silent_newcomer(seat, reports, facts.roster).is_some())
-        };
-        let heard = repliers(seats, reports, facts.roster).filter(|it| !is_half_heard(it.0));
-        let witnesses = Tally::from_iter(heard.map(|(_, trust)| trust));
-        let vouched_boot =
-            |node| facts.roster.get(node).filter(|it| it.is_store_vouched)?.vouched_boot;
-        let vouched = repliers(seats, reports, facts.roster)
-            .filter(|&(node, _)| vouched_boot(node) == Some(reports[&node].boot.number));
-        Tally::of(seats, reports, facts.roster).votes() >= READ_QUORUM
-            && witnesses.votes() - witnesses.doubtful().min(1) <= COPIES - READ_QUORUM
-            && vouched.count() < READ_QUORUM
-    };
-    facts.layout.iter().filter(|(_, seats)| is_unconfirmed(seats)).map(|(group, _)| group).collect()
-}
-
-/// If the seat has gone to its newcomer since the metadata was copied, that may be the one that knows.
-fn silent_newcomer(seat: &Seat, reports: &Reports, roster: &Roster) -> Option<NodeId> {
-    let is_gone = |node| roster.get(node).is_some_and(|it| it.condemned || it.superseded);
-    Some(seat.newcomer?.node).filter(|&node| !reports.contains_key(&node) && !is_gone(node))
 }
 
 /// The groups in which `cut` ends before `point`. If it does so in none, but is the earlier all the

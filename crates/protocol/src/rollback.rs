@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::Cut;
 use crate::message::AssignmentId;
 use crate::metadata::VolumeState;
-use crate::{History, NodeId};
+use crate::{Generation, History, NodeId};
 
 /// How far the metadata had come at some time. Nodes hear only of what has been recorded, so no part
 /// of what a node has seen is above what a later read of the store returns.
@@ -21,6 +21,8 @@ pub struct Revision {
     pub epoch: Epoch,
     pub cuts: u32,
     pub layout_version: u64,
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub generation: Generation,
 }
 
 /// The store holds less than it once did.
@@ -46,19 +48,22 @@ pub struct LostCommits {
 
 impl Revision {
     pub fn new(epoch: Epoch, history: &History, layout_version: u64) -> Self {
-        Self { epoch, cuts: history.cuts().len() as u32, layout_version }
+        Self { epoch, cuts: history.cuts().len() as u32, layout_version, ..Self::default() }
     }
 
     pub fn of(state: &VolumeState) -> Self {
-        Self::new(state.epoch, &state.history, state.layout.version)
+        let generation = state.generation;
+        Self { generation, ..Self::new(state.epoch, &state.history, state.layout.version) }
     }
 
-    /// The higher of each part.
+    /// The higher of each part. Of two generations with one number, it has that of `other`.
     pub fn join(self, other: Self) -> Self {
+        let is_behind = self.generation.misses(other.generation);
         Self {
             epoch: self.epoch.max(other.epoch),
             cuts: self.cuts.max(other.cuts),
             layout_version: self.layout_version.max(other.layout_version),
+            generation: if is_behind { other.generation } else { self.generation },
         }
     }
 }
@@ -97,7 +102,11 @@ impl LostCommits {
 
 impl fmt::Display for Revision {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "epoch {}, cut {}, layout {}", self.epoch.0, self.cuts, self.layout_version)
+        write!(f, "epoch {}, cut {}, layout {}", self.epoch.0, self.cuts, self.layout_version)?;
+        match self.generation {
+            Generation { number: 0, .. } => Ok(()),
+            Generation { number, claim } => write!(f, ", generation {number} ({claim:08x})"),
+        }
     }
 }
 

@@ -49,8 +49,6 @@ pub struct Contact {
     /// Another disk has started under this node's name. This one may yet be put back.
     pub superseded: bool,
     pub vouched_boot: Option<u64>,
-    /// That word was given to the store as it now is, and did not come with a copy (R13).
-    pub is_store_vouched: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,7 +148,6 @@ impl Roster {
             contact.superseded = entry.id != *id;
             contact.draining = entry.draining;
             contact.vouched_boot = entry.vouched_boot;
-            contact.is_store_vouched = entry.vouched_store.is_some();
         }
     }
 

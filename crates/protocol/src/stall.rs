@@ -14,7 +14,6 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{GroupId, Lsn};
 
 use crate::NodeId;
-use crate::cut::Sources;
 use crate::layout::{Seat, Segment, WRITE_QUORUM};
 use crate::recovery::{Facts, short_groups};
 
@@ -46,15 +45,8 @@ impl Stall {
         self.left_out.take_if(|(_, until)| now >= *until);
     }
 
-    /// Whether to fence afresh. No cut can be below `durable`, and the next is `made_of` those slices.
-    pub fn gives_up(
-        &mut self,
-        now: Instant,
-        cut: &Tails,
-        made_of: Sources,
-        durable: Lsn,
-        facts: Facts<'_>,
-    ) -> bool {
+    /// Whether to fence afresh. No cut can be below `durable`.
+    pub fn gives_up(&mut self, now: Instant, cut: &Tails, durable: Lsn, facts: Facts<'_>) -> bool {
         let seats = |group: GroupId| facts.layout.groups[group.index()].iter();
         let segments = short_groups(cut, facts).flat_map(seats).flat_map(Seat::segments);
         let sum = segments.map(|segment| u128::from(facts.quorum.complete(segment.id).0)).sum();
@@ -69,7 +61,7 @@ impl Stall {
         self.has_happened = true;
         let sources = |group| {
             let has_it = |it: &Segment| facts.quorum.complete(it.id) >= cut.of(group);
-            let sources = Vec::from_iter(seats(group).flat_map(|it| made_of.of(it)).filter(has_it));
+            let sources = Vec::from_iter(seats(group).map(|it| it.voter).filter(has_it));
             let others = (seats(group).map(|seat| seat.voter))
                 .filter(|voter| !has_it(voter) && facts.roster.answers(now, voter.node));
             (cut.of(group) > durable && others.count() >= WRITE_QUORUM).then_some(sources)

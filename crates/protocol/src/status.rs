@@ -107,9 +107,6 @@ pub struct FleetStatus {
     /// volume.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub short_of_room: bool,
-    /// A batch has its four copies, but a database node may have missed a change of seats (R13).
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub is_withholding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,16 +167,14 @@ pub struct Doubt {
     /// Several of the doubtful disks of some group are in folders that are known to be copies.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub copied: bool,
-    /// The metadata store restarted unseen as well, so a word for the disks is one for the store too (R13).
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub store_restarted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     TooFewReplies,
     DoubtfulDisks,
-    StoreRestarted,
+    /// Too few voters answer to witness a change of voters (R13).
+    FormerVotersMissing,
     CutShortOfCopies,
     CommitShortOfCopies,
     GrowthNotRecorded,
@@ -266,9 +261,9 @@ impl fmt::Display for Blockage {
                 "recovery waits for the disks from which the metadata was rebuilt"
             }
             Reason::CutShortOfCopies => "recovery waits for the cut to reach 4 of 6 copies",
-            Reason::StoreRestarted => {
-                "the metadata store restarted unseen, and may be an old copy, so recovery waits for \
-                 another copy"
+            Reason::FormerVotersMissing => {
+                "new copies cannot vote until more of the old ones answer, so commits wait for 4 of 6 \
+                 copies"
             }
             Reason::CommitShortOfCopies => "commits wait for 4 of 6 copies",
             Reason::GrowthNotRecorded => {
@@ -280,7 +275,7 @@ impl fmt::Display for Blockage {
         if !self.nodes.is_empty() {
             write!(f, "; these nodes would help: {}", abridge(self.nodes.iter().cloned()))?;
         }
-        if let Some(Doubt { doubtful, old, store_restarted, copied, .. }) = &self.doubt {
+        if let Some(Doubt { doubtful, old, copied, .. }) = &self.doubt {
             // Not abridged, since the command is there to be run.
             let names = [&doubtful[..], old].concat().join(" ");
             if old.is_empty() {
@@ -291,9 +286,6 @@ impl fmt::Display for Blockage {
                     "; if too few can return, and none of the following disks was put back to a \
                      copy{age}, "
                 )?;
-                if *store_restarted {
-                    write!(f, "nor the metadata store to one from before they were replaced, ")?;
-                }
             } else {
                 let old = abridge(old.iter().cloned());
                 write!(
@@ -310,9 +302,12 @@ impl fmt::Display for Blockage {
                 "; restarting this node before such a copy answers could lose those commits"
             )?;
         }
-        if self.reason == Reason::StoreRestarted {
-            write!(f, "; if none can return, and the store was not restored, ")?;
-            write!(f, "`ledgerline vouch` for the disks that answer")?;
+        if self.reason == Reason::FormerVotersMissing {
+            write!(
+                f,
+                "; start one, on an empty folder if need be, or, if its disk will never run "
+            )?;
+            write!(f, "again, `ledgerline declare-lost NAME`")?;
         }
         Ok(())
     }

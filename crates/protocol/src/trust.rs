@@ -1,5 +1,7 @@
 //! What may be believed of disks and of metadata, either of which can have gone back in time.
 
 pub mod disk;
+pub mod generation;
+pub mod lapse;
 pub mod name;
 pub mod votes;

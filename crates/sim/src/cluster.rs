@@ -1,13 +1,13 @@
 //! The machines of one run, and how the shipped code is started on each.
 
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use ledgerline_engine::Engine;
 use ledgerline_host::{Disk, Host, Metrics};
 use ledgerline_log::port::Compute;
-use ledgerline_meta::{Patience, Store, embedded};
+use ledgerline_meta::{Patience, Store, Versioned, embedded};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::trust::name;
 use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
@@ -81,6 +81,7 @@ pub struct World {
     pub workloads: Workloads,
     pub bystander_host: Host,
     bystander_disk: Arc<dyn Disk>,
+    second_store: Once,
     /// Unwatched, and spared every fault but the store's own.
     pub bystander: Arc<dyn Store>,
     pub(crate) rule: Mutex<Option<Rule>>,
@@ -115,6 +116,7 @@ impl Cluster {
             bystander: Arc::new(embedded::Client::new(&host, META_ADDRESS)),
             bystander_host: host,
             bystander_disk: process.disk(),
+            second_store: Once::new(),
             rule: Mutex::default(),
             write_fault: Mutex::default(),
             excused: Mutex::default(),
@@ -283,7 +285,6 @@ impl World {
         match node.kind() {
             Kind::Bystander => {}
             Kind::Meta => {
-                self.referee().watches.handle_store_start();
                 embedded::serve(&process.host(), process.disk(), META_ADDRESS)
                     .expect("the address is free");
             }
@@ -295,14 +296,28 @@ impl World {
     /// Starts a copy of the metadata store, which `node` uses from its next start. The referee does
     /// not watch it.
     pub async fn split_store(&self, node: &Node) -> Arc<dyn Store> {
+        let keys = self.bystander.list("").await.expect("the store is up");
+        let copy = self.fill_second_store(keys).await;
+        node.use_second_store(true);
+        copy
+    }
+
+    /// Gives the second store just these keys, and starts it if it does not run yet.
+    pub async fn fill_second_store(&self, keys: Vec<(String, Versioned)>) -> Arc<dyn Store> {
         let host = &self.bystander_host;
-        embedded::serve(host, self.bystander_disk.clone(), SECOND_STORE_ADDRESS)
-            .expect("the address is free");
+        self.second_store.call_once(|| {
+            embedded::serve(host, self.bystander_disk.clone(), SECOND_STORE_ADDRESS)
+                .expect("the address is free");
+        });
         let copy = Arc::new(embedded::Client::new(host, SECOND_STORE_ADDRESS));
-        for (key, stored) in self.bystander.list("").await.expect("the store is up") {
+        while copy.list("").await.map_or(true, |left| !left.is_empty()) {
+            for (key, stored) in copy.list("").await.unwrap_or_default() {
+                _ = copy.delete_if(&key, stored.version).await;
+            }
+        }
+        for (key, stored) in keys {
             while copy.put_if(&key, None, stored.value.clone()).await.is_err() {}
         }
-        node.0.state.lock().uses_second_store = true;
         copy
     }
 
@@ -348,7 +363,6 @@ impl World {
     }
 
     fn boot_database(self: &Arc<Self>, node: &Node, process: &Process) {
-        self.referee().watches.handle_database_start(node.id());
         let Plan { groups, group_bytes, fan_out, repair, .. } = self.plan;
         let config = ledgerline_volume::Config {
             name: node.configured_name(),
@@ -389,6 +403,11 @@ impl World {
 }
 
 impl Node {
+    /// From its next start.
+    pub fn use_second_store(&self, uses_it: bool) {
+        self.0.state.lock().uses_second_store = uses_it;
+    }
+
     fn new(machine: Machine, kind: Kind, zone: usize) -> Self {
         Self(Arc::new(NodeParts { machine, kind, zone, state: Mutex::default() }))
     }

@@ -94,8 +94,4 @@ impl Store for PricedStore {
     ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
         self.priced(self.inner.delete_if(key, expected), |_| (1, 0))
     }
-
-    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
-        self.priced(self.inner.incarnation(), |_| (0, 0))
-    }
 }

@@ -227,20 +227,12 @@ pub(crate) fn choose_absentees(chaos: &Chaos, rng: &mut Rng) -> Vec<Node> {
     [absent, databases].concat()
 }
 
-/// Whether recovery says that it needs an operator's word. It must have a reason to doubt the store.
+/// Whether recovery says that it needs an operator's word.
 pub(crate) fn is_operator_asked(world: &World) -> bool {
     let Some(holder) = world.holder() else { return false };
     let Some(status) = holder.status() else { return false };
     let reason = status.fleet.and_then(|fleet| Some(fleet.blockage?.reason));
-    if reason == Some(Reason::StoreRestarted) {
-        world.events.count("checked: doubts of a restarted store");
-        ensure!(
-            world.referee().watches.may_doubt(holder.id(), status.epoch),
-            NoFalseAlarm,
-            "{holder:?} asks for an operator, but the store has not restarted unwatched"
-        );
-    }
-    matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted))
+    matches!(reason, Some(Reason::DoubtfulDisks | Reason::OldDisks))
 }
 
 /// When recovery says that it needs an operator's word (R9), gives it for the disks that have

@@ -538,8 +538,15 @@ impl Process {
             ..
         } = loaded;
         let history = Arc::new(orders.history.clone());
-        let known =
-            Known { epoch: orders.epoch, claim: orders.claim(), history, durable, digest, floor };
+        let known = Known {
+            epoch: orders.epoch,
+            claim: orders.claim(),
+            generation: orders.voters,
+            history,
+            durable,
+            digest,
+            floor,
+        };
         let (host, disk, limits) =
             (self.host.clone(), self.disk.clone(), self.config.limits.clone());
         let mut store = Store::new(host, disk, (identity, limits), known, &manifest, replayed.ring);

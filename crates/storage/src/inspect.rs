@@ -5,7 +5,7 @@ use std::fmt;
 use ledgerline_host::Disk;
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Assign, Description};
-use ledgerline_protocol::{DurablePoint, History, NodeId, SegmentId};
+use ledgerline_protocol::{DurablePoint, Generation, History, NodeId, SegmentId};
 use serde::Serialize;
 
 use crate::Limits;
@@ -21,6 +21,7 @@ pub struct Inspection {
     pub id: NodeId,
     pub epoch: Epoch,
     pub history: History,
+    pub generation: Generation,
     pub assignment: Option<Assign>,
     pub durable: Lsn,
     /// That of `durable`, as in [`DurablePoint`].
@@ -66,6 +67,7 @@ pub async fn inspect(disk: &dyn Disk, verify: bool) -> Result<Inspection, LoadEr
         id: identity.id,
         epoch: loaded.orders.epoch,
         history: loaded.orders.history,
+        generation: loaded.orders.voters,
         assignment: loaded.orders.assignment,
         durable: loaded.durable,
         digest: loaded.digest,
@@ -111,8 +113,8 @@ impl Inspection {
 
     /// What the node would answer to `Describe`.
     pub fn description(&self) -> Description {
-        let Self { cluster, name, zone, history, assignment, .. } = self.clone();
-        Description { cluster, name, zone, history, assignment, segments: Vec::new() }
+        let Self { cluster, name, zone, history, generation, assignment, .. } = self.clone();
+        Description { cluster, name, zone, history, generation, assignment, segments: Vec::new() }
     }
 }
 

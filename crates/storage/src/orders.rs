@@ -15,7 +15,7 @@ use ledgerline_log::Epoch;
 use ledgerline_protocol::doubt::Reach;
 use ledgerline_protocol::message::{Assign, Boot};
 use ledgerline_protocol::rollback::Revision;
-use ledgerline_protocol::{History, codec};
+use ledgerline_protocol::{Generation, History, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{DRAFT_SUFFIX, Identity, LoadError, read_sealed, seal, synced};
@@ -37,6 +37,9 @@ pub struct Orders {
     /// The latest epoch in which a holder has been heard, and the first claim of it that was.
     #[serde(default, skip_serializing_if = "codec::is_default")]
     pub first_claim: Option<(Epoch, u32)>,
+    /// The highest generation of voters that a holder has shown. Older metadata is refused (R13).
+    #[serde(default, skip_serializing_if = "codec::is_default")]
+    pub voters: Generation,
 }
 
 impl Orders {
@@ -56,7 +59,8 @@ impl Orders {
     }
 
     pub fn revision(&self) -> Revision {
-        Revision::new(self.epoch, &self.history, self.layout_version())
+        let generation = self.voters;
+        Revision { generation, ..Revision::new(self.epoch, &self.history, self.layout_version()) }
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_host::{BadFrames, Disk, Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Answer, Reply};
-use ledgerline_protocol::{DurablePoint, History, View, codec};
+use ledgerline_protocol::{DurablePoint, Generation, History, View, codec};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -43,6 +43,7 @@ const DEFAULT_COPY_BYTES_PER_SECOND: u64 = 32 << 20;
 pub struct Known {
     pub epoch: Epoch,
     pub claim: Option<u32>,
+    pub generation: Generation,
     pub history: Arc<History>,
     pub durable: Lsn,
     /// That of `durable`. It goes wherever that goes: to the disk, to peers and into reports (R17).
@@ -215,7 +216,8 @@ impl Store {
 
     pub fn view(&self) -> View {
         let known = self.known.lock();
-        View { claim: known.claim.unwrap_or(0), ..known.history.view(known.epoch) }
+        let (claim, generation) = (known.claim.unwrap_or(0), known.generation);
+        View { claim, generation, ..known.history.view(known.epoch) }
     }
 
     pub fn segments(&self) -> Segments {

@@ -11,6 +11,8 @@ use ledgerline_protocol::rebuild::{self, Rebuilt};
 pub use ledgerline_protocol::rebuild::{Grounds, LostNode, Witness, check_fleet};
 use ledgerline_protocol::rollback::LostCommits;
 
+use crate::volume_key;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -43,12 +45,19 @@ pub async fn undrain(store: &dyn Store, name: &str) -> Result<(), Error> {
 }
 
 /// States that the node's disk lost nothing before its latest start, so that recovery may rely on
-/// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost. It also states
-/// that the store, as it now is, is no old copy (R13).
+/// it without a fourth copy (R9). If that is untrue, acknowledged commits can be lost.
 pub async fn vouch(store: &dyn Store, name: &str) -> Result<(), Error> {
-    let stamp = crate::provenance::stamp(store).await?;
+    amend(store, name, |entry| entry.vouched_boot = Some(entry.boot)).await
+}
+
+/// States that the node's disk will never run again, so that its seats can change hands without it
+/// (R13). The disk is condemned: if it does start, it has no vote, and is emptied once the others can
+/// do without it (R9).
+pub async fn declare_lost(store: &dyn Store, name: &str) -> Result<(), Error> {
     amend(store, name, |entry| {
-        (entry.vouched_boot, entry.vouched_store) = (Some(entry.boot), Some(stamp))
+        if !entry.condemned.contains(&entry.id) {
+            entry.condemned.push(entry.id);
+        }
     })
     .await
 }
@@ -136,21 +145,16 @@ pub async fn rebuild_metadata_on(
 ) -> Result<VolumeState, Error> {
     let mut rebuilt = rebuild::rebuild_on(grounds, witnesses, lost)?;
     rebuilt.relocate(addresses);
-    let Rebuilt { cluster, mut state, registrations } = rebuilt;
+    let Rebuilt { cluster, state, registrations } = rebuilt;
     for (name, entry) in registrations {
         meta::update(store, &format!("{STORAGE_PREFIX}{name}"), |old| {
             old.is_none().then(|| entry.clone())
         })
         .await?;
     }
-    state.store_mark =
-        crate::provenance::mark_as_new(store, &state).await.map_err(meta::Error::from)?;
-    let written =
-        meta::write_if(store, VOLUME_KEY, None, &state).await.map_err(meta::Error::from)?;
+    let written = volume_key::write(store, None, &state).await.map_err(meta::Error::from)?;
     if written == Put::Conflict {
         let stored = meta::read::<VolumeState>(store, VOLUME_KEY).await?.ok_or(Error::NotEmpty)?;
-        // An earlier run of this rebuild differs in nothing else.
-        state.store_mark = stored.value.store_mark;
         if state != stored.value {
             return Err(Error::NotEmpty);
         }

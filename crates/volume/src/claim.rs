@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_host::Instant;
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{DurablePoint, Geometry, History, Layout, NodeId, failover, placement};
+use ledgerline_protocol::{
+    DurablePoint, Generation, Geometry, History, Layout, NodeId, failover, placement,
+};
 
 use crate::failed_writes::Write;
 use crate::node::Node;
-use crate::provenance::{self, Standing};
+use crate::volume_key;
 
 /// The holder's writes of its marks can come between our read and our write.
 const ATTEMPTS: usize = 4;
@@ -27,10 +28,6 @@ pub struct Claim {
     pub registrations: Registrations,
     /// The epoch just before this one gave its lease up.
     pub handed_over: bool,
-    /// The store may have been put back to an old copy without this node being able to tell.
-    pub is_unconfirmed: bool,
-    /// When this node first learnt of the voters in `state`, if it did before the claim.
-    pub seats_known_since: Option<Instant>,
 }
 
 /// Why an epoch is claimed.
@@ -98,50 +95,27 @@ pub async fn claim(
     // A new cluster has its id before any registration. A store that is being put back gets it last.
     let cluster = meta::read::<u64>(store, CLUSTER_KEY).await?.map(|it| it.value);
     let is_new = suspected.is_none() && cluster.is_some();
-    let mut registrations = read_registrations(store).await?;
-    // The store may go back before the claim has landed. The holder reads such words again, under its watch.
-    for entry in registrations.values_mut() {
-        entry.vouched_store = None;
-    }
-    let mut is_unconfirmed = match provenance::judge(node, None).await? {
-        Standing::Current => false,
-        Standing::InDoubt => true,
-        // Whatever is there by the next read has not been judged.
-        Standing::Empty if suspected.is_some() => return Ok(None),
-        Standing::Empty => false,
-    };
-    // The watch may have begun since the caller looked, and rests on the map that came with it.
+    let registrations = read_registrations(store).await?;
+    // A writer's map may have come since the caller looked.
     let seen = seen.join(node.reader.revision());
-    let watch = node.bulletin.lock().watch;
-    let mut has_begun_watch = false;
     for _ in 0..ATTEMPTS {
         let current = meta::read::<VolumeState>(store, VOLUME_KEY).await?;
         if let Some(old) = current.as_ref().and_then(|it| OldMetadata::find(seen, &it.value)) {
             node.set_old_metadata(Some(old));
-            node.bulletin.lock().watch.break_off(node.host.now());
             return Ok(None);
         }
-        is_unconfirmed |= current.as_ref().is_some_and(|it| !watch.covers(&it.value));
-        let expected = current.as_ref().map(|current| current.version);
-        let mut state = match current {
+        let state = match current.clone() {
             Some(ours) if ours.value.holder == holder => {
                 return Ok(Some(Claim {
                     state: ours.value,
                     version: ours.version,
                     registrations,
                     handed_over: false,
-                    is_unconfirmed,
-                    seats_known_since: None,
                 }));
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
                 if let Ground::Repair { answering } = &ground
-                    && (is_unconfirmed
-                        || !failover::could_repair_unaided(
-                            &current.value,
-                            &registrations,
-                            answering,
-                        ))
+                    && !failover::could_repair_unaided(&current.value, &registrations, answering)
                 {
                     return Ok(None);
                 }
@@ -169,36 +143,18 @@ pub async fn claim(
                     cluster,
                     inherited_layout: None,
                     rebuilt_from: None,
+                    generation: Generation::default(),
+                    former_voters: BTreeSet::new(),
                     store_mark: None,
                     sealed: false,
                 }
             }
             _ => return Ok(None),
         };
-        let write = async {
-            if expected.is_none() {
-                // Without a name, our confirmation would speak for an earlier build's value too.
-                let mark = provenance::mark_as_new(store, &state).await?;
-                state.store_mark = mark.or(Some(holder.nonce));
-                // No sooner, or a slow store would use the watch up before its first look.
-                // Nor again, since an earlier attempt may have landed, and be found in an old copy.
-                if !std::mem::replace(&mut has_begun_watch, true) {
-                    node.bulletin.lock().watch.handle_new_volume(node.host.now());
-                }
-            }
-            meta::write_if(store, VOLUME_KEY, expected, &state).await
-        };
-        let written = write.await;
+        let written = volume_key::write(store, current.as_ref(), &state).await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
-            return Ok(Some(Claim {
-                state,
-                version,
-                registrations,
-                handed_over: false,
-                is_unconfirmed,
-                seats_known_since: None,
-            }));
+            return Ok(Some(Claim { state, version, registrations, handed_over: false }));
         }
     }
     Ok(None)

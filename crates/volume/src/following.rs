@@ -8,11 +8,10 @@ use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Place, Probe};
-use ledgerline_protocol::layout::Seats;
 use ledgerline_protocol::message::{Answer, Ask};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{History, Layout, NodeId, codec};
+use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
 use crate::claim::{self, Claim, ClaimId, Ground};
@@ -101,8 +100,6 @@ struct Follower<'a> {
     answered_probe: Instant,
     next_look: Instant,
     next_complaint: Instant,
-    /// The latest map, and since when its voters have been the same.
-    seats: Option<(Arc<Map>, Instant)>,
 }
 
 /// Follows until this node has claimed an epoch.
@@ -128,14 +125,12 @@ pub async fn follow(node: &Arc<Node>, replica: &mut Replica) -> Claim {
         answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
-        seats: None,
     };
     let mut next_probe = node.host.now();
     loop {
         let now = node.host.now();
         if now >= next_probe {
             next_probe = now + PROBE_EVERY;
-            follower.note_seats();
             follower.probe(now);
             follower.watch(now);
             if follower.has_new_evidence {
@@ -168,11 +163,6 @@ fn is_foreign(ours: Option<Arc<Map>>, writer: ClaimId, theirs: MapVersion) -> bo
     })
 }
 
-fn same_voters(one: &Layout, other: &Layout) -> bool {
-    let voters = |seats: &Seats| seats.map(|seat| seat.voter);
-    one.groups.iter().map(voters).eq(other.groups.iter().map(voters))
-}
-
 impl Follower<'_> {
     async fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
@@ -196,11 +186,7 @@ impl Follower<'_> {
                         let known = self.old_metadata().map(|old| old.seen).unwrap_or_default();
                         let old = OldMetadata::find(seen.join(known), &state);
                         self.node.set_old_metadata(old);
-                        // Another node's recoveries may count the copy up until it no longer looks old.
-                        if old.is_some() {
-                            self.node.bulletin.lock().watch.break_off(now);
-                        }
-                        self.handle_state(now, asked, *state, thoroughly).await;
+                        self.handle_state(now, *state, thoroughly).await;
                     }
                     Ok(None) if self.node.reader.map().is_none() => {
                         let nodes = self.node.config.creation.storage_nodes;
@@ -250,16 +236,7 @@ impl Follower<'_> {
             !handed_over && predecessor.is_some_and(|leader| !leader.suspicion.is_suspect(now));
         let (claim, _) =
             self.won.take_if(|(_, since)| !is_finishing || now.since(*since) > RELEASE_TIMEOUT)?;
-        let seats = self.seats.as_ref().filter(|it| same_voters(&it.0.layout, &claim.state.layout));
-        Some(Claim { handed_over, seats_known_since: seats.map(|it| it.1), ..*claim })
-    }
-
-    fn note_seats(&mut self) {
-        let Some(map) = self.node.reader.map() else { return };
-        let same = self.seats.take().filter(|(known, _)| {
-            Arc::ptr_eq(known, &map) || same_voters(&known.layout, &map.layout)
-        });
-        self.seats = Some((map, same.map_or(self.node.host.now(), |(_, since)| since)));
+        Some(Claim { handed_over, ..*claim })
     }
 
     /// What a notice says of the log is true whoever sent it: only durable batches are ever sent,
@@ -279,7 +256,7 @@ impl Follower<'_> {
             }
             // The writer of another history sends no map to a replica whose own looks as late (R13).
             Notice::Fresh { map, .. } if is_foreign(self.node.reader.map(), from, map) => {}
-            Notice::Fresh { reader, sent, durable, stalled_for, horizon, map }
+            Notice::Fresh { reader, sent, durable, stalled_for, horizon, .. }
                 if reader == self.reader =>
             {
                 self.node.points.end_below(horizon);
@@ -288,11 +265,6 @@ impl Follower<'_> {
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.bulletin.lock().failed_writes = FailedWrites::default();
-                self.node.bulletin.lock().watch.handle_map(map);
-                // A watch holds the store against our map, and the writer's may have been lost on the way.
-                if self.node.reader.map_version().has_reached(map) {
-                    self.node.bulletin.lock().watch.renew(sent);
-                }
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                 }
@@ -300,8 +272,6 @@ impl Follower<'_> {
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => {
                 self.halt_if_contradicted(&map.history).await;
-                // The writer takes our next probe as a promise to excuse no earlier layout.
-                self.node.bulletin.lock().watch.handle_map(map.version());
                 self.node.reader.set_map(*map);
             }
             Notice::Offer { sent } => {
@@ -346,16 +316,8 @@ impl Follower<'_> {
         }
     }
 
-    async fn handle_state(
-        &mut self,
-        now: Instant,
-        asked: Instant,
-        state: VolumeState,
-        readdressed: bool,
-    ) {
+    async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
         self.halt_if_contradicted(&state.history).await;
-        self.node.bulletin.lock().watch.handle_map(state.settled_map());
-        self.node.bulletin.lock().watch.handle_look(now, asked);
         let claim = ClaimId::of(&state);
         let VolumeState { epoch, holder, history, layout, .. } = state;
         let map = Map { epoch, history, layout };

@@ -5,12 +5,11 @@
 
 mod gauges;
 mod handover;
-mod new_seats;
 mod news;
 mod room;
 mod stewardship;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -20,12 +19,10 @@ use bytes::Bytes;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::port::{Log, Room, Tails};
 use ledgerline_log::{Lsn, PageId, ReadPoint, Record};
-use ledgerline_meta::Version;
+use ledgerline_meta::{Version, Versioned};
 use ledgerline_protocol::batching::Batch;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::holder::{Action, Holder, TICK};
-use ledgerline_protocol::layout::Seats;
-use ledgerline_protocol::lease::LEASE;
 use ledgerline_protocol::message::Reply;
 use ledgerline_protocol::retention::Held;
 use ledgerline_protocol::rollback::Revision;
@@ -37,7 +34,6 @@ use tokio::sync::mpsc;
 use self::gauges::Gauges;
 pub use self::handover::DRAIN_TIMEOUT;
 use self::handover::{HandOver, HandOverReply, Retirement};
-use self::new_seats::NewSeats;
 use self::news::News;
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
@@ -45,7 +41,6 @@ use crate::claim::{Claim, ClaimId, Registrations};
 use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{Bulletin, Desk, Node};
-use crate::provenance::Watch;
 use crate::publisher::{self, Publisher};
 use crate::recorder;
 use crate::replica::Replica;
@@ -68,15 +63,11 @@ pub enum Input {
     Recorded(Version),
     Registrations(Registrations),
     /// The metadata store still has this epoch.
-    StoreAnswered {
-        asked: Instant,
-    },
+    StoreAnswered,
     StoreEmptied,
     /// The emptied store could not be put back, and may be tried again.
     RestoreRefused,
     EpochLost,
-    /// The metadata store has restarted unseen, and storage does not confirm the epoch (R13).
-    StoreInDoubt,
     /// The pages in which the engine's cache may be behind the cut.
     CacheChecked {
         cut: Tails,
@@ -87,11 +78,6 @@ pub enum Input {
         done: HandOverReply,
     },
     Drained,
-    /// The other database nodes, as registered after that layout was recorded.
-    Watchers {
-        layout_version: u64,
-        names: BTreeSet<String>,
-    },
 }
 
 /// A batch that is not yet durable.
@@ -168,10 +154,6 @@ struct Holding<'a> {
     publisher: Option<Publisher>,
     /// In log order.
     in_flight: VecDeque<InFlight>,
-    /// Each is forgotten within about ten seconds, if the metadata store answers.
-    new_seats: Vec<NewSeats>,
-    /// The first of `in_flight`, which are on four copies and wait only for `new_seats`.
-    withheld: VecDeque<Batch>,
     /// When the first reply of this turn was read. Any batch that the turn makes durable is timed by it.
     first_reply: Option<Instant>,
     lease_end: Instant,
@@ -186,8 +168,7 @@ struct Holding<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over, is_unconfirmed, seats_known_since } =
-        claim;
+    let Claim { state, version, registrations, handed_over } = claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -204,7 +185,6 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
     }
     *node.desk.lock() = Desk::Holding(inputs.clone());
     host.spawn(recorder::watch(node.clone(), inputs.clone(), ClaimId::of(&state)));
-    host.spawn(recorder::keep_looking(node.clone(), inputs.clone(), ClaimId::of(&state)));
     let mut holding = Holding {
         node,
         replica,
@@ -227,8 +207,6 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         cannot_grow: Arc::default(),
         publisher: None,
         in_flight: VecDeque::new(),
-        new_seats: Vec::new(),
-        withheld: VecDeque::new(),
         first_reply: None,
         lease_end: Instant::default(),
         unconfirmed_for: Duration::ZERO,
@@ -238,15 +216,9 @@ pub async fn hold(node: &Arc<Node>, replica: &mut Replica, claim: Claim) {
         gauges: Gauges::new(&host.metrics),
         news: News::default(),
     };
-    if is_unconfirmed {
-        // Recovery makes up for the watch, which counts again from the first lease.
-        node.bulletin.lock().watch = Watch::in_doubt(node.host.now());
-        holding.holder.doubt_layout();
-    }
     if let Some(applied) = holding.replica.applied() {
         holding.holder.set_applied(applied.clone());
     }
-    holding.inherit_seats(seats_known_since.unwrap_or(host.now()));
     let ControlFlow::Break(why) = holding.run(&mut received, &mut appended).await;
     holding.step_down();
     tracing::info!("{} left epoch {}: {why}", config.name, epoch.0);
@@ -321,7 +293,6 @@ impl Holding<'_> {
                 link.send(codec::encode(&Notice::NotHolder));
             }
             Input::Probe(link, probe) => {
-                self.note_map_of(&probe);
                 self.advance_hand_over(&link, &probe);
                 if probe.is_awaited {
                     self.node.reader.demand().raise(now);
@@ -334,30 +305,21 @@ impl Holding<'_> {
             }
             Input::Recorded(version) => {
                 (self.version, self.recording_since) = (version, None);
-                let former_voters = self.holder.outgoing_voters();
                 self.holder.handle_recorded(now);
-                if !former_voters.is_empty() {
-                    let by_group = former_voters.into_iter().map(|(group, it)| (Some(group), it));
-                    self.await_new_seats(now, by_group.collect());
-                }
                 self.node.bulletin.lock().recorded = Revision::of(self.holder.state());
             }
             Input::Registrations(registrations) => {
                 self.report_losses(&registrations);
                 self.holder.handle_registrations(registrations);
             }
-            Input::StoreAnswered { asked } => {
-                self.outlast_watches(asked);
+            Input::StoreAnswered => {
+                self.holder.handle_store_answer(now);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
-            }
-            Input::Watchers { layout_version, names } => {
-                self.handle_watchers(layout_version, names)
             }
             Input::StoreEmptied => self.handle_emptied_store(),
             Input::RestoreRefused => self.restoration = Restoration::NotNeeded,
             Input::EpochLost if self.hand_over.is_some() => self.drain(),
             Input::EpochLost => return Flow::Break("another node claimed the next"),
-            Input::StoreInDoubt => return Flow::Break("the metadata store restarted unseen"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
             Input::Drained => {
@@ -383,6 +345,9 @@ impl Holding<'_> {
             return Flow::Break(
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
+        }
+        if self.holder.is_out_of_touch(now) {
+            return Flow::Break("storage nodes have restarted while it was out of touch");
         }
         self.cannot_grow.store(self.holder.headroom() == 0 && self.store_is_away(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
@@ -415,11 +380,7 @@ impl Holding<'_> {
 
     fn act(&mut self) -> Flow {
         let mut durable = None;
-        self.review_new_seats();
         let outcome = loop {
-            while let Some(batch) = self.poll_released() {
-                durable = Some(self.handle_durable(&batch));
-            }
             match self.holder.poll_action() {
                 None => break Flow::Continue(()),
                 Some(Action::Deposed) => break Flow::Break("a storage node knows of a later one"),
@@ -435,25 +396,21 @@ impl Holding<'_> {
                     self.gauges.count_message(frame.len());
                     self.links.send(&self.holder.state().layout, to, frame);
                 }
-                Some(Action::Durable(batch)) => self.withheld.push_back(batch),
+                Some(Action::Durable(batch)) => durable = Some(self.handle_durable(&batch)),
                 Some(Action::Confirmed { round, until }) => self.handle_confirmed(round, until),
                 Some(Action::Record(next)) => {
                     self.recording_since = Some(self.node.host.now());
-                    let voters = |seats: &Seats| seats.map(|seat| seat.voter);
-                    let mut groups =
-                        self.holder.state().layout.groups.iter().zip(&next.layout.groups);
-                    let seats_newcomers = groups.any(|(old, new)| voters(old) != voters(new));
+                    let before =
+                        Versioned { version: self.version, value: self.holder.state().clone() };
                     self.node.host.spawn(recorder::record(
                         self.node.clone(),
                         self.inputs.clone(),
-                        self.version,
+                        before,
                         next,
-                        seats_newcomers,
                     ));
                 }
                 Some(Action::Adopted) => {
                     let state = self.holder.state();
-                    self.node.bulletin.lock().watch.handle_map(state.settled_map());
                     self.links.prune(&state.layout);
                     *self.pace.lock() = self.holder.pace();
                     self.node.reader.set_map(Map {
@@ -510,9 +467,6 @@ impl Holding<'_> {
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
         (self.lease_end, self.unconfirmed_for) = (until, Duration::ZERO);
         self.node.bulletin.lock().lease_end = until;
-        // The replies may have waited out a pause of this process.
-        let asked = Instant::default() + until.since(Instant::default() + LEASE);
-        self.node.bulletin.lock().watch.renew(asked);
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
             self.replica.compute.leased(until);
@@ -553,8 +507,7 @@ impl Holding<'_> {
     }
 
     fn report(&mut self, now: Instant) {
-        let mut fleet = self.holder.status(now);
-        fleet.is_withholding = !self.withheld.is_empty();
+        let fleet = self.holder.status(now);
         self.room.set(self.holder.room(now));
         let epoch = self.holder.state().epoch;
         let replicas =

@@ -18,7 +18,6 @@ mod namesake;
 mod node;
 mod pacing;
 mod points;
-mod provenance;
 mod publisher;
 mod reach;
 mod reader;
@@ -26,6 +25,7 @@ mod recorder;
 mod replica;
 mod restore;
 mod skipped;
+mod volume_key;
 
 use std::io;
 use std::sync::Arc;
@@ -114,7 +114,6 @@ impl Volume {
         node.reader.start();
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
-        node.host.spawn(provenance::watch_clocks(node.clone()));
         node.host.spawn(skipped::end_snapshots_over_the_limit(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;

@@ -18,7 +18,6 @@ use crate::failed_writes::{FailedWrites, Write};
 use crate::feed_inbox::FeedInbox;
 use crate::holding::Input;
 use crate::points::Points;
-use crate::provenance::{Clocks, Watch};
 use crate::reader::Reader;
 use crate::{Config, HandOverError};
 
@@ -53,8 +52,6 @@ pub struct Bulletin {
     /// No other process was found under this node's name, so it may register.
     pub owns_name: bool,
     pub failed_writes: FailedWrites,
-    pub watch: Watch,
-    pub clocks: Clocks,
 }
 
 pub struct Node {

@@ -3,43 +3,36 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_meta::{self as meta, Put, Unavailable, Version, Versioned};
+use ledgerline_meta::{self as meta, Put, Unavailable, Versioned};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
 use ledgerline_protocol::rollback::OldMetadata;
 use tokio::sync::mpsc;
 
-use crate::claim::ClaimId;
+use crate::claim::{ClaimId, read_registrations};
 use crate::failed_writes::Write;
 use crate::holding::Input;
 use crate::node::{META_RETRY, Node};
-use crate::pacing;
-use crate::provenance::{self, Standing};
+use crate::{pacing, volume_key};
 
 const WATCH_EVERY: Duration = Duration::from_millis(500);
-/// Storage has this many looks at a store that restarted unseen in which to confirm the epoch.
-const MOST_LOOKS_IN_DOUBT: u32 = 6;
 
-/// Writes `next` in place of `expected`, however long that takes.
+/// Writes `next` in place of `before`, however long that takes.
 ///
 /// Every attempt writes the same value over the same version. So one that timed out and lands late
 /// either is the write that we are waiting for, or fails; it can never undo a later one.
-///
-/// A write that `seats_newcomers` may give a deposed writer its fourth copy, on an old copy of the store.
 pub async fn record(
     node: Arc<Node>,
     inputs: mpsc::Sender<Input>,
-    expected: Version,
+    before: Versioned<VolumeState>,
     next: Box<VolumeState>,
-    seats_newcomers: bool,
 ) {
     let mut backoff = META_RETRY;
     let outcome = loop {
-        // An old copy counts its versions again, so `expected` may come to name another value.
+        // An old copy counts its versions again, so that of `before` may come to name another value.
         let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
         let mut error = None;
-        let has_lapsed = node.bulletin.lock().watch.has_lapsed(node.host.now());
-        if !is_old_copy && !has_lapsed && (!seats_newcomers || provenance::is_awake(&node).await) {
-            match meta::write_if(&*node.meta, VOLUME_KEY, Some(expected), &next).await {
+        if !is_old_copy {
+            match volume_key::write(&*node.meta, Some(&before), &next).await {
                 Ok(Put::Written(version)) => break Input::Recorded(version),
                 Ok(Put::Conflict) => {}
                 Err(Unavailable(cause)) => error = Some(cause),
@@ -49,7 +42,7 @@ pub async fn record(
             Found::Current(stored) if stored.value == *next => {
                 break Input::Recorded(stored.version);
             }
-            Found::Current(stored) if stored.version != expected => break Input::EpochLost,
+            Found::Current(stored) if stored.version != before.version => break Input::EpochLost,
             Found::Succeeded => break Input::EpochLost,
             _ if inputs.is_closed() => return,
             Found::Current(_) => node.note_write(Write::Volume, error),
@@ -65,23 +58,9 @@ pub async fn record(
 /// of a store that has been emptied.
 pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
     let host = &node.host;
-    let (mut next_list, mut confirmed, mut looks_in_doubt) = (host.now(), None, 0);
+    let mut next_list = host.now();
     while !inputs.is_closed() {
         host.sleep(WATCH_EVERY).await;
-        let watch = node.bulletin.lock().watch;
-        // Nothing is written to a copy that is known to be old, and no successor could claim on it.
-        let is_old_copy = node.bulletin.lock().status.old_metadata.is_some();
-        let is_in_doubt = !is_old_copy
-            && watch.has_lapsed(host.now())
-            && provenance::judge(&node, Some(ours)).await == Ok(Standing::InDoubt);
-        looks_in_doubt = if is_in_doubt { looks_in_doubt + 1 } else { 0 };
-        if looks_in_doubt > MOST_LOOKS_IN_DOUBT {
-            let _ = inputs.send(Input::StoreInDoubt).await;
-        }
-        let is_watching = watch.is_unbroken(host.now());
-        let incarnation =
-            if is_watching { provenance::incarnation(&*node.meta).await.ok() } else { None };
-        let asked = host.now();
         let stored = match read_current(&node, ours).await {
             Found::Current(stored) => stored.value,
             Found::Empty => {
@@ -94,52 +73,16 @@ pub async fn watch(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) 
             }
             Found::Unusable => continue,
         };
-        let _ = inputs.send(Input::StoreAnswered { asked }).await;
-        node.bulletin.lock().watch.handle_look(host.now(), asked);
-        let layout = stored.settled_layout();
-        if let Some(incarnation) = incarnation.filter(|&it| confirmed != Some((it, layout)))
-            && provenance::is_awake(&node).await
-            && watch.is_unbroken(host.now())
-            && provenance::confirm(&*node.meta, &stored, incarnation).await == Ok(true)
-        {
-            confirmed = Some((incarnation, layout));
-        }
+        let _ = inputs.send(Input::StoreAnswered).await;
         let began = host.now();
         if began >= next_list {
             // An empty list means that the store was emptied between the two reads.
-            let listed = provenance::judged_registrations(&*node.meta)
-                .await
-                .ok()
-                .filter(|it| !it.is_empty());
+            let listed = read_registrations(&*node.meta).await.ok().filter(|it| !it.is_empty());
             let pause = pacing::list_pause(stored.layout.nodes.len());
             next_list = host.now() + pause.max(pacing::rest_after(host.now().since(began)));
             if let Some(registrations) = listed {
-                let _ = inputs.send(Input::Registrations(registrations.clone())).await;
-                let has_cut = stored.history.cuts().last().is_some_and(|it| it.epoch == ours.epoch);
-                if has_cut && confirmed.is_some() {
-                    let _ = provenance::retire_vouches(&*node.meta, &stored, &registrations).await;
-                }
+                let _ = inputs.send(Input::Registrations(registrations)).await;
             }
-        }
-    }
-}
-
-/// On a slow store the other calls of [`watch`] would use the watch up between two of its looks. This
-/// makes the same look meanwhile, and so prolongs the watch only as that would on a faster store.
-pub async fn keep_looking(node: Arc<Node>, inputs: mpsc::Sender<Input>, ours: ClaimId) {
-    loop {
-        node.host.sleep(WATCH_EVERY).await;
-        let asked = node.host.now();
-        if inputs.is_closed() {
-            return;
-        }
-        if !node.bulletin.lock().watch.is_running_out(asked) {
-            continue;
-        }
-        match read_current(&node, ours).await {
-            Found::Current(_) => node.bulletin.lock().watch.handle_look(node.host.now(), asked),
-            Found::Succeeded => _ = inputs.send(Input::EpochLost).await,
-            Found::Empty | Found::Unusable => {}
         }
     }
 }

@@ -7,11 +7,11 @@
 //! recovery follows.
 
 use ledgerline_meta::{self as meta, Put};
-use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, STORAGE_PREFIX, VolumeState};
 
 use crate::claim::Registrations;
 use crate::node::{META_RETRY, Node};
-use crate::provenance;
+use crate::volume_key;
 
 #[derive(Debug, thiserror::Error)]
 enum Error {
@@ -62,10 +62,7 @@ async fn write_missing(
         let key = format!("{STORAGE_PREFIX}{name}");
         let _: Put = meta::write_if(store, &key, None, entry).await.map_err(unavailable)?;
     }
-    let store_mark = provenance::mark_as_new(store, state).await.map_err(unavailable)?;
-    // If only the volume's key was lost, no mark is made, and our confirmation still stands.
-    let state = VolumeState { store_mark: store_mark.or(state.store_mark), ..state.clone() };
-    let _: Put = meta::write_if(store, VOLUME_KEY, None, &state).await.map_err(unavailable)?;
+    let _: Put = volume_key::write(store, None, state).await.map_err(unavailable)?;
     // Last, since no storage node starts, and no new volume is made, without it. Should we die
     // first, any node finishes this (`meta::cluster_id`).
     let _: Put = meta::write_if(store, CLUSTER_KEY, None, &cluster).await.map_err(unavailable)?;

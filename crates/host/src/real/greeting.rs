@@ -8,7 +8,7 @@ use tokio::net::TcpStream;
 
 /// Raise this with any change to the frames, or to a message, that the previous build would misread
 /// or could not safely ignore (`docs/formats.md`).
-pub const WIRE_VERSION: u16 = 9;
+pub const WIRE_VERSION: u16 = 10;
 
 const MAGIC: [u8; 5] = *b"LDGRL";
 

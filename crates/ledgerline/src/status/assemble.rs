@@ -459,7 +459,6 @@ mod tests {
             blockage: None,
             headroom_bytes: 0,
             short_of_room: false,
-            is_withholding: false,
         };
         assert_eq!(copies(Some(&fleet(false)), None, &[]), [0]);
         assert!(copies(Some(&fleet(true)), None, &[]).is_empty());

@@ -302,9 +302,13 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
             Reason::AppliedCommitsMissing => {
                 "It resumes if such a copy returns. Otherwise see RecoveryWaiting in the runbook."
             }
-            Reason::DoubtfulDisks | Reason::OldDisks | Reason::StoreRestarted => {
+            Reason::DoubtfulDisks | Reason::OldDisks => {
                 "It resumes if enough of them return with their disks, not on empty folders. \
                  Otherwise it needs an operator: see RecoveryWaiting in the runbook."
+            }
+            Reason::FormerVotersMissing => {
+                "The silent nodes could be running on with a copy of the metadata, so new nodes alone do \
+                 not help. See CommitsStalled in the runbook."
             }
             Reason::Torn(tear) => &mend_tear(tear.at, records.and_then(|it| it.volume.as_ref())),
             _ => "It resumes by itself once they have enough copies.",
@@ -325,11 +329,6 @@ fn why_unwritable(status: &Status, findings: Findings<'_>, records: Option<&Reco
         problem(
             "Some groups have fewer than four copies.",
             "Commits wait until nodes return, or repair makes a fourth.",
-        )
-    } else if findings.holder.is_some_and(DbReport::is_withholding) {
-        problem(
-            "Commits wait, as a silent database node may have missed a change of seats.",
-            "They resume by themselves about ten seconds after it, if the metadata store answers.",
         )
     } else if let Some(writer) = findings.holder.filter(|holder| holder.is_stalled()) {
         let (name, seconds) = (&writer.volume.name, writer.oldest_commit.as_secs());

@@ -85,10 +85,6 @@ impl DbReport {
         self.oldest_commit >= STALL
     }
 
-    pub fn is_withholding(&self) -> bool {
-        self.volume.fleet.as_ref().is_some_and(|fleet| fleet.is_withholding)
-    }
-
     fn serves(&self) -> bool {
         self.volume.serving && self.readable && self.login_failure.is_none()
     }

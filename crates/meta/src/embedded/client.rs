@@ -186,13 +186,4 @@ impl Store for Client {
             Ok(written.map_or(Delete::Conflict, |_| Delete::Deleted))
         })
     }
-
-    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
-        self.limited(async move {
-            match self.ask(Ask::Incarnation).await {
-                Answer::Incarnation(number) => Ok(number),
-                _ => Err(self.confused()),
-            }
-        })
-    }
 }

@@ -34,7 +34,6 @@ pub enum Ask {
         replaces: Version,
         value: Option<Bytes>,
     },
-    Incarnation,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +55,6 @@ pub enum Answer {
     Beaten,
     /// That version was replaced, and the server no longer knows whether it was by this call.
     Forgotten,
-    Incarnation(u64),
 }
 
 impl Message for Request {}

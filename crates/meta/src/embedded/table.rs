@@ -25,8 +25,6 @@ pub struct Entry {
 pub struct Table {
     rows: BTreeMap<String, Row>,
     unsaved: BTreeSet<String>,
-    /// The random id of the first call that asked for it since the server started.
-    incarnation: Option<CallId>,
 }
 
 #[derive(Default)]
@@ -72,7 +70,6 @@ impl Table {
                 }
             }
             Ask::Write { key, replaces, value } => self.write(id, key, replaces, value),
-            Ask::Incarnation => Answer::Incarnation(self.incarnation.get_or_insert(id).0),
         }
     }
 

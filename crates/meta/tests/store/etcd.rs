@@ -246,65 +246,6 @@ async fn proxies_serve_as_endpoints() {
 }
 
 #[tokio::test]
-async fn the_incarnation_changes_when_every_member_starts_again() {
-    let mut etcd = Etcd::start(false).await;
-    let client = etcd.client();
-    let incarnation = async || {
-        let mut found = None;
-        until(async || {
-            found = client.incarnation().await.ok();
-            found.is_some()
-        })
-        .await;
-        found
-    };
-    let before = incarnation().await;
-    etcd.members.iter_mut().for_each(Member::kill);
-    for member in &mut etcd.members {
-        member.process = member.command.spawn().unwrap();
-    }
-    assert_ne!(incarnation().await, before);
-}
-
-/// As after `etcdctl snapshot restore`, the member has the same id, term and keys, and a new log.
-#[tokio::test]
-async fn the_incarnation_changes_when_a_snapshot_is_restored() {
-    let (folder, ip) = (tempfile::tempdir().unwrap(), own_loopback_address());
-    let [url, peer_url] = [0, 1].map(|index| format!("http://{ip}:{}", FIRST_PORT + index));
-    let client = Client::new(Config { endpoints: vec![url.clone()], ..Config::default() });
-    let start = async |data: &str| {
-        let mut command = Command::new("etcd");
-        command.current_dir(&folder).stdout(Stdio::null()).stderr(Stdio::null()).args([
-            format!("--data-dir={data}"),
-            format!("--listen-client-urls={url}"),
-            format!("--advertise-client-urls={url}"),
-            format!("--listen-peer-urls={peer_url}"),
-        ]);
-        let member = Member { process: command.spawn().expect("etcd is installed"), command };
-        let mut incarnation = None;
-        until(async || {
-            incarnation = client.incarnation().await.ok();
-            incarnation.is_some()
-        })
-        .await;
-        (member, incarnation)
-    };
-    let (mut original, before) = start("original").await;
-    for count in 0..50_u32 {
-        until(async || update(&client, "count", |_| Some(count)).await.is_ok()).await;
-    }
-    until(async || client.incarnation().await.ok() == before).await;
-    original.signal("-TERM");
-    original.process.wait().unwrap();
-
-    let keys = |data: &str| folder.path().join(data).join("member/snap/db");
-    std::fs::create_dir_all(keys("restored").parent().unwrap()).unwrap();
-    std::fs::copy(keys("original"), keys("restored")).unwrap();
-    let (_restored, after) = start("restored").await;
-    assert_ne!(after, before);
-}
-
-#[tokio::test]
 async fn clusters_with_different_prefixes_share_nothing() {
     let etcd = Etcd::start(false).await;
     put(&etcd.client(), "volume", None, "ours").await;

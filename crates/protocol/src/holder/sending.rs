@@ -124,7 +124,7 @@ impl Holder {
         }
     }
 
-    fn heartbeat(&mut self, now: Instant) {
+    pub(super) fn heartbeat(&mut self, now: Instant) {
         let full = is_due(&mut self.due.full_heartbeat, now, FULL_HEARTBEAT);
         let everyone = self.state.layout.nodes.keys().map(|&node| (node, Vec::new())).collect();
         let mut frames = self.appends(now, everyone, full);
@@ -152,8 +152,10 @@ impl Holder {
     }
 
     fn assign(&mut self, now: Instant) {
-        // A node deletes what its assignment leaves out, and a rebuilt layout may yet prove wrong.
-        if self.state.rebuilt_from.is_some() && self.phase.target().is_none() {
+        // A node deletes what its assignment leaves out. A layout that was rebuilt, or lacks its
+        // witnesses, may yet prove wrong.
+        let is_unproven = self.state.rebuilt_from.is_some() && self.phase.target().is_none();
+        if is_unproven || !self.is_entitled() {
             return;
         }
         let mut asks = Vec::new();

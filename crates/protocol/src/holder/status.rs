@@ -10,7 +10,7 @@ use ledgerline_log::{GroupId, PAGE_SIZE};
 
 use super::{Holder, Phase};
 use crate::NodeId;
-use crate::layout::{Seats, Segment, WRITE_QUORUM};
+use crate::layout::{Seats, WRITE_QUORUM};
 use crate::message::Health;
 use crate::roster::Condition;
 use crate::status::{Blockage, FleetStatus, Reason, StorageState, StorageStatus};
@@ -66,7 +66,6 @@ impl Holder {
             blockage,
             headroom_bytes,
             short_of_room,
-            is_withholding: false,
         }
     }
 
@@ -165,6 +164,9 @@ impl Holder {
         let recovery = match &self.phase {
             Phase::Open(shipping) if shipping.waited(now) < STALL => return None,
             Phase::Open(_) => {
+                if let Some(blockage) = self.witness_blockage(now) {
+                    return Some(blockage);
+                }
                 let (lsn, groups) = self.quorum.blockers()?;
                 let groups: Vec<_> = groups.collect();
                 let is_recorded = |group: &GroupId| group.index() < self.state.layout.groups.len();
@@ -177,9 +179,10 @@ impl Holder {
             Phase::Recovering(recovery) => recovery,
         };
         if let Some(cut) = recovery.cut() {
-            return lacking(Reason::CutShortOfCopies, recovery.uncopied(self.facts()), &|group| {
-                cut.of(group)
-            });
+            let uncopied = recovery.uncopied(self.facts());
+            let short = lacking(Reason::CutShortOfCopies, uncopied, &|group| cut.of(group));
+            let is_waiting = short.is_some() || !self.witnesses.is_settled();
+            return self.witness_blockage(now).filter(|_| is_waiting).or(short);
         }
         let awaited = recovery.awaited_witnesses(&self.roster);
         if !awaited.is_empty() {
@@ -191,18 +194,6 @@ impl Holder {
             });
         }
         let unfenced = recovery.unfenced(self.facts());
-        let unconfirmed = recovery.unconfirmed_groups(self.facts());
-        if unfenced.is_empty() && !unconfirmed.is_empty() {
-            let is_silent = |_, voter: Segment| recovery.wants_report(voter.node).is_some();
-            let layout = &self.state.layout;
-            let mut blockage =
-                Blockage::new(Reason::StoreRestarted, layout, unconfirmed, is_silent)?;
-            let newcomers = recovery.awaited_newcomers(self.facts()).into_iter();
-            blockage.nodes.extend(newcomers.map(|node| layout.nodes[&node].name.clone()));
-            blockage.nodes.sort();
-            blockage.nodes.dedup();
-            return Some(blockage);
-        }
         let any = |kind| unfenced.values().any(|&shortfall| shortfall == kind);
         let reason = if any(Shortfall::Unreachable) {
             Reason::TooFewReplies

@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
-use ledgerline_log::{GroupId, Lsn, PAGE_SIZE};
+use ledgerline_log::{Lsn, PAGE_SIZE};
 
 use super::{Action, Holder, Phase, is_due};
 use crate::history::Cut;
-use crate::layout::{READ_QUORUM, WRITE_QUORUM};
+use crate::layout::WRITE_QUORUM;
 use crate::message::{Ask, CatchUp};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
 use crate::roster::Condition;
+use crate::trust::generation::Witnesses;
 use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
 
 const REVIEW: Duration = Duration::from_millis(100);
@@ -48,6 +49,7 @@ fn reserve(geometry: Geometry) -> u64 {
 impl Holder {
     pub(super) fn upkeep(&mut self, now: Instant) {
         if self.proposed.is_none()
+            && self.is_entitled()
             && let Phase::Recovering(recovery) = &mut self.phase
         {
             let (layout, history) = (&self.state.layout, &self.state.history);
@@ -67,6 +69,11 @@ impl Holder {
         }
         if is_due(&mut self.due.review, now, REVIEW) {
             self.review(now);
+        }
+        // A successor would need the former voters for as long as they are recorded.
+        let lists_former_voters = !self.state.former_voters.is_empty();
+        if self.proposed.is_none() && self.is_entitled() && lists_former_voters {
+            self.propose(now, self.state.history.clone(), self.state.layout.clone());
         }
     }
 
@@ -90,7 +97,8 @@ impl Holder {
             self.due.catch_up = true;
             self.note_who_has_caught_up(now);
         }
-        if self.proposed.is_none() {
+        // The marks would record a boot as checked, which a deposed holder cannot know.
+        if self.proposed.is_none() && self.lapse.doubted_round().is_none() {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {
                 self.propose(now, self.state.history.clone(), layout);
@@ -115,10 +123,14 @@ impl Holder {
     fn next_layout(&mut self, now: Instant) -> Layout {
         let mut next = self.state.layout.clone();
         self.repair.enrol(now, &mut next, &self.roster, &self.registrations);
+        let may_change_voters = self.may_change_voters(now);
+        if !may_change_voters {
+            self.changes.abandon(&mut self.quorum);
+        }
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
             let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
-            if pressing || now >= self.due.seating {
+            if may_change_voters && (pressing || now >= self.due.seating) {
                 let recent = self.recent.front().unwrap_or(target);
                 // Any disk has all of an empty group, so a fleet that has started on the wrong folders
                 // would take every seat of it, and the real disks could not open the volume again.
@@ -129,18 +141,7 @@ impl Holder {
                         seats.iter().filter(|seat| self.roster.answers(now, seat.voter.node));
                     !is_empty(group) && answering.count() < WRITE_QUORUM
                 });
-                // R13: any four voters that answer an old copy of the metadata must include one that knows better.
-                let is_witnessed = |group: GroupId| {
-                    let voters = self.state.layout.groups[group.index()].map(|it| it.voter.node);
-                    let witnesses = voters.into_iter().filter(|&node| {
-                        self.roster.condition(now, node) == Condition::Gone
-                            || (self.roster.get(node))
-                                .is_some_and(|it| self.assignments.knows_seats(group, node, it))
-                    });
-                    witnesses.count() >= READ_QUORUM
-                };
-                let is_held_back =
-                    |group| are_pages_away && is_empty(group) || !is_witnessed(group);
+                let is_held_back = |group| are_pages_away && is_empty(group);
                 self.changes.advance(
                     now,
                     &mut next,
@@ -157,6 +158,7 @@ impl Holder {
         }
         let usurpers = self.roster.usurpers(now, &next);
         if self.is_open()
+            && may_change_voters
             && self.headroom() < wanted_headroom(next.geometry)
             && placement::add_stripe(&mut next, |node| {
                 self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
@@ -205,6 +207,8 @@ impl Holder {
             Phase::Open(shipping) => shipping.durable_point(),
             Phase::Recovering(_) => self.state.durable,
         };
+        let (generation, former_voters) =
+            self.witnesses.propose(self.view().claim, &self.state.layout, &layout);
         let next = VolumeState {
             epoch: self.state.epoch,
             holder: self.state.holder.clone(),
@@ -215,7 +219,9 @@ impl Holder {
             cluster: self.state.cluster,
             inherited_layout,
             rebuilt_from,
-            store_mark: self.state.store_mark,
+            generation,
+            former_voters,
+            store_mark: None,
             sealed: false,
         };
         if next != self.state {
@@ -233,6 +239,11 @@ impl Holder {
                 self.relays = Relays::plan(now, self.fan_out, &self.state.layout);
             }
             self.adopt_layout();
+        }
+        if before.generation != self.state.generation {
+            self.witnesses =
+                Witnesses::new(self.state.generation, self.state.former_voters.clone());
+            self.heartbeat(now);
         }
         if before.history != self.state.history {
             let Phase::Recovering(recovery) = &mut self.phase else {

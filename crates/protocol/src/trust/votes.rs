@@ -73,10 +73,6 @@ impl Tally {
         self.whole + self.restarted + self.doubtful
     }
 
-    pub fn doubtful(&self) -> usize {
-        self.doubtful
-    }
-
     fn needed(&self) -> usize {
         let least =
             replies_needed_with_copies(self.doubtful.max(self.restarted.min(1)), self.copied);
@@ -156,6 +152,5 @@ pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Opti
         doubtful,
         old,
         copied,
-        store_restarted: false,
     })
 }

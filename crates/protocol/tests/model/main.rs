@@ -5,6 +5,7 @@
 //! one that takes no more steps. Every *decision* is made by the shipped code; see `decisions`.
 
 mod decisions;
+mod generations;
 mod padding;
 mod restarts;
 mod world;

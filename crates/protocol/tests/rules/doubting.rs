@@ -3,8 +3,7 @@
 use ledgerline_log::{BatchHeader, Epoch, Lsn};
 use ledgerline_protocol::doubt::Continuity;
 use ledgerline_protocol::history::Cut;
-use ledgerline_protocol::layout::Seat;
-use ledgerline_protocol::message::{Boot, Progress, Report, SegmentReport};
+use ledgerline_protocol::message::{Boot, Report, SegmentReport};
 use ledgerline_protocol::metadata::Mark;
 use ledgerline_protocol::quorum::Quorum;
 use ledgerline_protocol::recovery::{Facts, Recovery};
@@ -212,80 +211,4 @@ fn no_word_is_asked_for_an_old_disk_when_the_others_would_do() {
     let fates = [KilledAndPutBack, KilledAndPutBack, Rebooted, Rebooted, Running, Running];
     let doubt = recover(fates, 60_000).unwrap_err().unwrap();
     assert_eq!((doubt.doubtful.len(), doubt.old), (2, Vec::new()));
-}
-
-/// The metadata is from a repair, and some newcomers have been seated since. Three of the group know (R13).
-#[test]
-fn replies_that_suffice_for_a_layout_in_doubt_include_one_from_any_three_that_hold_seats_now() {
-    let (mut layout, history, quorum) = (layout(6, 1), History::default(), Quorum::default());
-    for index in 0..3 {
-        let (new, voter) = (NodeId(100 + index as u64), layout.groups[0][index].voter.node);
-        layout.nodes.insert(new, layout.nodes[&voter].clone());
-        layout.groups[0][index].newcomer = Some(layout.new_segment(new));
-    }
-    let segments = Vec::from_iter(layout.groups[0].iter().flat_map(Seat::segments));
-    let mark = Mark { checked: true, ..Mark::default() };
-    let roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
-    let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
-    for choice in 0..1 << segments.len() {
-        let mut recovery = Recovery::new(at(0), true);
-        recovery.doubt_layout();
-        let chosen = segments.iter().enumerate().filter(|(index, _)| choice >> index & 1 == 1);
-        let repliers = Vec::from_iter(chosen.map(|(_, &segment)| segment));
-        for it in &repliers {
-            let segment = SegmentReport { segment: it.id, settled: Lsn::ZERO, above: Vec::new() };
-            recovery
-                .handle_report(it.node, Report { segments: vec![segment], ..Report::default() });
-        }
-        recovery.advance(at(0), facts);
-        let may_be_unheard = |seat: &&Seat| seat.segments().any(|it| !repliers.contains(&it));
-        let unheard = layout.groups[0].iter().filter(may_be_unheard).count();
-        assert_eq!(recovery.cut().is_some(), unheard < 3, "{repliers:?}");
-    }
-}
-
-/// A batch that is not acknowledged is on a newcomer, and on so many voters, and nobody ever copies it.
-/// All seven nodes answer. Gives the cut that is recorded while the layout is in doubt.
-fn cut_when_a_newcomers_batch_is_not_copied(voters_with_it: usize) -> Option<Lsn> {
-    let (mut layout, mut history, batch) = (layout(6, 1), History::default(), lsn("1/1"));
-    history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0 });
-    let (new, voter) = (NodeId(100), layout.groups[0][0].voter.node);
-    layout.nodes.insert(new, layout.nodes[&voter].clone());
-    let newcomer = layout.new_segment(new);
-    layout.groups[0][0].newcomer = Some(newcomer);
-    let segments =
-        Vec::from_iter([newcomer].into_iter().chain(layout.groups[0].map(|it| it.voter)));
-    let mark = Mark { checked: true, ..Mark::default() };
-    let mut roster = Roster::new(at(0), &layout.nodes.keys().map(|&node| (node, mark)).collect());
-    let (mut quorum, mut recovery) = (Quorum::default(), Recovery::new(at(0), true));
-    quorum.set_layout(&layout);
-    recovery.doubt_layout();
-    (0..30_000).step_by(100).find_map(|millis| {
-        for (index, it) in segments.iter().enumerate() {
-            let above = Vec::from_iter((index <= voters_with_it).then_some(batch));
-            let complete = above.last().copied().unwrap_or_default();
-            roster.check(at(millis), it.node, Boot::default(), 0);
-            quorum.handle_progress(it.node, Progress { segment: it.id, complete });
-            let Some(attempt) = recovery.wants_report(it.node) else { continue };
-            let header = |&lsn| BatchHeader { lsn, previous: Lsn::ZERO, groups: 1 };
-            let batches = above.iter().map(header).collect();
-            let segments = vec![SegmentReport { segment: it.id, settled: Lsn::ZERO, above }];
-            let report = Report { attempt, batches, segments, ..Report::default() };
-            recovery.handle_report(it.node, report);
-        }
-        let facts = Facts { layout: &layout, history: &history, roster: &roster, quorum: &quorum };
-        recovery.advance(at(millis), facts);
-        recovery.poll_record(facts)
-    })
-}
-
-#[test]
-fn a_newcomers_batch_that_does_not_get_copied_is_cut_if_the_other_reports_suffice() {
-    assert_eq!([0, 1, 2].map(cut_when_a_newcomers_batch_is_not_copied), [Some(Lsn::ZERO); 3]);
-}
-
-/// Only three voters lack it, which is too few to show that nobody was told of it.
-#[test]
-fn a_newcomers_batch_that_may_have_been_acknowledged_is_not_cut() {
-    assert_eq!(cut_when_a_newcomers_batch_is_not_copied(3), None);
 }

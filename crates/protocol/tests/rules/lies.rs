@@ -27,6 +27,8 @@ pub fn state() -> VolumeState {
         cluster: None,
         inherited_layout: None,
         rebuilt_from: None,
+        generation: Default::default(),
+        former_voters: Default::default(),
         store_mark: None,
         sealed: false,
     }

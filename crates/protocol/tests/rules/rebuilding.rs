@@ -36,6 +36,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
         addresses,
     };
     let description = Description {
+        generation: Default::default(),
         segments: Vec::new(),
         cluster: 1,
         name: layout.nodes[&id].name.clone(),
@@ -73,6 +74,15 @@ fn a_group_that_has_lost_all_its_disks_is_not_taken_never_to_have_existed() {
         let witnesses: Vec<_> = left.map(|&id| witness(&layout, id)).collect();
         assert!(rebuild(&witnesses, &[]).is_err(), "nobody has said that they are lost");
     }
+}
+
+#[test]
+fn a_rebuild_starts_above_the_generation_of_every_disk() {
+    let layout = layout(6, 1);
+    let mut witnesses = Vec::from_iter(layout.nodes.keys().map(|&id| witness(&layout, id)));
+    witnesses[2].description.generation.number = 1_000_000;
+    let rebuilt = rebuild(&witnesses, &[]).unwrap().state;
+    assert!(!rebuilt.generation.misses(witnesses[2].description.generation));
 }
 
 #[test]
@@ -269,9 +279,12 @@ fn no_successor_takes_over_for_a_repair_if_it_would_await_the_witnesses_of_a_reb
     let voters = nodes_of(&state.layout, GroupId(0));
     let is_left = |id: &NodeId| layout.nodes[id].zone != "zone-0" && *id != voters[2];
     let answering = BTreeSet::from_iter(layout.nodes.keys().copied().filter(is_left));
+    let three_witnesses = registrations.clone();
+    registrations.get_mut(&layout.nodes[&voters[2]].name).unwrap().condemned.push(voters[2]);
     assert!(!could_repair_unaided(&state, &registrations, &answering));
     state.rebuilt_from = None;
     assert!(could_repair_unaided(&state, &registrations, &answering));
+    assert!(!could_repair_unaided(&state, &three_witnesses, &answering));
 }
 
 /// A known limit: no account shows that the lost disks had given their seats up.

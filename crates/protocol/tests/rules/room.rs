@@ -23,6 +23,8 @@ fn room_with(spare: [u64; 6], answering: &[u64]) -> u64 {
         cluster: None,
         inherited_layout: None,
         rebuilt_from: None,
+        generation: Default::default(),
+        former_voters: Default::default(),
         store_mark: None,
         sealed: false,
     };

@@ -41,6 +41,8 @@ fn fence_after(failovers: u32, nodes: u64) {
         layout: layout(nodes, 40),
         marks: BTreeMap::new(),
         cluster: None,
+        generation: Default::default(),
+        former_voters: Default::default(),
         store_mark: None,
         sealed: false,
         durable: Default::default(),

@@ -1,7 +1,7 @@
 //! Keeps the destruction of data within what is promised: a zone and one more node (P1). Beside a machine
 //! that is put back with its memory, only one more disk may go back unseen (the limit of R9). A harmed disk
-//! stops counting once it holds no segment and its node has started on another: until then it could
-//! be given new segments.
+//! stops counting once its replacement is witnessed (R13), and its node has started on another: until then
+//! it could be given new segments.
 
 use std::collections::BTreeSet;
 
@@ -76,8 +76,8 @@ impl Harm {
     fn unrepaired(&self, world: &World) -> Vec<(Node, Loss)> {
         let referee = world.referee();
         let seats = referee.possible_layouts().flat_map(|layout| layout.groups.iter().flatten());
-        let seated: BTreeSet<NodeId> =
-            seats.flat_map(|seat| seat.segments()).map(|segment| segment.node).collect();
+        let seated = seats.flat_map(|seat| seat.segments()).map(|segment| segment.node);
+        let seated: BTreeSet<NodeId> = seated.chain(referee.former_voters()).collect();
         let harmed = self.done.iter().filter(|(node, disk, _)| {
             seated.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
         });

@@ -1,6 +1,7 @@
 //! Faults. Each is an async function that strikes, waits and undoes itself. A seed picks a few,
 //! and runs several at once, some timed to land in the middle of recovery or repair.
 
+mod clone;
 mod disk;
 mod harm;
 mod lost_life;
@@ -87,6 +88,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     operator::add_node,
     operator::move_node,
     operator::replace_machine,
+    clone::run_on_a_copy_of_the_store,
 ];
 
 /// Each has many steps that must all come off, so some seeds are given over to them.
@@ -100,8 +102,12 @@ const FAULTS_OF_THE_PAST: &[(&str, Fault)] = &faults![
 const PAST_CHANCE: f64 = 0.25;
 
 /// The faults that came after the first edition, each with the edition that brought it.
-const LATER_FAULTS: &[(&str, u32)] =
-    &[("restart_store_and_claimant", 2), ("put_back_three_disks", 3), ("replace_machine", 3)];
+const LATER_FAULTS: &[(&str, u32)] = &[
+    ("restart_store_and_claimant", 2),
+    ("put_back_three_disks", 3),
+    ("replace_machine", 3),
+    ("run_on_a_copy_of_the_store", 3),
+];
 
 /// What lasts from one fault to the next.
 pub struct Chaos {

@@ -10,7 +10,7 @@ use super::{Chaos, Strike};
 use crate::cluster::{Kind, Node, World};
 
 /// Beyond the plan's, so that seeds stay small.
-const MAX_ADDED_NODES: usize = 4;
+pub(super) const MAX_ADDED_NODES: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ADOPT_EVERY: Duration = Duration::from_secs(1);
 

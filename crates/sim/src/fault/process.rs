@@ -9,8 +9,8 @@ use crate::run::is_operator_asked;
 
 /// Long enough for a replica to replace a writer that is silent.
 const FAILOVER_PATIENCE: Duration = Duration::from_secs(4);
-/// Long enough for a holder to confirm a store that has restarted, and too short for much else.
-const WATCH_TIME: Duration = Duration::from_millis(2600);
+/// Long enough for a holder to fence the fleet, and too short for much else.
+const RECOVERY_TIME: Duration = Duration::from_millis(2600);
 
 pub async fn kill(mut strike: Strike<'_>) {
     let node = strike.victim();
@@ -50,11 +50,9 @@ pub async fn pause_with_clock(mut strike: Strike<'_>) {
         strike.linger().await;
     }
     node.resume();
-    world.referee().watches.handle_clock_leap(node.id(), world.sim.now());
     world.workloads.burst(world.sim.now() + LONGEST_BURST);
     world.sim.sleep(LONGEST_BURST).await;
     drop(silence);
-    world.referee().watches.handle_clock_leap(node.id(), world.sim.now());
 }
 
 pub async fn pause_holder(mut strike: Strike<'_>) {
@@ -107,8 +105,8 @@ pub async fn stop_metadata(mut strike: Strike<'_>) {
     stop_somehow(strike, &[node]).await;
 }
 
-/// The store restarts as the holder and three copies are lost. Only a claimant has watched that, and it
-/// is restarted in turn before it has a fourth copy. The next one must need no operator (R13).
+/// The store restarts as the holder and three copies are lost. The claimant is restarted in turn before
+/// it has a fourth copy, so no process is left that knew the store from before (R13).
 pub async fn restart_store_and_claimant(mut strike: Strike<'_>) {
     let (chaos, world) = (strike.chaos, strike.world);
     let (holder, zone) = (strike.holder(), strike.rng.below(3));
@@ -122,9 +120,9 @@ pub async fn restart_store_and_claimant(mut strike: Strike<'_>) {
     }
     chaos.restart(&world.named("meta"));
     world.within(FAILOVER_PATIENCE, || world.holder().is_some_and(|it| it != holder)).await;
-    world.sim.sleep(WATCH_TIME).await;
+    world.sim.sleep(RECOVERY_TIME).await;
     world.of_kind(Kind::Database).iter().for_each(|node| chaos.restart(node));
-    world.within(WATCH_TIME, || is_operator_asked(world)).await;
+    world.within(RECOVERY_TIME, || is_operator_asked(world)).await;
     lost.iter().for_each(|node| chaos.let_up(node));
 }
 
@@ -132,14 +130,8 @@ pub async fn jump_wall_clock(mut strike: Strike<'_>) {
     const DAY_MICROS: u64 = 86_400_000_000;
     let node = strike.victim();
     strike.announce(&node);
-    let (world, step) = (strike.world, strike.rng.range(0..2 * DAY_MICROS));
+    let step = strike.rng.range(0..2 * DAY_MICROS);
     node.jump_wall_clock(step as i64 - DAY_MICROS as i64);
-    let reads_it = |reader: &Node| *reader == node || world.kind(node.id()) == Kind::Storage;
-    for reader in world.of_kind(Kind::Database).into_iter().filter(reads_it) {
-        if step > DAY_MICROS {
-            world.referee().watches.handle_clock_leap(reader.id(), world.sim.now());
-        }
-    }
 }
 
 async fn stop_somehow(mut strike: Strike<'_>, nodes: &[Node]) {

@@ -8,11 +8,8 @@ use bytes::Bytes;
 use ledgerline_host::BoxFuture;
 use ledgerline_meta::{Delete, Put, Store, Unavailable, Version, Versioned};
 use ledgerline_protocol::codec;
-use ledgerline_protocol::metadata::{
-    CONFIRMED_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
-};
+use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_simhost::MachineId;
-use ledgerline_volume::status::{FleetStatus, Role, StorageState};
 
 use crate::cluster::World;
 use crate::events::Moment;
@@ -45,32 +42,6 @@ impl WatchedStore {
         }
     }
 
-    fn note_look(&self, version: Version) {
-        let (node, mut referee) = (self.world.node(self.machine), self.world.referee());
-        if let Some((_, state)) = referee.recorded.as_ref().filter(|it| it.0 == version) {
-            let holds = |role| matches!(role, Role::Writer | Role::Recovering);
-            // A holder confirms nothing until some copy of the first group has shown it a clock.
-            let is_first = |id| state.layout.groups[0].iter().any(|seat| seat.voter.node == id);
-            let hears = |fleet: FleetStatus| {
-                let answers = |state| matches!(state, StorageState::Up | StorageState::DiskFull);
-                fleet.storage.iter().any(|it| is_first(it.id) && answers(it.state))
-            };
-            let is_holder = state.holder.name == node.name()
-                && node.status().is_some_and(|it| {
-                    it.epoch == state.epoch && holds(it.role) && it.fleet.is_some_and(hears)
-                });
-            referee.watches.handle_look(self.machine, self.world.sim.now(), is_holder);
-        }
-    }
-
-    /// Passes a call on. One that fails excuses a holder that confirms nothing.
-    async fn call<T>(
-        &self,
-        call: impl Future<Output = Result<T, Unavailable>>,
-    ) -> Result<T, Unavailable> {
-        call.await.inspect_err(|_| self.world.referee().watches.handle_failed_call(self.machine))
-    }
-
     fn note_proposal(&self, key: &str, expected: Option<Version>, value: &[u8]) {
         let mut referee = self.world.referee();
         if let Some(name) = key.strip_prefix(STORAGE_PREFIX) {
@@ -86,7 +57,6 @@ impl WatchedStore {
                 }
                 _ => None,
             };
-            referee.watches.handle_proposal(self.machine, next.epoch);
             referee.handle_proposal(expected, next);
             moment.into_iter().for_each(|moment| self.world.events.reach(moment, self.machine));
         }
@@ -96,14 +66,8 @@ impl WatchedStore {
 impl Store for WatchedStore {
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
         Box::pin(async move {
-            if key == CONFIRMED_KEY {
-                self.world.referee().watches.handle_inquiry(self.machine, self.world.sim.now());
-            }
-            let stored = self.call(self.inner.get(key)).await?;
+            let stored = self.inner.get(key).await?;
             stored.iter().for_each(|stored| self.note_stored(key, stored.version, &stored.value));
-            if let Some(stored) = stored.as_ref().filter(|_| key == VOLUME_KEY) {
-                self.note_look(stored.version);
-            }
             Ok(stored)
         })
     }
@@ -127,7 +91,6 @@ impl Store for WatchedStore {
                 self.world.write_fault.lock().as_mut().and_then(|fault| fault(self.machine, key));
             let hidden = || {
                 self.world.events.count("fault: a metadata write of unknown outcome");
-                self.world.referee().watches.handle_failed_call(self.machine);
                 Err(Unavailable("the answer was lost".into()))
             };
             if let Some(Unsure::ArrivesAfter(delay)) = unsure {
@@ -141,7 +104,7 @@ impl Store for WatchedStore {
                 });
                 return hidden();
             }
-            let outcome = self.call(self.inner.put_if(key, expected, value.clone())).await?;
+            let outcome = self.inner.put_if(key, expected, value.clone()).await?;
             if let Put::Written(version) = outcome {
                 self.note_stored(key, version, &value);
             }
@@ -155,9 +118,5 @@ impl Store for WatchedStore {
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>> {
         self.inner.delete_if(key, expected)
-    }
-
-    fn incarnation(&self) -> BoxFuture<'_, Result<u64, Unavailable>> {
-        Box::pin(self.call(self.inner.incarnation()))
     }
 }

@@ -6,7 +6,6 @@ pub mod disks;
 mod log;
 pub mod metadata;
 pub mod ports;
-mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,13 +21,11 @@ use ledgerline_simhost::{MachineId, Process};
 
 pub use self::copies::Copies;
 pub use self::log::LogModel;
-pub use self::watches::Watches;
 
 #[derive(Default)]
 pub struct Referee {
     pub log: LogModel,
     pub copies: Copies,
-    pub watches: Watches,
     /// Machines on which bits have been flipped, so that their disks may lack what they once synced.
     pub damaged: BTreeSet<MachineId>,
     /// Machines whose clocks have stood still. What they reckon by them, of leases and of freshness,
@@ -71,6 +68,12 @@ impl Referee {
     /// Each layout that a recovery could find.
     pub fn possible_layouts(&self) -> impl Iterator<Item = &Layout> {
         self.recorded().into_iter().chain(&self.proposed).map(|state| &state.layout)
+    }
+
+    /// The disks that a recovery could find listed as former voters.
+    pub fn former_voters(&self) -> impl Iterator<Item = NodeId> {
+        let states = self.recorded().into_iter().chain(&self.proposed);
+        states.flat_map(|state| &state.former_voters).flatten().copied()
     }
 
     /// For a metadata store that has been wiped, and so counts its versions from the start.

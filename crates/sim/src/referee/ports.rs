@@ -194,7 +194,6 @@ impl Compute for WatchedCompute {
             Freshness,
             "{point:?} was called fresh as of {time:?}, when {owed} was durable"
         );
-        self.world.referee().watches.handle_writer(self.machine.id(), time);
         self.inner.fresh(as_of);
     }
 
@@ -226,7 +225,6 @@ impl Compute for WatchedCompute {
         let (process, epoch) = (self.process.clone(), self.state.lock().epoch);
         let lease = Lease { process, epoch, until: self.machine.true_time(until) };
         let now = self.world.sim.now();
-        self.world.referee().watches.handle_writer(self.machine.id(), now.min(lease.until));
         self.world.referee().handle_lease(now, self.machine.id(), lease);
         self.inner.leased(until);
     }

@@ -1218,6 +1218,7 @@ fn a_damaged_disk_that_was_replaced_is_given_up_when_recovery_has_no_other_spare
 
             let lost = [stage.nodes("b1 b2 b3"), vec![stage.voters(0)[0].clone()]].concat();
             stage.power_off(&[lost, databases.clone()].concat());
+            stage.declare_lost(&stage.voters(0)[2]).await;
             stage.restart(&databases);
             stage.always("there is no writer", 5 * SECOND, || stage.writer().is_none()).await;
             stage.boot(&node);

@@ -453,6 +453,7 @@ fn a_writer_that_is_making_a_fourth_copy_is_not_replaced_for_a_spare_that_it_can
         let [_, unreached] = [1, 1].map(|zone| stage.add(Kind::Storage, zone));
         stage.sim.net().cut(unreached.id(), writer.id());
         stage.power_off(&[stage.storage_in(0), stage.nodes("b2")].concat());
+        stage.declare_lost(&stage.named("b2")).await;
         stage.lose(|sent| sent.is_between_peers());
         stage.always("the writer stays", 40 * SECOND, || stage.epoch() == epoch).await;
         stage.stop_steering();
@@ -471,6 +472,7 @@ fn a_holder_that_cannot_reach_the_spare_is_not_replaced_by_one_that_would_need_a
         let databases = stage.of_kind(Kind::Database);
         databases.iter().for_each(|node| stage.sim.net().cut(spare.id(), node.id()));
         stage.power_off(&[stage.storage_in(0), vec![voters[2].clone(), old]].concat());
+        stage.declare_lost(&voters[2]).await;
         let is_copying =
             || stage.blockage().is_some_and(|it| it.reason == Reason::CutShortOfCopies);
         stage.until("a successor has its cut", is_copying).await;
@@ -493,6 +495,7 @@ fn a_writer_that_reaches_two_of_the_last_three_copies_is_replaced_by_a_replica_t
         stage.sim.net().cut(third.id(), writer.id());
         stage.sim.net().cut(writer.id(), third.id());
         stage.power_off(&stage.nodes("a1 a2 b2"));
+        stage.declare_lost(&stage.named("b2")).await;
         stage.add(Kind::Storage, 0);
         let lsn = stage.append(0..3);
         let is_replaced = || stage.writer().is_some_and(|it| it != writer);
@@ -514,6 +517,7 @@ fn nodes_that_each_reach_a_third_copy_of_their_own_do_not_oust_each_other_for_ev
             stage.sim.net().cut(node.id(), unreached.id());
         }
         stage.power_off(&stage.storage_in(0));
+        stage.declare_lost(&stage.named("a1")).await;
         stage.add(Kind::Storage, 0);
         stage.lose(|sent| sent.is_between_peers());
         stage.append(0..3);

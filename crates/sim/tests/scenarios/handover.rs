@@ -161,6 +161,7 @@ fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() 
         let (acknowledged, writer) = (stage.commit().await, stage.writer().unwrap());
         stage.sim.net().cut(writer.id(), stage.named("meta").id());
         stage.power_off(&[stage.storage_in(0), vec![stage.voters(0).remove(2)]].concat());
+        stage.declare_lost(&stage.voters(0)[2]).await;
         stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
         assert_eq!(stage.last_cut(), acknowledged);
         stage.commit().await;
@@ -192,6 +193,7 @@ fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
             (stage.writer().unwrap(), stage.named("meta"), stage.voters(0));
         stage.sim.net().cut(writer.id(), meta.id());
         stage.power_off(&[stage.storage_in(0), vec![voters[2].clone()]].concat());
+        stage.declare_lost(&voters[2]).await;
         voters[4].kill();
         stage.boot(&voters[4]);
         stage.wait(30 * SECOND).await;
@@ -223,6 +225,7 @@ fn a_writer_with_three_copies_stays_until_there_is_a_disk_for_the_fourth() {
         let (writer, epoch) = (stage.writer().unwrap(), stage.epoch());
         stage.sim.net().cut(writer.id(), stage.named("meta").id());
         stage.power_off(&[stage.storage_in(0), stage.nodes("b2")].concat());
+        stage.declare_lost(&stage.named("b2")).await;
         stage.always("the writer stays", 20 * SECOND, || stage.epoch() == epoch).await;
         stage.add(Kind::Storage, 1);
         stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;

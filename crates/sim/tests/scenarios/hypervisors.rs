@@ -102,6 +102,7 @@ async fn opens_after_a_machine_wakes(stage: &Stage, generation: Option<u64>) -> 
     stage.wait(100 * MILLISECOND).await;
     stage.writer().unwrap().kill();
     stage.power_off(&voters[1..4]);
+    stage.declare_lost(&voters[1]).await;
     show(&voters[..1], generation);
     voters[0].resume();
     stage.within(60 * SECOND, || stage.writer().is_some()).await

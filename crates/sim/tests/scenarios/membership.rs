@@ -57,6 +57,7 @@ fn an_unrecorded_newcomer_does_not_help_confirm_a_deposed_writer() {
             true,
         );
         stage.stop_steering();
+        stage.declare_lost(&voters[0]).await;
         stage.until("a successor opens", || stage.writer().is_some_and(|new| new != old)).await;
         stage.commit().await;
         stage
@@ -206,6 +207,7 @@ fn an_operator_can_vouch_for_a_disk_that_restarted_during_recovery() {
         let (voters, writer) = (stage.voters(0), stage.writer().unwrap());
         writer.kill();
         stage.wipe(&voters[..3]);
+        stage.declare_lost(&voters[0]).await;
         for _ in 0..2 {
             voters[3].power_off();
             stage.restart(&voters[3..4]);

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use futures::future::join;
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::layout::Layout;
-use ledgerline_protocol::message::{Answer, Ask};
+use ledgerline_protocol::message::Answer;
 use ledgerline_protocol::metadata::{
-    CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY,
-    VolumeState,
+    CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::rollback::{LostCommits, Revision};
 use ledgerline_sim::cluster::{Kind, Node};
@@ -23,7 +21,6 @@ use ledgerline_volume::admin;
 use ledgerline_volume::status::Reason;
 
 use crate::stage::{MILLISECOND, SECOND, Stage, play, play_times, six_nodes, spare_nodes};
-use crate::stewardship::empty_the_store;
 
 async fn registration(stage: &Stage, node: &Node) -> Registration {
     let key = format!("{STORAGE_PREFIX}{}", node.name());
@@ -382,6 +379,7 @@ fn a_returning_zone_notices_an_epoch_that_was_used_twice_and_cut_at_the_same_poi
 }
 
 pub const REPLACED: &str = "b1 c1 c2";
+/// Too few to witness a change of seats, so the first of those is declared lost.
 pub const STAYED: &str = "a1 a2 b2";
 
 /// The replaced nodes are left paused. Their successors, the metadata store and the database nodes
@@ -389,13 +387,18 @@ pub const STAYED: &str = "a1 a2 b2";
 async fn replace_three_nodes_and_commit(stage: &Stage) -> Vec<Node> {
     let replaced = stage.nodes(REPLACED);
     replaced.iter().for_each(|node| node.pause());
+    // They would otherwise wake to messages that tell of the change.
+    let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
+    stage.lose(move |sent| inside.contains(&sent.to));
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    stage.declare_lost(&replaced[0]).await;
     let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
     stage.until("they are replaced", is_repaired).await;
     stage.commit_many(3).await;
     stage.wait(SECOND).await;
     let databases = stage.of_kind(Kind::Database);
     stage.power_off(&[&databases[..], &added, &stage.nodes("meta")].concat());
+    stage.stop_steering();
     databases
 }
 
@@ -468,12 +471,8 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
         stage.wait(2 * SECOND).await;
         let old_image = stage.named("meta").drive().image();
         stage.set_partition(&stage.nodes(REPLACED), true);
-        // Their successors are not behind the partition, and would tell them of later commits.
-        let replaced = Vec::from_iter(stage.nodes(REPLACED).iter().map(|node| node.id()));
-        stage.lose(move |sent| replaced.contains(&sent.to));
         let databases = replace_three_nodes_and_commit(stage).await;
         stage.power_off(&stage.nodes(STAYED));
-        stage.stop_steering();
         stage.set_partition(&stage.nodes(REPLACED), false);
         stage.referee().lose_commits_after(kept);
         stage.named("meta").drive().restore(&old_image);
@@ -482,7 +481,7 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
         stage.add(Kind::Storage, 0);
         let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
         assert!(!opens, "the volume opens without acknowledged commits");
-        assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
+        assert_eq!(stage.blockage().unwrap().reason, Reason::FormerVotersMissing);
     });
 }
 
@@ -490,7 +489,7 @@ fn old_metadata_is_refused_though_only_replaced_nodes_and_a_new_one_answer() {
 #[derive(Clone, Copy, PartialEq)]
 enum Heard {
     BeforeClaiming,
-    /// Its claim has begun to read the store, and has yet to judge it.
+    /// Its claim has begun to read the store.
     WhileReading,
     WhileWriting,
 }
@@ -506,6 +505,7 @@ async fn hear_a_writer_over_old_metadata(stage: &Stage, heard: Heard, gets_map: 
     let old_image = meta.drive().image();
     stage.power_off(&stage.replicas());
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    stage.declare_lost(&replaced[0]).await;
     let mut witnesses = [&stage.nodes(STAYED)[..], &added, &[writer]].concat();
     let ids = |nodes: &[Node]| Vec::from_iter(nodes.iter().map(|node| node.id()));
     let (inside, outside) = (ids(&witnesses), [ids(&replaced), vec![claimant_id]].concat());
@@ -565,7 +565,7 @@ async fn hear_a_writer_over_old_metadata(stage: &Stage, heard: Heard, gets_map: 
     });
     stage.until("the replica hears the writer", || answers.load(Relaxed) > 2).await;
 
-    // The old copy does not name this one. It shows the claimant a clock, if that has the writer's map.
+    // The old copy does not name this one. It answers a claimant that has the writer's map.
     witnesses.retain(|node| *node != added[0]);
     stage.power_off(&witnesses);
     drop(only_answers);
@@ -573,10 +573,10 @@ async fn hear_a_writer_over_old_metadata(stage: &Stage, heard: Heard, gets_map: 
     stage.add(Kind::Storage, 0);
     let opens = stage.within(40 * SECOND, || stage.writer().is_some()).await;
     assert!(!opens, "the volume opens without acknowledged commits");
-    assert!(gets_map || stage.blockage().unwrap().reason == Reason::StoreRestarted);
+    assert!(gets_map || stage.blockage().unwrap().reason == Reason::FormerVotersMissing);
 }
 
-/// The writer's lease shows that its own layout is current, and not that the store's is (W570).
+/// The writer's lease shows that its own layout is current, and not that the store's is.
 #[test]
 fn old_metadata_is_refused_by_a_replica_that_has_heard_the_writer_but_not_its_map() {
     for heard in [Heard::BeforeClaiming, Heard::WhileReading, Heard::WhileWriting] {
@@ -584,56 +584,10 @@ fn old_metadata_is_refused_by_a_replica_that_has_heard_the_writer_but_not_its_ma
     }
 }
 
-/// The claim must be held against the map that came with the watch, and not an earlier one (W571).
 #[test]
 fn old_metadata_is_refused_by_a_claimant_that_gets_the_writers_map_meanwhile() {
     for heard in [Heard::BeforeClaiming, Heard::WhileReading, Heard::WhileWriting] {
         play(six_nodes, async |stage| hear_a_writer_over_old_metadata(stage, heard, true).await);
-    }
-}
-
-/// The old copy names that writer, which never heard that it was deposed.
-#[test]
-fn old_metadata_is_refused_by_a_writer_that_was_cut_off_with_the_replaced_nodes() {
-    for is_paused in [false, true] {
-        play(six_nodes, async |stage| {
-            let kept = stage.commit().await;
-            stage.wait(2 * SECOND).await;
-            let (meta, deposed) = (stage.named("meta"), stage.writer().unwrap());
-            let (old_image, replaced) = (meta.drive().image(), stage.nodes(REPLACED));
-            let old_history = stored_volume(stage).await.history;
-            let side = [&replaced[..], std::slice::from_ref(&deposed)].concat();
-            if is_paused {
-                deposed.pause();
-            }
-            let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-            stage.set_partition(&side, true);
-            // A cut link only holds messages up.
-            let inside = Vec::from_iter(side.iter().map(|node| node.id()));
-            stage.lose(move |sent| inside.contains(&sent.to) && !inside.contains(&sent.from));
-            let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
-            stage.until("they are replaced", is_repaired).await;
-            stage.commit().await;
-            stage.wait(10 * SECOND).await;
-
-            let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
-            others.retain(|node| *node != deposed);
-            stage.power_off(&[&others[..], &added, &stage.nodes("meta")].concat());
-            stage.referee().lose_commits_after(kept);
-            stage.referee().log.forget_cuts_after(&old_history);
-            meta.drive().restore(&old_image);
-            stage.boot(&meta);
-            stage.set_partition(&side, false);
-            stage.stop_steering();
-            deposed.resume();
-            let fourth = stage.add(Kind::Storage, 0);
-            stage.wait(60 * SECOND).await;
-            let (layout, disk) =
-                (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
-            let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
-            assert!(!is_seated, "the writer goes on without acknowledged commits");
-            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-        });
     }
 }
 
@@ -644,6 +598,7 @@ pub async fn replace_the_nodes_cut_off_with(stage: &Stage, deposed: &Node, kept:
     let old_history = stored_volume(stage).await.history;
     let side = [&replaced[..], std::slice::from_ref(deposed)].concat();
     let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+    stage.declare_lost(&replaced[0]).await;
     stage.set_partition(&side, true);
     let inside = Vec::from_iter(side.iter().map(|node| node.id()));
     stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
@@ -662,12 +617,8 @@ pub async fn replace_the_nodes_cut_off_with(stage: &Stage, deposed: &Node, kept:
     old_image
 }
 
-pub async fn restore_and_expect_refusal(stage: &Stage, old_image: &DiskImage) {
-    restore_and_expect_wait(stage, old_image, Reason::StoreRestarted).await;
-}
-
 /// Whichever database node is paused wakes to the old copy.
-pub async fn restore_and_expect_wait(stage: &Stage, old_image: &DiskImage, reason: Reason) {
+pub async fn restore_and_expect_refusal(stage: &Stage, old_image: &DiskImage) {
     let meta = stage.named("meta");
     meta.power_off();
     meta.drive().restore(old_image);
@@ -678,7 +629,7 @@ pub async fn restore_and_expect_wait(stage: &Stage, old_image: &DiskImage, reaso
     let (layout, disk) = (stored_volume(stage).await.layout, registration(stage, &fourth).await.id);
     let is_seated = layout.groups.iter().flatten().any(|seat| seat.voter.node == disk);
     assert!(!is_seated, "the volume goes on without acknowledged commits");
-    assert_eq!(stage.blockage().unwrap().reason, reason);
+    assert!(stage.newcomers().contains(&fourth), "nothing but witnesses is lacking");
 }
 
 /// A store that has lost its disk comes up empty, until an operator restores it.
@@ -701,7 +652,7 @@ fn old_metadata_is_refused_by_a_node_that_has_just_seen_the_store_empty() {
     }
 }
 
-/// It doubted the store when it claimed, and wakes to replies that would then have settled the doubt.
+/// It wakes to the reports of all six nodes.
 #[test]
 fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
     play(six_nodes, async |stage| {
@@ -723,457 +674,9 @@ fn old_metadata_is_refused_by_a_claimant_that_was_cut_off_before_it_opened() {
         claimant.pause();
         stage.wait(SECOND).await;
         stage.restart(&databases[1..]);
-        let vouch = async {
-            let reason = || Some(stage.holder()?.status()?.fleet?.blockage?.reason);
-            stage.until("its successor asks", || reason() == Some(Reason::StoreRestarted)).await;
-            for node in stage.nodes(STAYED) {
-                admin::vouch(&*stage.bystander, node.name()).await.unwrap();
-            }
-        };
-        let (old_image, ()) =
-            join(replace_the_nodes_cut_off_with(stage, claimant, kept), vouch).await;
+        let old_image = replace_the_nodes_cut_off_with(stage, claimant, kept).await;
         restore_and_expect_refusal(stage, &old_image).await;
     });
-}
-
-/// Its machine's wall clock may be set right on waking, or only later.
-#[test]
-fn old_metadata_is_refused_by_a_writer_whose_clock_stood_still_while_it_was_deposed() {
-    for wrong_clocks in ["", "its own", "storage's"] {
-        play(six_nodes, async |stage| wake_to_old_metadata(stage, wrong_clocks).await);
-    }
-}
-
-/// A known limit: to all of them it is as if the store had restarted just as three nodes were lost.
-#[test]
-#[should_panic(expected = "the volume goes on without acknowledged commits")]
-fn old_metadata_is_refused_by_a_writer_though_no_clock_shows_that_it_was_suspended() {
-    play(six_nodes, async |stage| wake_to_old_metadata(stage, "its own and storage's").await);
-}
-
-async fn wake_to_old_metadata(stage: &Stage, wrong_clocks: &str) {
-    let kept = stage.commit().await;
-    stage.wait(2 * SECOND).await;
-    let (deposed, suspended) = (stage.writer().unwrap(), stage.sim.now());
-    stage.referee().stopped_clocks.insert(deposed.id());
-    deposed.pause_with_clock();
-    let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
-    let missed = (stage.sim.now() - suspended).as_micros() as i64;
-    if wrong_clocks.contains("its own") {
-        deposed.jump_wall_clock(-missed);
-    }
-    if wrong_clocks.contains("storage's") {
-        stage.nodes(REPLACED).iter().for_each(|node| node.jump_wall_clock(-missed));
-    }
-    restore_and_expect_refusal(stage, &old_image).await;
-}
-
-/// The store keeps running, and the `chosen` keys are written back to what they were.
-async fn put_keys_back_while_only_replaced_nodes_answer(stage: &Stage, chosen: fn(&str) -> bool) {
-    put_keys_back_after(stage, chosen, async {}).await;
-}
-
-/// `last_event` comes between the last commit and the loss of all who know of it.
-pub async fn put_keys_back_after(
-    stage: &Stage,
-    chosen: fn(&str) -> bool,
-    last_event: impl Future<Output = ()>,
-) {
-    let (store, kept) = (&*stage.bystander, stage.commit().await);
-    stage.wait(2 * SECOND).await;
-    let (old_keys, replaced) = (store.list("").await.unwrap(), stage.nodes(REPLACED));
-    stage.set_partition(&replaced, true);
-    let inside = Vec::from_iter(replaced.iter().map(|node| node.id()));
-    stage.lose(move |sent| inside.contains(&sent.to));
-    let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-    let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
-    stage.until("they are replaced", is_repaired).await;
-    stage.commit().await;
-    last_event.await;
-
-    let databases = stage.of_kind(Kind::Database);
-    stage.power_off(&[&databases[..], &added, &stage.nodes(STAYED)].concat());
-    stage.wait(SECOND).await;
-    stage.stop_steering();
-    stage.set_partition(&replaced, false);
-    stage.referee().lose_commits_after(kept);
-    for (key, old) in old_keys.into_iter().filter(|(key, _)| chosen(key)) {
-        let current = store.get(&key).await.unwrap().map(|it| it.version);
-        let _ = store.put_if(&key, current, old.value).await.unwrap();
-    }
-    stage.boot(&databases[0]);
-    stage.add(Kind::Storage, 0);
-    let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
-    assert!(!opens, "the volume opens without acknowledged commits");
-    assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-}
-
-#[test]
-fn old_metadata_is_refused_though_only_the_keys_were_put_back() {
-    play(six_nodes, async |stage| {
-        put_keys_back_while_only_replaced_nodes_answer(stage, |_| true).await
-    });
-}
-
-#[test]
-fn old_metadata_is_refused_though_only_the_volumes_key_was_put_back() {
-    play(six_nodes, async |stage| {
-        put_keys_back_while_only_replaced_nodes_answer(stage, |key| key == VOLUME_KEY).await;
-    });
-}
-
-/// Every value is then what it was when the copy was made.
-#[test]
-fn old_metadata_is_refused_though_just_the_keys_that_change_were_put_back() {
-    play(six_nodes, async |stage| {
-        put_keys_back_while_only_replaced_nodes_answer(stage, |key| key != CLUSTER_KEY).await;
-    });
-}
-
-/// The store has lost its disk, and is given a copy that leaves out the confirmation (W247).
-#[test]
-fn old_metadata_is_refused_though_an_emptied_store_was_given_it_without_its_confirmation() {
-    let choices: [fn(&str) -> bool; 2] =
-        [|key| key != CONFIRMED_KEY, |key| !key.starts_with(CONFIRMED_KEY)];
-    for chosen in choices {
-        play(six_nodes, async |stage| {
-            let (store, kept) = (&*stage.bystander, stage.commit().await);
-            stage.wait(2 * SECOND).await;
-            let (old_keys, deposed) = (store.list("").await.unwrap(), stage.writer().unwrap());
-            replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
-            deposed.power_off();
-            stage.wipe(&stage.nodes("meta"));
-            stage.restart(&stage.nodes("meta"));
-            stage.wait(2 * SECOND).await;
-            for (key, old) in old_keys.into_iter().filter(|(key, _)| chosen(key)) {
-                while store.put_if(&key, None, old.value.clone()).await.is_err() {}
-            }
-            stage.boot(&deposed);
-            stage.add(Kind::Storage, 0);
-            let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
-            assert!(!opens, "the volume opens without acknowledged commits");
-            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-        });
-    }
-}
-
-/// Empties the store, and waits until the writer, in putting it back, writes `fatal`. That never arrives.
-async fn put_the_store_back_as_far_as(stage: &Stage, fatal: &'static str) {
-    let (reach, mut reached) = tokio::sync::mpsc::channel(1);
-    *stage.write_fault.lock() = Some(Box::new(move |_, key| {
-        (key == fatal).then(|| {
-            _ = reach.try_send(());
-            Unsure::ArrivesAfter(3600 * SECOND)
-        })
-    }));
-    empty_the_store(stage);
-    reached.recv().await;
-    stage.power_off(&stage.of_kind(Kind::Database));
-    *stage.write_fault.lock() = None;
-}
-
-/// The writer dies after it has marked the store as new, before or after it writes the volume (W420).
-#[test]
-fn old_metadata_is_refused_though_the_store_was_marked_as_new_for_another_value() {
-    let choices: [fn(&str) -> bool; 2] =
-        [|key| key != CONFIRMED_KEY, |key| !key.starts_with(CONFIRMED_KEY)];
-    for fatal in [VOLUME_KEY, CLUSTER_KEY] {
-        for chosen in choices {
-            play_times(2, six_nodes, async |stage| {
-                let interrupted = async {
-                    put_the_store_back_as_far_as(stage, fatal).await;
-                    stage.referee().forget_metadata();
-                };
-                put_keys_back_after(stage, chosen, interrupted).await;
-            });
-        }
-    }
-}
-
-/// The writer puts the store back, and dies, in the middle of a restore of old keys (W490).
-#[test]
-fn old_metadata_is_refused_though_the_store_was_marked_as_new_while_it_was_written() {
-    play(six_nodes, async |stage| {
-        stage.wait(2 * SECOND).await;
-        let store = &*stage.bystander;
-        let old = store.get(CONFIRMED_LAYOUT_KEY).await.unwrap().unwrap().value;
-        let restore_begins = async {
-            while store.put_if(CONFIRMED_LAYOUT_KEY, None, old.clone()).await.is_err() {}
-            assert_eq!(store.get(CONFIRMED_LAYOUT_KEY).await.unwrap().unwrap().value, old);
-        };
-        let interrupted = async {
-            futures::join!(put_the_store_back_as_far_as(stage, VOLUME_KEY), restore_begins);
-            stage.referee().forget_metadata();
-        };
-        put_keys_back_after(stage, |key| !key.starts_with(CONFIRMED_KEY), interrupted).await;
-    });
-}
-
-/// A database node starts when a restore has written the `chosen` keys but not yet the volume. It takes
-/// the cluster for a new one, marks the store so, and dies.
-async fn begin_a_volume_during_a_restore(stage: &Stage, chosen: fn(&str) -> bool) {
-    stage.wait(2 * SECOND).await;
-    let (store, databases) = (&*stage.bystander, stage.of_kind(Kind::Database));
-    let old_keys = store.list("").await.unwrap();
-    let restore_begins = async {
-        for (key, old) in old_keys.iter().filter(|(key, _)| chosen(key) && *key != VOLUME_KEY) {
-            while store.put_if(key, None, old.value.clone()).await.is_err() {}
-        }
-        stage.boot(&databases[0]);
-    };
-    let interrupted = async {
-        stage.power_off(&databases);
-        join(put_the_store_back_as_far_as(stage, VOLUME_KEY), restore_begins).await;
-        stage.referee().forget_metadata();
-    };
-    put_keys_back_after(stage, |key| key == VOLUME_KEY, interrupted).await;
-}
-
-#[test]
-fn old_metadata_of_a_later_layout_is_refused_though_a_new_volume_was_begun_meanwhile() {
-    play(six_nodes, async |stage| {
-        let moved = stage.named("a1");
-        stage.commit().await;
-        moved.power_off();
-        moved.change_address();
-        stage.boot(&moved);
-        stage.wait(5 * SECOND).await;
-        begin_a_volume_during_a_restore(stage, |key| key != CONFIRMED_KEY).await;
-    });
-}
-
-/// The mark is then just what it is when a new cluster's first node has died (W473).
-#[test]
-fn old_metadata_without_its_layout_is_refused_though_a_new_volume_was_begun_meanwhile() {
-    play(six_nodes, async |stage| {
-        begin_a_volume_during_a_restore(stage, |key| !key.starts_with(CONFIRMED_KEY)).await;
-    });
-}
-
-#[test]
-fn old_metadata_of_the_first_layout_is_refused_though_a_new_volume_was_begun_meanwhile() {
-    play(six_nodes, async |stage| {
-        begin_a_volume_during_a_restore(stage, |key| key != CONFIRMED_KEY).await;
-    });
-}
-
-/// No writer has confirmed the store yet, so only its mark speaks for it.
-#[test]
-fn three_copies_suffice_for_a_new_process_if_the_writer_has_just_put_the_store_back() {
-    play(six_nodes, async |stage| {
-        let acknowledged = stage.commit().await;
-        put_the_store_back_as_far_as(stage, CLUSTER_KEY).await;
-        stage.power_off(&stage.nodes(STAYED));
-        stage.restart(&stage.of_kind(Kind::Database));
-        stage.add(Kind::Storage, 0);
-        stage.commit().await;
-        assert_eq!(stage.last_cut(), acknowledged);
-    });
-}
-
-/// A known limit: the store never restarts, but the last write of one confirmation lands after the layout
-/// has changed again (W502).
-#[test]
-#[should_panic(expected = "recovery waits for an operator")]
-fn three_copies_suffice_for_a_new_process_though_a_confirmation_landed_late() {
-    play(six_nodes, async |stage| {
-        stage.wait(2 * SECOND).await;
-        let mut writes = 0;
-        *stage.write_fault.lock() = Some(Box::new(move |_, key| {
-            if key != CONFIRMED_KEY {
-                return None;
-            }
-            writes += 1;
-            (writes > 1).then(|| Unsure::ArrivesAfter(if writes == 2 { 8 } else { 3600 } * SECOND))
-        }));
-        stage.add(Kind::Storage, 0);
-        stage.wait(3 * SECOND).await;
-        stage.add(Kind::Storage, 1);
-        stage.wait(10 * SECOND).await;
-
-        stage.power_off(&[stage.nodes("c1 c2"), vec![stage.voters(0)[0].clone()]].concat());
-        stage.restart(&stage.of_kind(Kind::Database));
-        *stage.write_fault.lock() = None;
-        let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
-        assert!(opens, "recovery waits for an operator: {}", stage.describe());
-    });
-}
-
-/// Each write lands after its sender has stopped waiting, and a confirmation must finish all the same (W503).
-#[test]
-fn old_metadata_is_refused_though_every_write_of_the_writer_timed_out() {
-    let choices: [fn(&str) -> bool; 2] = [|key| key == VOLUME_KEY, |key| key != CLUSTER_KEY];
-    for chosen in choices {
-        play(six_nodes, async |stage| {
-            stage.wait(2 * SECOND).await;
-            let writer = stage.writer().unwrap().id();
-            *stage.write_fault.lock() =
-                Some(Box::new(move |machine, _| (machine == writer).then_some(Unsure::Lands)));
-            let ends = async {
-                stage.wait(20 * SECOND).await;
-                *stage.write_fault.lock() = None;
-            };
-            put_keys_back_after(stage, chosen, ends).await;
-        });
-    }
-}
-
-/// It was paused at one of the three writes that confirm a layout (W248).
-#[test]
-fn a_deposed_writer_leaves_its_successors_confirmation_alone() {
-    for step in 0..3 {
-        play(six_nodes, async |stage| {
-            let (store, deposed) = (&*stage.bystander, stage.writer().unwrap());
-            let (victim, mut writes) = (deposed.clone(), 0);
-            *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
-                if machine == victim.id() && key.starts_with(CONFIRMED_KEY) {
-                    if writes == step {
-                        victim.pause_with_clock();
-                    }
-                    writes += 1;
-                }
-                None
-            }));
-            stage.referee().stopped_clocks.insert(deposed.id());
-            stage.add(Kind::Storage, 0);
-            stage.until("it is paused", || deposed.is_paused()).await;
-            let is_succeeded = || stage.recorded().unwrap().holder.name != deposed.name();
-            stage.until("it has a successor", is_succeeded).await;
-            stage.add(Kind::Storage, 1);
-            stage.wait(10 * SECOND).await;
-
-            let confirmation = async || {
-                let read = async |key| meta::read::<u64>(store, key).await.unwrap().unwrap().value;
-                (read(CONFIRMED_KEY).await, read(CONFIRMED_LAYOUT_KEY).await)
-            };
-            let successors = confirmation().await;
-            assert_eq!(successors.1, stored_volume(stage).await.settled_layout());
-            deposed.resume();
-            stage.wait(5 * SECOND).await;
-            assert_eq!(confirmation().await, successors);
-            *stage.write_fault.lock() = None;
-        });
-    }
-}
-
-/// The writer dies with a zone and a node, and the metadata store is off for so long.
-async fn lose_three_nodes_and_restart_the_store(stage: &Stage, seconds: u32) -> Lsn {
-    let (acknowledged, meta) = (stage.commit().await, stage.named("meta"));
-    stage.power_off(&[stage.nodes(STAYED), vec![stage.writer().unwrap(), meta.clone()]].concat());
-    stage.wait(seconds * SECOND).await;
-    stage.boot(&meta);
-    stage.add(Kind::Storage, 0);
-    acknowledged
-}
-
-/// To the claimant this is the same as the test before.
-#[test]
-fn three_copies_need_an_operators_word_if_the_store_has_restarted_unseen() {
-    play(six_nodes, async |stage| {
-        let acknowledged = lose_three_nodes_and_restart_the_store(stage, 15).await;
-        let reason = || stage.blockage().map(|it| it.reason);
-        stage.until("it says why it waits", || reason() == Some(Reason::StoreRestarted)).await;
-        for node in stage.nodes(REPLACED) {
-            admin::vouch(&*stage.bystander, node.name()).await.unwrap();
-        }
-        stage.commit().await;
-        assert_eq!(stage.last_cut(), acknowledged);
-    });
-}
-
-#[test]
-fn three_copies_suffice_for_a_replica_that_has_watched_the_store_restart() {
-    play(six_nodes, async |stage| {
-        lose_three_nodes_and_restart_the_store(stage, 4).await;
-        stage.commit().await;
-    });
-}
-
-/// Making a fourth copy takes long, and the node that began it may not last.
-#[test]
-fn three_copies_suffice_for_a_new_process_if_a_claimant_has_watched_the_store_restart() {
-    play(six_nodes, async |stage| {
-        stage.commit().await;
-        let (meta, epoch) = (stage.named("meta"), stage.epoch());
-        stage.power_off(&[stage.nodes(STAYED), vec![stage.writer().unwrap()]].concat());
-        stage.restart(&[meta]);
-        stage.until("a replica claims", || stage.epoch() > epoch).await;
-        stage.wait(2 * SECOND).await;
-        stage.restart(&stage.of_kind(Kind::Database));
-        stage.add(Kind::Storage, 0);
-        stage.commit().await;
-    });
-}
-
-/// The writer is cut off while the store and a replica restart. The replica hears it again, before it
-/// claims or while its claim is under way. Then the writer is lost with a zone and a node, and the
-/// claimant restarts once it has had time to confirm the store.
-async fn restart_a_claimant_that_heard_the_writer(stage: &Stage, while_claiming: bool) {
-    stage.commit().await;
-    let (writer, meta, epoch) = (stage.writer().unwrap(), stage.named("meta"), stage.epoch());
-    let claimant = stage.replicas()[0].clone();
-    let (writer_id, meta_id, claimant_id) = (writer.id(), meta.id(), claimant.id());
-    stage.lose(move |sent| sent.from == writer_id);
-    stage.power_off(&stage.replicas());
-    stage.restart(&[meta, claimant.clone()]);
-    if while_claiming {
-        let (propose, mut proposed) = tokio::sync::mpsc::channel(1);
-        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
-            if machine == claimant_id && key == VOLUME_KEY {
-                _ = propose.try_send(());
-            }
-            None
-        }));
-        proposed.recv().await;
-    }
-    stage.lose(move |sent| sent.from == meta_id && (sent.to == writer_id || while_claiming));
-    stage.until("the replica hears the writer", || stage.serves(&claimant)).await;
-    assert_eq!(stage.epoch(), epoch);
-
-    stage.power_off(&[stage.nodes(STAYED), vec![writer]].concat());
-    stage.stop_steering();
-    stage.until("the replica claims", || stage.epoch() > epoch).await;
-    stage.wait(3 * SECOND).await;
-    stage.restart(&[claimant]);
-    stage.add(Kind::Storage, 0);
-    let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
-    let is_in_doubt = stage.blockage().is_some_and(|it| it.reason == Reason::StoreRestarted);
-    assert!(!is_in_doubt, "the store is still in doubt: {}", stage.describe());
-    assert!(opens);
-}
-
-#[test]
-fn three_copies_suffice_for_a_new_process_if_a_claimant_heard_the_writer_before_claiming() {
-    play(six_nodes, async |stage| restart_a_claimant_that_heard_the_writer(stage, false).await);
-}
-
-/// A known limit: a claim that began in doubt discards the watch that has begun since (W506).
-#[test]
-#[should_panic(expected = "the store is still in doubt")]
-fn three_copies_suffice_for_a_new_process_if_a_claimant_heard_the_writer_while_claiming() {
-    play(six_nodes, async |stage| restart_a_claimant_that_heard_the_writer(stage, true).await);
-}
-
-/// A known limit: the zone has etcd's leader and the only replica, and an election looks like a restore.
-#[test]
-#[should_panic(expected = "it waits for an operator")]
-fn three_copies_suffice_if_the_store_holds_an_election_as_every_database_node_is_lost() {
-    for seconds in [0, 3, 8, 60] {
-        play(six_nodes, async |stage| {
-            let (acknowledged, databases) = (stage.commit().await, stage.of_kind(Kind::Database));
-            stage.wait(2 * SECOND).await;
-            stage
-                .power_off(&[stage.nodes(STAYED), stage.nodes("meta"), databases.clone()].concat());
-            stage.wait(2 * SECOND).await;
-            stage.restart(&stage.nodes("meta"));
-            stage.wait(seconds * SECOND).await;
-            stage.restart(&databases[..1]);
-            stage.add(Kind::Storage, 0);
-            let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
-            assert!(opens, "it waits for an operator: {}", stage.describe());
-            assert_eq!(stage.last_cut(), acknowledged);
-        });
-    }
 }
 
 #[test]
@@ -1190,45 +693,6 @@ fn a_writer_keeps_its_epoch_through_a_long_loss_of_the_store_and_of_storage() {
     });
 }
 
-#[test]
-fn three_copies_suffice_for_a_new_process_if_a_writer_has_seen_the_store_restart() {
-    play(six_nodes, async |stage| {
-        stage.restart(&stage.nodes("meta"));
-        stage.wait(5 * SECOND).await;
-        stage.power_off(&stage.nodes(STAYED));
-        stage.restart(&stage.of_kind(Kind::Database));
-        stage.add(Kind::Storage, 0);
-        stage.commit().await;
-    });
-}
-
-/// The store never restarts. The writer is paused at each step of confirming it, and wakes up deposed (W440).
-#[test]
-fn three_copies_suffice_for_a_new_process_though_a_deposed_writer_confirmed_the_store_late() {
-    for step in 0..16 {
-        play_times(1, six_nodes, async |stage| {
-            let (deposed, epoch) = (stage.writer().unwrap(), stage.epoch());
-            let confirmation = async || stage.bystander.get(CONFIRMED_KEY).await.unwrap();
-            let first = confirmation().await;
-            stage.add(Kind::Storage, 0);
-            while confirmation().await == first {}
-            stage.wait(step * MILLISECOND / 2).await;
-            deposed.pause();
-            stage.until("a replica claims", || stage.epoch() > epoch).await;
-            stage.add(Kind::Storage, 1);
-            stage.wait(6 * SECOND).await;
-            deposed.resume();
-            stage.wait(2 * SECOND).await;
-
-            let lost = stage.nodes("c1 c2");
-            stage.power_off(&[lost, vec![stage.voters(0)[0].clone()]].concat());
-            stage.restart(&stage.of_kind(Kind::Database));
-            let opens = stage.within(60 * SECOND, || stage.writer().is_some()).await;
-            assert!(opens, "step {step} waits for an operator: {}", stage.describe());
-        });
-    }
-}
-
 /// Four replies are enough, since the loss of a zone must need no operator. So one of them must know.
 #[test]
 fn old_metadata_is_refused_though_four_replaced_nodes_answer() {
@@ -1242,7 +706,9 @@ fn old_metadata_is_refused_though_four_replaced_nodes_answer() {
         let are_replaced = |nodes: &[Node]| nodes.iter().all(|node| stage.segments_on(node) == 0);
         if !stage.within(60 * SECOND, || are_replaced(&replaced)).await {
             stage.set_partition(&replaced[..1], false);
+            stage.declare_lost(&replaced[1]).await;
             stage.until("three are replaced", || are_replaced(&replaced[1..])).await;
+            stage.wait(SECOND).await;
             stage.set_partition(&replaced[..1], true);
             stage.until("the fourth is replaced", || are_replaced(&replaced)).await;
         }
@@ -1452,54 +918,25 @@ async fn old_metadata_and_old_disks(stage: &Stage, old: &str, stop: fn(&Node), r
 }
 
 #[test]
-fn disks_that_are_known_to_be_old_do_not_confirm_old_metadata() {
-    for old in ["a1", "a1 b2", STAYED] {
-        play(six_nodes, async |stage| {
-            old_metadata_and_old_disks(stage, old, |node| node.kill(), false).await;
-            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-        });
-    }
-}
-
-#[test]
-fn an_old_disk_on_a_machine_that_has_rebooted_does_not_confirm_old_metadata() {
-    for restarts in [false, true] {
-        play(six_nodes, async |stage| {
-            old_metadata_and_old_disks(stage, "a1", |node| node.power_off(), restarts).await;
-            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-        });
-    }
-}
-
-/// A known limit: five replies are enough, since a power cut that kills a disk must need no operator.
-#[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
-fn two_old_disks_on_machines_that_have_rebooted_do_not_confirm_old_metadata() {
-    play(six_nodes, async |stage| {
-        old_metadata_and_old_disks(stage, "a1 b2", |node| node.power_off(), true).await;
-    });
-}
-
-#[test]
 fn three_old_disks_and_three_replaced_nodes_that_restarted_do_not_confirm_old_metadata() {
     play(six_nodes, async |stage| {
         old_metadata_and_old_disks(stage, STAYED, |node| node.kill(), true).await;
-        let said = stage.blockage().unwrap().to_string();
-        assert!(said.contains("nor the metadata store to one from before"), "{said}");
     });
 }
 
 #[test]
-fn a_writer_with_two_copies_replaces_the_rest_once_one_of_them_is_known_to_be_lost() {
+fn a_writer_with_two_copies_replaces_the_rest_once_they_are_known_to_be_lost() {
     play(six_nodes, async |stage| {
         stage.commit().await;
         let lost = stage.nodes("b1 b2 c1 c2");
         stage.power_off(&lost);
         let _added = [1, 1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
         let lsn = stage.append(0..3);
-        stage.always("the commit waits", 20 * SECOND, || !stage.is_kept(lsn)).await;
-        stage.wipe(&lost[..1]);
-        stage.restart(&lost[..1]);
+        for node in lost.chunks(1) {
+            stage.always("the commit waits", 10 * SECOND, || !stage.is_kept(lsn)).await;
+            stage.wipe(node);
+            stage.restart(node);
+        }
         stage.until("the commit is durable", || stage.is_kept(lsn)).await;
     });
 }
@@ -1524,7 +961,6 @@ fn metadata_copied_during_a_stall_does_not_make_up_for_three_old_disks() {
         assert!(!opens, "the volume opens without acknowledged commits");
         let blockage = stage.blockage().unwrap();
         assert_eq!(blockage.reason, Reason::DoubtfulDisks);
-        assert!(blockage.doubt.unwrap().store_restarted);
     });
 }
 
@@ -1546,7 +982,7 @@ fn an_operators_word_for_an_earlier_recovery_does_not_confirm_old_metadata() {
     });
 }
 
-/// The copy has the word, and nothing that came of it. A word that is given afresh still counts.
+/// The copy has the word, and nothing that came of it.
 #[test]
 fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
     for is_written_back in [false, true] {
@@ -1568,6 +1004,7 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
             stage.vouch(&stage.nodes(STAYED)).await;
             replaced.iter().for_each(|node| node.pause());
             let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
+            stage.declare_lost(&replaced[0]).await;
             let is_repaired = || replaced.iter().all(|node| stage.segments_on(node) == 0);
             stage.until("they are replaced", is_repaired).await;
             stage.commit_many(3).await;
@@ -1575,11 +1012,8 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
 
             stage.power_off(&[&databases[..], &added, &stage.nodes(STAYED)].concat());
             stage.wait(SECOND).await;
-            stage.stop_steering();
-            stage.set_partition(&replaced, false);
             stage.referee().lose_commits_after(kept);
             stage.referee().log.forget_cuts_after(&old_history);
-            replaced.iter().for_each(|node| node.resume());
             if is_written_back {
                 for (key, old) in old_keys.into_iter().filter(|(key, _)| key != CLUSTER_KEY) {
                     let current = store.get(&key).await.unwrap().map(|it| it.version);
@@ -1590,166 +1024,14 @@ fn old_metadata_is_refused_though_it_was_copied_just_after_an_operators_word() {
                 meta.drive().restore(&old_image);
                 stage.boot(&meta);
             }
+            stage.stop_steering();
+            stage.set_partition(&replaced, false);
+            replaced.iter().for_each(|node| node.resume());
             stage.boot(&databases[0]);
             stage.add(Kind::Storage, 0);
             let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
             assert!(!opens, "the volume opens without acknowledged commits");
-            assert_eq!(stage.blockage().unwrap().reason, Reason::StoreRestarted);
-
-            for node in &replaced {
-                admin::vouch(store, node.name()).await.unwrap();
-            }
-            stage.await_writer().await;
-        });
-    }
-}
-
-/// The copy names the newcomers. They are seated, and take a commit that no old voter among those
-/// that later answer has. But they hear neither of their seats, nor that the commit is durable.
-#[test]
-fn old_metadata_from_during_a_repair_keeps_a_commit_that_only_the_newcomers_can_show() {
-    play(six_nodes, async |stage| {
-        let earlier = stage.commit().await;
-        stage.wait(2 * SECOND).await;
-        let (meta, replaced, behind) =
-            (stage.named("meta"), stage.nodes(REPLACED), stage.named("a1"));
-        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-        stage.set_partition(&replaced, true);
-        let away = Vec::from_iter(replaced.iter().map(|node| node.id()));
-        let (unreached, behind) = (away.clone(), behind.id());
-        // Without a third witness none is seated, so all three become ready and are seated together.
-        stage.lose(move |sent| {
-            unreached.contains(&sent.to)
-                || sent.to == behind && matches!(sent.ask(), Some(Ask::Assign(_)))
-        });
-        let seats = || stage.recorded().unwrap().layout.groups.concat();
-        let newcomers = || seats().iter().filter(|seat| seat.newcomer.is_some()).count();
-        stage.until("half of the seats have newcomers", || 2 * newcomers() == seats().len()).await;
-        stage.wait(3 * SECOND).await;
-        let (old_image, copied) = (meta.drive().image(), stage.recorded().unwrap().layout.version);
-
-        stage.stop_steering();
-        let unaware = Vec::from_iter(added.iter().map(|node| node.id()).chain([behind]));
-        stage.lose(move |sent| {
-            let is_news = match sent.ask() {
-                Some(Ask::Assign(assign)) => assign.id.layout_version > copied,
-                Some(Ask::Append(append)) => {
-                    append.durable > earlier || sent.to == behind && !append.batches.is_empty()
-                }
-                Some(Ask::CatchUp(_) | Ask::Deliver { .. }) => true,
-                _ => false,
-            };
-            away.contains(&sent.to) || unaware.contains(&sent.to) && is_news
-        });
-        stage.until("they are seated", || newcomers() == 0).await;
-        let acknowledged = stage.commit().await;
-
-        let databases = stage.of_kind(Kind::Database);
-        stage.power_off(&[&databases[..], &stage.nodes("meta a2 b2")].concat());
-        stage.wait(SECOND).await;
-        stage.stop_steering();
-        stage.set_partition(&replaced, false);
-        stage.referee().forget_metadata();
-        meta.drive().restore(&old_image);
-        stage.restart(&[meta, databases[0].clone()]);
-        stage.commit().await;
-        assert_eq!(stage.last_cut(), acknowledged);
-    });
-}
-
-/// The replica sees just what it does when the store restarts as three nodes and the writer are lost.
-/// So it is the commit that must wait.
-#[test]
-fn old_metadata_is_refused_by_a_replica_that_was_cut_off_for_under_ten_seconds() {
-    play(six_nodes, async |stage| {
-        let (meta, kept) = (stage.named("meta"), stage.commit().await);
-        let (replaced, replica) = (stage.nodes(REPLACED), stage.replicas().remove(0));
-        stage.wait(2 * SECOND).await;
-        let old_image = meta.drive().image();
-        let added = [1, 2, 2].map(|zone| stage.add(Kind::Storage, zone));
-        let side = [&replaced[..], std::slice::from_ref(&replica)].concat();
-        stage.set_partition(&side, true);
-        let inside = Vec::from_iter(side.iter().map(|node| node.id()));
-        stage.lose(move |sent| inside.contains(&sent.to) != inside.contains(&sent.from));
-        // A cut link would deliver the writer's feed once it is mended.
-        let writer = stage.writer().unwrap().id();
-        let _deaf = (stage.sim.net())
-            .tamper(replica.id(), move |it| (it.from != writer).then(|| it.message.clone()));
-        stage.commit().await;
-
-        let mut others = [stage.of_kind(Kind::Database), stage.nodes(STAYED)].concat();
-        others.retain(|node| *node != replica);
-        stage.power_off(&[&others[..], &added, &stage.nodes("meta")].concat());
-        stage.referee().lose_commits_after(kept);
-        meta.drive().restore(&old_image);
-        stage.boot(&meta);
-        stage.set_partition(&side, false);
-        stage.stop_steering();
-        stage.add(Kind::Storage, 0);
-        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
-        assert!(!opens, "the volume opens without acknowledged commits");
-    });
-}
-
-/// A known limit: the store's machine is put back with its memory, or etcd comes to the same id and term
-/// and refuses its status (W241). Here the confirmation is made to fit the new incarnation instead.
-#[test]
-#[should_panic(expected = "the volume opens without acknowledged commits")]
-fn old_metadata_is_refused_though_the_restore_left_the_incarnation_as_it_was() {
-    play(six_nodes, async |stage| {
-        let (store, kept) = (&*stage.bystander, stage.commit().await);
-        stage.wait(2 * SECOND).await;
-        let (meta, deposed) = (stage.named("meta"), stage.writer().unwrap());
-        let incarnation = async || {
-            let written = store.get(CLUSTER_KEY).await.unwrap().unwrap().version;
-            store.incarnation().await.unwrap().wrapping_add(written.0.rotate_left(32))
-        };
-        let before = incarnation().await;
-        let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
-        deposed.power_off();
-        meta.drive().restore(&old_image);
-        stage.boot(&meta);
-        while store.incarnation().await.is_err() {}
-        let change = before ^ incarnation().await;
-        meta::update(store, CONFIRMED_KEY, |it: Option<u64>| Some(it? ^ change)).await.unwrap();
-        stage.boot(&deposed);
-        stage.add(Kind::Storage, 0);
-        let opens = stage.within(30 * SECOND, || stage.writer().is_some()).await;
-        assert!(!opens, "the volume opens without acknowledged commits");
-    });
-}
-
-/// The store is restored between any two of the reads by which a node judges it.
-#[test]
-fn old_metadata_is_refused_by_a_node_that_began_to_read_the_store_while_it_was_empty() {
-    for (is_new_process, replies) in
-        [true, false].into_iter().flat_map(|it| (1..16).map(move |n| (it, n)))
-    {
-        play_times(1, six_nodes, async |stage| {
-            let (meta, kept) = (stage.named("meta"), stage.commit().await);
-            stage.wait(2 * SECOND).await;
-            let deposed = stage.writer().unwrap();
-            let old_image = replace_the_nodes_cut_off_with(stage, &deposed, kept).await;
-            if is_new_process {
-                // It learns whom to suspect, and cannot ask storage about that yet.
-                stage.lose(|sent| sent.ask().is_some());
-                meta.drive().restore(&old_image);
-                stage.restart(&[meta.clone(), deposed.clone()]);
-                stage.wait(SECOND).await;
-                meta.power_off();
-                stage.stop_steering();
-            }
-            meta.drive().wipe();
-            stage.boot(&meta);
-            stage.wait(3 * SECOND).await;
-            let (link, seen) = ((meta.id(), deposed.id()), Arc::new(AtomicUsize::new(0)));
-            let counted = seen.clone();
-            stage.lose(move |it| {
-                (it.from, it.to) == link && counted.fetch_add(1, Relaxed) >= replies
-            });
-            stage.until("a reply is lost", || seen.load(Relaxed) > replies).await;
-            stage.stop_steering();
-            restore_and_expect_refusal(stage, &old_image).await;
+            assert_eq!(stage.blockage().unwrap().reason, Reason::FormerVotersMissing);
         });
     }
 }

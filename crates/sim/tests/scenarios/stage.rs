@@ -57,6 +57,11 @@ pub fn spare_nodes(plan: &mut Plan) {
     (plan.groups, plan.nodes_by_zone) = (1, [3; 3]);
 }
 
+/// Three groups, of which each node is in two. One of them keeps four voters without a zone and a node.
+pub fn nine_nodes(plan: &mut Plan) {
+    plan.nodes_by_zone = [3; 3];
+}
+
 /// Three groups that share no node.
 pub fn disjoint_groups(plan: &mut Plan) {
     plan.nodes_by_zone = [6; 3];
@@ -252,6 +257,13 @@ impl Stage {
         for node in nodes {
             admin::vouch(&*self.bystander, node.name()).await.unwrap();
         }
+    }
+
+    /// Gives an operator's word that the node's disk will never run again.
+    pub async fn declare_lost(&self, node: &Node) {
+        while let Err(admin::Error::Meta(_)) =
+            admin::declare_lost(&*self.bystander, node.name()).await
+        {}
     }
 
     /// Cuts `side` off from every other node, or mends that.

@@ -2,7 +2,7 @@
 
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_meta as meta;
-use ledgerline_protocol::metadata::{CLUSTER_KEY, CONFIRMED_KEY, CONFIRMED_LAYOUT_KEY, VOLUME_KEY};
+use ledgerline_protocol::metadata::{CLUSTER_KEY, VOLUME_KEY};
 use ledgerline_protocol::status::Reason;
 use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
@@ -130,6 +130,7 @@ fn the_writer_puts_an_emptied_store_back_and_the_volume_then_survives_a_zone_and
 
         stage.restart(&[stage.writer().unwrap()]);
         stage.wipe(&stage.storage_in(1));
+        stage.declare_lost(&voters[0]).await;
         stage.commit().await;
         stage.restart(&stage.storage_in(2));
         stage.heal_and_audit().await;
@@ -153,7 +154,7 @@ fn a_writer_that_has_only_just_made_the_volume_puts_an_emptied_store_back() {
 #[test]
 fn a_writer_may_die_at_any_write_that_puts_the_store_back() {
     let registrations = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| format!("storage/{name}"));
-    let rest = [CONFIRMED_LAYOUT_KEY, CONFIRMED_KEY, VOLUME_KEY, CLUSTER_KEY];
+    let rest = [VOLUME_KEY, CLUSTER_KEY];
     let keys = registrations.into_iter().chain(rest.map(String::from));
     for (fatal, disk_is_replaced) in keys.flat_map(|key| [(key.clone(), false), (key, true)]) {
         play_times(1, six_nodes, async |stage| {

@@ -12,7 +12,7 @@ use ledgerline_protocol::message::{
     Answer, Append, Ask, Assign, CatchUp, Description, Progress, Request,
 };
 use ledgerline_protocol::rollback::LostCommits;
-use ledgerline_protocol::{DurablePoint, History};
+use ledgerline_protocol::{DurablePoint, Generation, History};
 
 use super::intake::Taken;
 use super::{Ending, Node, OwedToHolder};
@@ -49,6 +49,10 @@ impl Node {
             }
             return;
         }
+        // Its metadata has missed a change of voters, so it must not even raise our epoch (R13).
+        if body.is_holders() && self.orders.voters.refuses(view) {
+            return self.store.reply(&link, Answer::Fenced);
+        }
         // Whoever has claimed a later epoch knows all our cuts, unless its metadata is an old copy or
         // has been split off. It could recover nothing, and must not depose the writer (R13).
         let lacks_cuts = view.history_len < self.store.view().history_len;
@@ -66,6 +70,7 @@ impl Node {
                 return self.store.reply(&link, Answer::Fenced);
             }
             self.holder.link = Some(link.clone());
+            self.witness(view.generation).await;
         }
         match body {
             Ask::Append(append) => self.append(append).await,
@@ -85,8 +90,7 @@ impl Node {
                 let notice =
                     self.holder.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
                 let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
-                let wall_micros = self.store.host.runtime.wall_micros();
-                let answer = Answer::Hearing { id, silent_for, seen, stalled_for, wall_micros };
+                let answer = Answer::Hearing { id, silent_for, seen, stalled_for };
                 self.store.reply(&link, answer);
             }
             Ask::Stalled(_) if !is_served => {}
@@ -165,6 +169,16 @@ impl Node {
         known.history = Arc::new(self.orders.history.clone());
         known.raise_durable(self.orders.history.durable_point());
         true
+    }
+
+    /// Stores a later generation, and only then shows it. If the disk refuses, the node goes on serving
+    /// the holder, which does not count it as a witness.
+    async fn witness(&mut self, voters: Generation) {
+        if voters.number > self.orders.voters.number
+            && self.store_orders(Orders { voters, ..self.orders.clone() }).await
+        {
+            self.store.known.lock().generation = voters;
+        }
     }
 
     async fn store_orders(&mut self, mut orders: Orders) -> bool {
@@ -302,6 +316,7 @@ impl Node {
             name: identity.name.clone(),
             zone: identity.zone.clone(),
             history: self.orders.history.clone(),
+            generation: self.orders.voters,
             assignment: self.orders.assignment.clone(),
             segments: progress.collect(),
         };

@@ -1,8 +1,8 @@
 //! Epochs, reports and cuts (R1, R4, R5).
 
 use ledgerline_log::{Epoch, Lsn};
-use ledgerline_protocol::NodeId;
 use ledgerline_protocol::message::{Answer, Ask, Assign, Fence, Request};
+use ledgerline_protocol::{Generation, NodeId, View};
 
 use crate::fleet::simulate;
 use crate::holder::segment_of;
@@ -30,6 +30,34 @@ fn a_fenced_node_takes_nothing_from_the_old_writer_even_after_a_restart() {
         fleet.start_and_admit(0).await;
         fleet.call(0, late, is(Answer::Fenced)).await;
         assert_eq!(fleet.fence(0).await.position, before.position);
+    });
+}
+
+#[test]
+fn a_node_keeps_the_generation_and_takes_not_even_an_epoch_from_a_holder_that_has_missed_it() {
+    simulate(1, 1, async |fleet| {
+        let history = fleet.history.clone();
+        let fence = Ask::Fence(Fence { attempt: 1, history, layout_version: u32::MAX.into() });
+        let fence = fleet.request(0, fence);
+        let by = |claim: u32, number, maker| {
+            let generation = Generation { number, claim: maker };
+            Request {
+                view: View { epoch: Epoch(claim), claim, generation, ..fence.view },
+                ..fence.clone()
+            }
+        };
+        let is_report = |answer: &Answer| matches!(answer, Answer::Report(_)).then_some(());
+        fleet.call(0, by(2, 3, 2), is_report).await;
+        fleet.call(0, by(8, 2, 1), is(Answer::Fenced)).await;
+        fleet.call(0, by(9, 3, 9), is(Answer::Fenced)).await;
+        fleet.call(0, by(3, 3, 2), is_report).await;
+        fleet.machines[0].power_off();
+        let stored = ledgerline_storage::inspect(&*fleet.machines[0].start().disk(), false).await;
+        let stored = stored.unwrap();
+        assert_eq!(
+            (stored.epoch, stored.generation),
+            (Epoch(3), Generation { number: 3, claim: 2 })
+        );
     });
 }
 

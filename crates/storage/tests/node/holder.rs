@@ -154,6 +154,8 @@ impl Holder {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
+            generation: Default::default(),
+            former_voters: Default::default(),
             store_mark: None,
             sealed: false,
         };

@@ -1,0 +1,141 @@
+//! Storage nodes remember each change of voters, so that old or cloned metadata is refused (R13).
+//!
+//! A change is recorded with a new [`Generation`] and the voters from before it. Nothing may rest on
+//! it until those have witnessed it: four of some group, and three of every group.
+//!
+//! Whoever goes on from the older voters must fence three of every group, so the four stop it. Whoever
+//! has already done so, or has made another change, is known to four of some group, so the three stop
+//! this change. Neither argument needs a clock, or anything of the metadata store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::doubt::OLD_DISKS;
+use crate::layout::{COPIES, READ_QUORUM, WRITE_QUORUM};
+use crate::{Layout, NodeId, View};
+
+/// Names one arrangement of voters. The default is that of a volume whose voters have never changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Generation {
+    pub number: u64,
+    /// The claim that made the change, as in a [`View`]. Two copies of the metadata count alike.
+    pub claim: u32,
+}
+
+impl Generation {
+    /// Whether metadata of this generation has missed a change that `seen` stands for.
+    pub fn misses(self, seen: Self) -> bool {
+        self != seen && self.number <= seen.number
+    }
+
+    /// Whether a node that has stored this generation refuses a holder with that view. The messages of the
+    /// holder that made the change may overtake each other, and its older ones are not refused.
+    pub fn refuses(self, holder: View) -> bool {
+        holder.generation.misses(self) && holder.claim != self.claim
+    }
+}
+
+/// The nodes that vote in each group. Groups on the same six nodes are listed once.
+pub type Voters = BTreeSet<[NodeId; COPIES]>;
+
+pub fn voters(layout: &Layout) -> Voters {
+    let mut groups = Vec::from_iter(layout.groups.iter().map(|it| it.map(|seat| seat.voter.node)));
+    groups.iter_mut().for_each(|nodes| nodes.sort_unstable());
+    Voters::from_iter(groups)
+}
+
+/// Whether a seat has changed hands, or a group has been added. A recovery on the layout from
+/// `before` would not fence the nodes that a commit may then be on.
+pub fn changes_voters(before: &Layout, after: &Layout) -> bool {
+    let seated =
+        |layout: &Layout| Vec::from_iter(layout.groups.iter().flatten().map(|seat| seat.voter));
+    seated(before) != seated(after)
+}
+
+/// What a former voter counts for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Testimony {
+    /// It has stored the generation, and its disk has lost nothing.
+    Proven,
+    /// It has stored the generation, but its disk may be an old copy that has forgotten a rival (R9).
+    Doubtful,
+    /// Its disk is not coming back, so it will never answer older metadata. It cannot tell of a rival.
+    Gone,
+    Silent,
+}
+
+/// The former voters that a change waits for, or `None` if it is witnessed.
+pub fn missing_witnesses(
+    former: &Voters,
+    testimony: impl Fn(NodeId) -> Testimony,
+) -> Option<BTreeSet<NodeId>> {
+    let count = |group: &[NodeId; COPIES], kind| {
+        group.iter().filter(|&&node| testimony(node) == kind).count()
+    };
+    let stops_older_metadata = |group| COPIES - count(group, Testimony::Silent) >= WRITE_QUORUM;
+    let would_know_a_rival = |group| {
+        let proven = count(group, Testimony::Proven);
+        proven >= READ_QUORUM
+            || proven + count(group, Testimony::Doubtful) >= READ_QUORUM + OLD_DISKS
+            || count(group, Testimony::Silent) == 0
+    };
+    let has_four = former.iter().any(stops_older_metadata);
+    let short = former.iter().filter(|&group| !has_four || !would_know_a_rival(group));
+    let silent = short.flatten().copied().filter(|&node| testimony(node) == Testimony::Silent);
+    Some(BTreeSet::from_iter(silent)).filter(|nodes| !nodes.is_empty())
+}
+
+/// One holder's count of the witnesses to its recorded generation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Witnesses {
+    generation: Generation,
+    /// The voters from before the change. Empty once they have witnessed it.
+    former: Voters,
+    /// The nodes that have shown the generation in this epoch, each with the boot that did.
+    stored: BTreeMap<NodeId, u64>,
+}
+
+impl Witnesses {
+    /// `generation` and `former` are as recorded.
+    pub fn new(generation: Generation, former: Voters) -> Self {
+        Self { generation, former, stored: BTreeMap::new() }
+    }
+
+    /// Until then nothing may rest on the new voters, and no other change may begin.
+    pub fn is_settled(&self) -> bool {
+        self.former.is_empty()
+    }
+
+    /// The caller has checked that the reply is of this epoch and history, and of a sound boot.
+    pub fn handle_reply(&mut self, from: NodeId, boot: u64, stored: Generation) {
+        if !self.is_settled() && stored == self.generation {
+            self.stored.insert(from, boot);
+        }
+    }
+
+    /// `judge` is given each former voter, and its boot that has shown the generation, if any has.
+    pub fn missing(
+        &self,
+        judge: impl Fn(NodeId, Option<u64>) -> Testimony,
+    ) -> Option<BTreeSet<NodeId>> {
+        missing_witnesses(&self.former, |node| judge(node, self.stored.get(&node).copied()))
+    }
+
+    /// Settles the change if it has its witnesses. `judge` is as for [`Self::missing`].
+    pub fn advance(&mut self, judge: impl Fn(NodeId, Option<u64>) -> Testimony) {
+        if !self.is_settled() && self.missing(judge).is_none() {
+            *self = Self::new(self.generation, Voters::new());
+        }
+    }
+
+    /// The generation and former voters that `claim` is to record with `next`, in place of `recorded`.
+    pub fn propose(&self, claim: u32, recorded: &Layout, next: &Layout) -> (Generation, Voters) {
+        if !changes_voters(recorded, next) {
+            return (self.generation, self.former.clone());
+        }
+        assert!(self.is_settled(), "the last change of voters has its witnesses");
+        (Generation { number: self.generation.number + 1, claim }, voters(recorded))
+    }
+}

@@ -1,0 +1,149 @@
+//! What a change of voters waits for, and what the metadata may become (R13).
+
+use ledgerline_log::{Epoch, Lsn};
+use ledgerline_protocol::holder::{Action, Holder};
+use ledgerline_protocol::message::{Answer, Ask, Boot, Reply, Report, Request};
+use ledgerline_protocol::metadata::{Mark, VolumeState};
+use ledgerline_protocol::relay::FanOut;
+use ledgerline_protocol::status::Reason;
+use ledgerline_protocol::trust::generation::{Testimony, Voters, missing_witnesses, voters};
+use ledgerline_protocol::{Generation, History, NodeId, View, codec, placement};
+
+use crate::lies::state;
+use crate::{at, layout, registrations};
+
+/// One letter for each former voter, and groups that share no node apart.
+fn is_witnessed(groups: &str) -> bool {
+    let letters = Vec::from_iter(groups.bytes().filter(|&it| it != b' '));
+    let group = |first: u64| std::array::from_fn(|seat| NodeId(first + seat as u64));
+    let former = Voters::from_iter((0..letters.len() as u64).step_by(6).map(group));
+    let testimony = |node: NodeId| match letters[node.0 as usize] {
+        b'P' => Testimony::Proven,
+        b'D' => Testimony::Doubtful,
+        b'G' => Testimony::Gone,
+        _ => Testimony::Silent,
+    };
+    missing_witnesses(&former, testimony).is_none()
+}
+
+#[test]
+fn a_change_needs_four_former_voters_of_some_group_and_three_of_every_group() {
+    for enough in ["PPPP--", "PPPG--", "PPPD--", "DDDDD-", "PPGGGG", "PPPP-- ---PPP"] {
+        assert!(is_witnessed(enough), "{enough}");
+    }
+    for too_few in ["PPP---", "PPGGG-", "PPDD--", "PPP--- ---PPP", "PPPPPP ----PP", "PPPPPP --GGPP"]
+    {
+        assert!(!is_witnessed(too_few), "{too_few}");
+    }
+}
+
+#[test]
+fn a_node_refuses_an_earlier_generation_or_a_rival_one_but_not_the_late_messages_of_its_maker() {
+    let stored = Generation { number: 5, claim: 70 };
+    let refuses = |claim, (number, maker)| {
+        stored.refuses(View {
+            claim,
+            generation: Generation { number, claim: maker },
+            ..View::default()
+        })
+    };
+    assert!(refuses(80, (4, 60)) && refuses(80, (5, 80)) && refuses(80, (0, 0)));
+    assert!(!refuses(80, (5, 70)) && !refuses(80, (6, 80)) && !refuses(70, (4, 60)));
+}
+
+#[test]
+fn no_write_takes_the_metadata_back_or_changes_voters_unannounced() {
+    let before = VolumeState { generation: Generation { number: 2, claim: 7 }, ..state() };
+    let faults: [fn(&mut VolumeState); 8] = [
+        |next| next.epoch = Epoch(1),
+        |next| next.holder.nonce += 1,
+        |next| next.history = History::default(),
+        |next| next.layout.version -= 1,
+        |next| next.generation.number -= 1,
+        |next| next.generation.claim += 1,
+        |next| next.layout.groups[0][0].voter = next.layout.new_segment(NodeId(0)),
+        |next| _ = placement::add_stripe(&mut next.layout, |_| true),
+    ];
+    assert_eq!(before.check_follows(&before), Ok(()));
+    for (index, fault) in faults.into_iter().enumerate() {
+        let mut next = before.clone();
+        fault(&mut next);
+        assert!(next.check_follows(&before).is_err(), "fault {index}");
+    }
+}
+
+/// Its predecessor recorded that nodes 6, 7 and 8 had taken the seats of 0, 1 and 2, and died.
+fn successor() -> Holder {
+    let (mut layout, former_voters) = (layout(6, 1), voters(&layout(6, 1)));
+    for (name, entry) in registrations(9).iter().filter(|(_, entry)| entry.id.0 >= 6) {
+        placement::enrol(&mut layout, name, entry);
+        let segment = layout.new_segment(entry.id);
+        let mut seats = layout.groups[0].iter_mut();
+        seats.find(|seat| seat.voter.node.0 == entry.id.0 - 6).unwrap().voter = segment;
+    }
+    let mark = Mark { boot: 1, checked: true, ..Mark::default() };
+    let marks = (0..9).map(|node| (NodeId(node), mark)).collect();
+    let generation = Generation { number: 1, claim: 7 };
+    let state = VolumeState { layout, marks, generation, former_voters, ..state() };
+    Holder::new(at(0), state, registrations(9), FanOut::Direct, Default::default(), true)
+}
+
+/// Has `nodes` report for half a second from `start`, with the generation that they have `stored`.
+fn hear(holder: &mut Holder, start: u64, nodes: &[u64], stored: Generation) -> Vec<Action> {
+    let mut actions = Vec::new();
+    for now in (start..start + 500).step_by(10).map(at) {
+        for &node in nodes {
+            let report =
+                Report { boot: Boot { number: 1, ..Boot::default() }, ..Report::default() };
+            let view = View { generation: stored, ..holder.view() };
+            holder.handle_reply(
+                now,
+                Reply { from: NodeId(node), view, body: Answer::Report(report) },
+            );
+        }
+        holder.tick(now);
+        while let Some(action) = holder.poll_action() {
+            if matches!(action, Action::Record(_)) {
+                holder.handle_recorded(now);
+            }
+            actions.push(action);
+        }
+    }
+    actions
+}
+
+#[test]
+fn a_successor_that_finds_former_voters_neither_cuts_nor_assigns_until_four_have_the_generation() {
+    let mut holder = successor();
+    let generation = holder.state().generation;
+    let assigns = |action: &Action| match action {
+        Action::Send { frame, .. } => {
+            matches!(codec::decode(frame), Ok(Request { body: Ask::Assign(_), .. }))
+        }
+        _ => false,
+    };
+    let mut actions = hear(&mut holder, 0, &[3, 4, 5, 6, 7, 8], generation);
+    // Its disk is too full to store the generation.
+    actions.extend(hear(&mut holder, 500, &[0, 3, 4, 5, 6, 7, 8], Generation::default()));
+    assert!(!actions.iter().any(assigns) && holder.state().history.cuts().len() == 1);
+    let blockage = holder.blockage(at(1000)).unwrap();
+    assert_eq!(blockage.reason, Reason::FormerVotersMissing);
+    assert_eq!(blockage.nodes, ["store-0", "store-1", "store-2"]);
+
+    let actions = hear(&mut holder, 1000, &[0, 3, 4, 5, 6, 7, 8], generation);
+    assert!(
+        actions.iter().any(|it| matches!(it, Action::Record(it) if it.former_voters.is_empty()))
+    );
+    assert!(actions.iter().any(assigns));
+    assert!(actions.iter().any(|it| matches!(it, Action::Open { cut } if cut.lsn == Lsn::ZERO)));
+}
+
+#[test]
+fn one_node_with_a_later_or_a_rival_generation_ends_the_claim() {
+    for stored in [Generation { number: 2, claim: 7 }, Generation { number: 1, claim: 8 }] {
+        let actions = hear(&mut successor(), 0, &[0], stored);
+        let is_refuted =
+            |it: &Action| matches!(it, Action::Refuted(old) if old.seen.generation == stored);
+        assert!(actions.iter().any(is_refuted), "{stored:?}");
+    }
+}

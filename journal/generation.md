@@ -1,0 +1,94 @@
+# Storage nodes keep a generation
+
+## The problem
+A zone and a node are cut off and replaced, and commits go on. The metadata store is then put back to before that, and the three
+replaced nodes return. They agree with the old copy, a spare becomes their fourth, and the volume opens without the later commits
+([V2](bugs/V2-old-metadata-opens-the-volume.md)). A clone of the store does the same while the original runs.
+
+The first cure was a *watch*: three replies were believed only if the store had not restarted since a writer confirmed it, or if the claimant had
+read it every ten seconds. It is in history up to f064343c (`volume/src/provenance.rs`). We knew that it was the wrong design from how it grew.
+
+- It took some thirty mends, R13 grew to 730 words, and its state was reached through a shared lock from five files. The model check never saw it.
+- Four ways to lose commits stayed open: a restore that does not show (V2), clocks that stand still (W192), a successor that shows a withheld commit (W723) and a clone (W579).
+- An election in etcd looks like a restore, so it stopped healthy volumes (W142, W502, W506, W730, W725, W577).
+- After the loss of a zone with a database node in it, commits waited eleven seconds for a watch to lapse.
+
+The proofs that nothing better was possible all assumed that *every* group is left with three voters. With three nodes in a zone, the groups without the
+lost node keep four. Recovery needs three of every group, so any one group's four can stop it.
+
+## The rule
+A change of voters, or a growth, is recorded with a new generation and the voters from before it. Every message of the holder carries the generation, and a node stores
+it and refuses lower or rival ones. Nothing rests on the change until **four former voters of some group, and three of every group,** have stored it.
+A successor that finds former voters listed collects them again. `protocol/src/trust/generation.rs` has the rule and the argument.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Mend the watch again | No. W192 and W579 cannot be seen from a database node. |
+| Four of the changed group's own voters | They are not there after a zone and a node. |
+| Four of any group, while commits count both sets and recovery *reads* three of each, until the former voters are dropped | Sound in an abstract model (0 losses in 80,000 random runs), and our starting point. It needs joint quorums in the store, in the cut and in assignments, and dropping group by group. |
+| **Four of any group and three of every group, and wait for them** | Chosen. Quorums, the cut and the layout are untouched. |
+| A majority of the fleet, or a fixed winner, in a 3 to 3 tie | No; see below. |
+
+Reading the former voters turned out to be needless. The abstract model had no history. In the real system a writer that has committed on the older voters has
+taught its cut to four of them, and a node already refuses a holder that lacks one of its cuts. So *fencing* three former voters of every group is enough.
+
+Waiting replaces counting both sets. The wait is one fsync and round trip, at a moment when most nodes store new orders anyway. Witnesses are counted in memory, so commits
+do not wait for the second write, which only unlists the former voters.
+
+## The tie
+With two nodes in a zone, or fewer than three groups, a zone and a node can leave three voters in every group. The other three, with a copy of the store and a spare,
+see exactly the same. At most one half may go on unaided, and each half is "a zone and a node lost", so some such loss must wait.
+
+| Way out | Verdict |
+|---|---|
+| A fixed half wins, or the half with most of the spares | Halves the waits, but that change has three witnesses. The other three and one old disk then open an old copy, which the watch refused. |
+| An operator vouches for the store | Our first choice, and wrong for the same reason: the word is true, and commits are lost later. |
+| **A fourth voter's disk is known to be lost** | Chosen. Restarting a dead node on an empty folder was already the runbook's remedy, and still needs no command. `declare-lost` says the same of a node that cannot start. |
+
+A lost disk stops older metadata, but has forgotten any rival. Our first draft let it count among the three as well. Then a deposed writer with three voters and one emptied
+disk changed seats on a restored store, though its successor had been witnessed by another group. So it counts there only if no voter of its group is silent.
+
+**The cost.** On six nodes, a node under a new name no longer ends the stall by itself. Twelve scenarios of ordinary faults, on six nodes or on one group, now need `declare-lost`.
+A group with two copies waits until all its other voters are back or known to be lost, where one used to do, and meanwhile no other group changes voters.
+
+**The limit.** If the disk that stood in as lost runs again, the store is put back, and one of the three real witnesses is put back or emptied too, the volume opens without the
+later commits. The watch refused that when it saw the restore. Those four disks are also what is left after a zone is lost and a machine reboots, which must open.
+
+## One timer is left
+A deposed writer is cut off with a zone and a node. The store is put back to a copy that names it, and one of its successor's witnesses is put back too. That disk passes
+the writer's check, and gives one group four voters. The watch made such a writer leave its epoch three seconds after the store's return; the generation alone does not stop it.
+
+Without a clock, a writer would have to doubt every node that restarts while commits are stalled, and would then wait for an operator after ordinary faults. So only a holder that
+has heard neither storage nor the store for ten seconds does so (`trust/lapse.rs`). It needs four voters of every group, or gives up its epoch. The first version still recorded its marks
+meanwhile, and the recovery that followed took the old disk for a checked one. The scenario found that.
+
+## The model check
+`protocol/tests/model/generations.rs` lets a claim read any value that was ever written, and lets every write land. The shipped code decides what a node refuses, when a
+change is witnessed and when recovery has replies enough. Each step reaches one of seven sides of each group, so the search is exhaustive only over those. No scope loses a commit.
+
+| Scope | States | Rules left out, each of which loses a commit |
+|---|---|---|
+| One group, three holders | 586,171 | Three witnesses suffice; a successor ignores the former voters |
+| Two groups, two holders | 994,994 | Nodes refuse nobody |
+| Two groups, three holders with one change each | 1,992,309 | No nonce; one group's four suffice |
+| One group that may become two, two holders | 95,937 | Growth is not witnessed |
+| Two disks may be emptied: one group; two groups | 361,778; 176,759 | |
+| Two disks may be put back | 2,410,048 | |
+
+The check of one group's four alone passed with two holders. It takes a third, which finds the change in a copy.
+
+In the simulator, `fault/clone.rs` gives half of a group a spare and a clone or an old copy of the store.
+
+The first 1,500 random seeds found two waits, and no loss.
+- 31000764: a change was recorded although a witness's disk took no writes, which held up reads too. A full disk is now counted on only if it has stored its assignment.
+- 31000530: a zone and a node were lost before an earlier repair had its witnesses. That wait is forced, since a rival could be on the silent nodes. So the simulator's budget
+  of harm now counts a lost disk until its replacement is witnessed, and not merely recorded.
+
+## What each part gains
+| Part | Gains |
+|---|---|
+| Four witnesses | V2, W192, W579 |
+| A successor collects the witnesses again | W723 |
+| The generation on the disk | Refusal by nodes whose own seats never changed, and so by other groups |
+| Deleting the watch | W142, W502, W506, W730, W725, the restarts of W577, and the eleven seconds: a zone, a node and a database node now stop commits for under six simulated seconds, failover included |
