@@ -3,11 +3,11 @@
 **The question.** The tree joins f064343c, which had the fixes, and 75bfca7, which was fast on an aged ledger. It should be as fast as the better of them at each load.
 
 **The answer is partial.** On a new ledger its tails are like its parents', and its writer spends some 4% more CPU than 75bfca7's. On an aged ledger its misses and
-disk writes match 75bfca7's, its writer spends about 8% more CPU, and its look-ups wait far longer once the machine is overloaded. **A p99 of 20 ms on an aged ledger was not shown,**
-since only one of its six runs had a sound machine. `sysbench`, `assorted` and TPC-C were not measured, because the machine lacked `sysbench`, which came first in their command. Nor were backups or the loss of a zone.
+disk writes match 75bfca7's, its writer spends about 8% more CPU, and its look-ups wait far longer once the machine is overloaded. On a sound machine the aged ledger's p99 was under 9 ms in three runs of 45 s;
+no longer run was made. `sysbench`, `assorted` and TPC-C were not measured, because the machine lacked `sysbench`, which came first in their command. Nor were backups or the loss of a zone.
 
 ## Method
-Three virtual machines were used, each with 32 AMD EPYC cores, 128 GB and one disk, and each running nothing else. Old and new took turns. The runs are short, and are listed in the order in which they ran.
+Four virtual machines were used, each with 32 AMD EPYC cores, 128 GB and one disk, and each running nothing else. Old and new took turns. The runs are short, and are listed in the order in which they ran.
 Each run of `ledgerline bench` compared its payments with those acknowledged, and `pgbench`'s were counted. The final check of the whole ledger was left out (`--skip-check`). Waits are in ms.
 
 ## An aged ledger
@@ -42,6 +42,21 @@ The third machine reported under one core withheld, but was slow for every commi
 
 The merged tree's look-ups wait for a round trip to the writer, and 75bfca7's do not. That is the likely reason why they fall behind together with the payments.
 Its load also began 1 to 2 s late in each of these three runs, which 75bfca7's never did. Slower logins are the suspect.
+
+The fourth machine was sound, with at most 0.1 cores withheld. These runs had 45 s after a warm-up of 15 s, and the merged tree was 4909d01d.
+
+| | 75bfca7 | Merged |
+|---|---|---|
+| Payments a second | 59,959; 60,007; 59,979 | 60,025; 59,970; 59,955 |
+| p99 | 36.4; 36.4; 233.5 | 8.5; 7.6; 8.6 |
+| p99 of the worst 10 s | 64.5; 68.6; 305.2 | 12.4; 8.4; 9.4 |
+| Look-ups' p99 | 2.0; 1.6; 80.4 | 14.6; 13.9; 15.0 |
+| The writer's CPU for a payment, µs | 112; 108; 110 | 131; 112; 116 |
+| Storage's | 59; 61; 62 | 67; 69; 69 |
+| Bytes written for a payment | 2,850; 3,021; 3,192 | 2,884; 3,083; 3,123 |
+| Misses a payment | 0.017; 0.022; 0.021 | 0.016; 0.022; 0.021 |
+
+We do not know why 75bfca7's tail is the worse here, or what held up its third run.
 
 ## A new ledger at its peak
 These ran on the second machine, with 40 million riders and two replicas, for 8 s each. The host withheld at most 1.4 cores. The merged tree was 302772ec with the prefetch below.
