@@ -28,6 +28,10 @@ We guessed that the compiler and the tests would find whatever merged wrongly. T
 
 A volume that f064343c wrote was pinned before anything else. The test of such volumes used to skip any whose versions differed, and now fails on one.
 
+**The merge brought in a stop, which is still open.** A restore's first cut has no digest, so `find_cut` now prefers any point at the same position that has one. A new volume's first cut has none
+either, and a report's digest at `0/0` then makes it look torn. One of 5,500 fresh seeds, 91001247, shows that. Commit f989976e takes the digest only from the recorded point, and that seed passes with it.
+Nothing else has been run on it. Why a report has a digest at `0/0` is not known.
+
 ## Kept as users knew them
 The second line had moved `ledgerline audit run` to another program, and renamed the metric `repair_newcomers`. Users gain nothing by either, so both keep their names.
 It had also replaced the event loops' naps by busy polling. The naps stay, since that line had the worse tail with 3,000 plain clients; we did not measure whether that is why.
