@@ -43,9 +43,13 @@ pub fn find_cut(
     let highest = reports.values().map(Report::durable_point).fold(recorded, Ord::max);
     // A cut that an operator has accepted as torn has a smaller digest than the nodes were told.
     // A restore's cut is made before its digest is known, which is then only in `recorded`.
-    let is_later =
-        highest.lsn > last_cut.lsn || highest.lsn == last_cut.lsn && last_cut.digest == 0;
-    let start = if is_later { highest } else { last_cut };
+    let start = if highest.lsn > last_cut.lsn {
+        highest
+    } else if last_cut.digest == 0 && recorded.lsn == last_cut.lsn {
+        recorded
+    } else {
+        last_cut
+    };
     let found = Found::gather(layout, history, reports);
     let tails = found.advance(Tails { lsn: Lsn::ZERO, groups: found.settled.clone() }, start.lsn);
     let torn_at = start.contradicts(&tails).then_some(start.lsn);
