@@ -26,3 +26,6 @@ beside the old files. What may be erased has not changed, as neither file ever a
 ## Tests
 In `sim/tests/scenarios/disks.rs`, the tests named `…reports…` and `…raises_the_alarm…`. Those that tested only the writing and reading of the two files went with them.
 `checks/promises` fails if a disk is set aside without the alarm, or without having been harmed.
+
+We forgot the audit, which still waited for health after `damaged-disk`. It failed 2 of 36 runs: the flips had hit the manifest of a disk with layers, and the writer had died at the same moment,
+so nothing showed how far those layers went. The audit now does what the outside check does. Only a damaged node may raise the alarm, repair must end while it lasts, and the files are then deleted.

@@ -53,6 +53,15 @@ impl Status {
         serde_json::to_string(&self.problems).unwrap()
     }
 
+    /// All that is wrong is that this node has set a disk aside, and that is reported as a possible loss.
+    pub fn only_alarms_of_former_disk(&self, node: &str) -> bool {
+        let alarm = format!(
+            "COMMITS MAY HAVE BEEN LOST: a former disk's files may hold commits that the volume \
+             lacks: {node}."
+        );
+        self.health == "degraded" && self.problems.len() == 1 && self.complaints().contains(&alarm)
+    }
+
     pub fn with_role(&self, role: &str) -> Vec<&Node> {
         self.nodes.iter().filter(|node| node.role == role).collect()
     }

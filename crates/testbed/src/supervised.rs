@@ -261,6 +261,13 @@ impl SupervisedCluster {
     pub fn damage(&self, at: usize, random: &mut impl Rng) -> io::Result<()> {
         disk::flip_bits(&self.data(at), random)
     }
+
+    /// Returns whether the running node had any.
+    pub fn delete_former_disks(&self, at: usize) -> io::Result<bool> {
+        let Node { name, write_cache, .. } = &self.nodes[at];
+        let cached = write_cache.as_ref().map(|_| self.dir.join(CACHED).join(name));
+        disk::delete_former_disks(&cached.unwrap_or_else(|| self.data(at)))
+    }
 }
 
 fn log_of(dir: &Path, name: &str) -> PathBuf {

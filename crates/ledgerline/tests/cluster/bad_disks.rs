@@ -97,11 +97,8 @@ async fn a_disk_that_is_set_aside_is_reported_as_a_possible_loss_until_its_files
 
     cluster.start(&[VICTIM]).await;
     until("it says so", async || cluster.run("status").await.find("1 former disk set aside")).await;
-    let warning = format!("may hold commits that the volume lacks: {VICTIM}");
-    let is_all =
-        |status: &Status| status.problems.len() == 1 && status.complaints().contains(&warning);
-    let status = cluster.until_status("the alarm is all that is left", is_all).await;
-    assert!(status.health == "degraded" && status.complaints().contains("MAY HAVE BEEN LOST"));
+    let is_all = |status: &Status| status.only_alarms_of_former_disk(VICTIM);
+    cluster.until_status("the alarm is all that is left", is_all).await;
     assert!(unreadable.iter().all(|file| file.exists()));
 
     let name = unreadable[0].file_name().unwrap().to_str().unwrap();

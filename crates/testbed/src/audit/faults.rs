@@ -463,6 +463,7 @@ impl Trial {
         let victims = &disk | &self.perhaps(writer);
         self.kill(&victims).await?;
         self.note("damage", &disk);
+        self.damaged.extend(&disk);
         disk.iter().try_for_each(|&at| self.cluster.damage(at, &mut self.random))
     }
 }

@@ -26,6 +26,7 @@ use tokio::sync::Notify;
 
 pub use faults::Fault;
 
+use crate::network::Nodes;
 use crate::supervised::{Options, SupervisedCluster};
 use trial::{PATIENCE, POLL_INTERVAL, Trial};
 
@@ -95,8 +96,15 @@ async fn record(args: &Args) -> Result<(), Error> {
     let history = Arc::new(HistoryWriter::create(&args.record())?);
     let (target, neighbour_percent) = (Target::parse(&dsn, None)?, args.neighbour_percent);
     let recorder = Recorder::start(target.clone(), history.clone()).await?;
-    let mut trial =
-        Trial { cluster, recorder, history: history.clone(), random, target, neighbour_percent };
+    let mut trial = Trial {
+        cluster,
+        recorder,
+        history: history.clone(),
+        random,
+        target,
+        neighbour_percent,
+        damaged: Nodes::new(),
+    };
     let live = bench::Live::default();
     let stuck = Notify::new();
     let inject = async {

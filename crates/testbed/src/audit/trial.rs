@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::faults::Fault;
+use crate::Status;
 use crate::network::Nodes;
 use crate::supervised::SupervisedCluster;
 
@@ -30,6 +31,8 @@ pub(super) struct Trial {
     pub random: StdRng,
     pub target: Target,
     pub neighbour_percent: u64,
+    /// The nodes whose files have been damaged. No other may set a disk aside.
+    pub damaged: Nodes,
 }
 
 impl Trial {
@@ -95,8 +98,26 @@ impl Trial {
     }
 
     pub async fn until_healthy(&self) -> io::Result<()> {
-        let healthy = async || (self.cluster.status().await.is_healthy()).then_some(());
-        self.until("health", healthy).await
+        let healthy = async || {
+            let status = self.cluster.status().await;
+            match self.answer_alarm(&status) {
+                Ok(()) => status.is_healthy().then_some(Ok(())),
+                Err(error) => Some(Err(error)),
+            }
+        };
+        self.until("health", healthy).await?
+    }
+
+    /// Damage can leave a disk unable to show what it held, and its alarm then lasts until an operator
+    /// deletes its files (R9). Repair must not need that, so the alarm must be the only problem left.
+    fn answer_alarm(&self, status: &Status) -> io::Result<()> {
+        for &at in &self.damaged {
+            let name = &self.cluster.nodes[at].name;
+            if status.only_alarms_of_former_disk(name) && self.cluster.delete_former_disks(at)? {
+                self.note("delete the disk that is set aside on", &[at].into());
+            }
+        }
+        Ok(())
     }
 
     pub async fn until<T>(&self, what: &str, found: impl AsyncFn() -> Option<T>) -> io::Result<T> {

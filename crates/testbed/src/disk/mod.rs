@@ -3,7 +3,7 @@
 mod bad_disk;
 pub mod write_cache;
 
-use std::fs::File;
+use std::fs::{DirEntry, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -47,6 +47,18 @@ pub fn flip_bits(data: &Path, random: &mut impl Rng) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Deletes the files of the disks that a node has set aside, as the runbook says, and returns whether
+/// there were any. Only a former disk's `identity` has its id in front.
+pub fn delete_former_disks(data: &Path) -> io::Result<bool> {
+    let name = |entry: io::Result<DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+    let names = std::fs::read_dir(data)?.map(name).collect::<io::Result<Vec<String>>>()?;
+    let former = Vec::from_iter(names.iter().filter_map(|name| name.strip_suffix("-identity")));
+    for name in names.iter().filter(|name| former.iter().any(|id| name.starts_with(id))) {
+        std::fs::remove_file(data.join(name))?;
+    }
+    Ok(!former.is_empty())
 }
 
 /// Replaces a stretch of a file with noise, durably.
