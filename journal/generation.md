@@ -60,12 +60,12 @@ The outside checker's `long-absence` met it on nine nodes, where 0.1.0 had gone 
 **The limit.** If the disk that stood in as lost runs again, the store is put back, and one of the three real witnesses is put back or emptied too, the volume opens without the
 later commits. The watch refused that when it saw the restore. Those four disks are also what is left after a zone is lost and a machine reboots, which must open.
 
-## One timer is left
+## The last timer
 A deposed writer is cut off with a zone and a node. The store is put back to a copy that names it, and one of its successor's witnesses is put back too. That disk passes
 the writer's check, and gives one group four voters. The watch made such a writer leave its epoch three seconds after the store's return; the generation alone does not stop it.
 
-Without a clock, a writer would have to doubt every node that restarts while commits are stalled, and would then wait for an operator after ordinary faults. So only a leader that
-has heard neither storage nor the store for a while does so (`trust/lapse.rs`). If too few voters answer, it gives up its epoch. The first version still recorded its marks
+Without a clock, a writer has to doubt every node that restarts while commits are stalled, and then waits for an operator after ordinary faults. So at first only a leader that
+had heard neither storage nor the store for a while did so (`trust/lapse.rs`, in history). If too few voters answered, it gave up its epoch. The first version still recorded its marks
 meanwhile, and the recovery that followed took the old disk for a checked one. The scenario found that.
 
 It also waited ten seconds, and then asked for four voters of every group. A second reading found four schedules that this lost, each with the store put back under a deposed writer
@@ -78,11 +78,14 @@ that still ran. They are in `sim/tests/scenarios/lapses.rs`.
 | Two old disks on six nodes | Four voters allow for one old disk, where R9 allows for two | The leader counts restarted voters with recovery's own table |
 | A disk that was once unmounted and stood in as lost, and one old disk | The same. It needed no operator's word | The same |
 
-**The cost.** A writer that has had neither a quorum nor the store for two seconds is no better off than its successor would be. Of nine nodes, lose a zone and a node, and restart a fifth before
-the repair ends. That needs no operator while the store is away for a second. At three or six seconds it needed none before, and now needs `vouch` in four of the five choices of node.
+That still lost commits if the writer's wall clock stood still too, which the watch had survived. Such a writer sees what it would if a zone and a node were lost just as another machine rebooted.
+No rule can tell the two apart, so the timer was a guess, and it is gone. A leader now doubts every rebooted voter until a later round is echoed by four other voters of some group, or by
+the votes that a recovery would need of every group. In a healthy fleet that takes one round trip, and commits on the other nodes go on. Otherwise it waits, and `status` prints the `vouch`.
+Giving up the epoch would gain nothing, as a recovery applies the same table. Acknowledgments now carry what the node's machine remembers.
 
-**The limit.** A writer whose wall clock stood still too, or that reads a clone throughout, sees what it would if a zone and a node were lost just as another machine rebooted. The old disk must be
-from the moment of the partition, or it fails the writer's check. The watch lost the clone as well. It saved the stopped clocks if a storage node's had run on, and we did not bring that field back.
+**The cost.** A reboot while a zone and a node are out needs `vouch`, unless some group has four other voters. So do two while a zone is out, and three of a group while a node is.
+
+**The limit.** A restart of the process alone is believed. If a copy of that disk has served the successor meanwhile, the deposed writer serves again. The timer refused that.
 
 ### Without the timer: built, and not merged
 | Commit | A leader doubts a restarted voter until other echoes rule a successor out | Result |

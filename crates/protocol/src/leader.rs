@@ -23,6 +23,7 @@ use crate::archiving::Archiving;
 use crate::assignment::Assignments;
 use crate::batching::Batch;
 use crate::catch_up::Budget;
+use crate::doubt::Continuity;
 use crate::lease::Rounds;
 use crate::membership::Changes;
 use crate::message::{AssignmentId, Boot, Fence, Progress, Reply, ReplyBody, RequestBody};
@@ -35,7 +36,7 @@ use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
 use crate::trust::generation::Witnesses;
-use crate::trust::lapse::Lapse;
+use crate::trust::reboots::Reboots;
 use crate::{BootNumber, JournalPosition, NodeId, View, codec};
 
 /// How often [`Leader::tick`] is to be called.
@@ -98,7 +99,7 @@ pub struct Leader {
     changes: Changes,
     /// To the generation of `state`.
     witnesses: Witnesses,
-    lapse: Lapse,
+    reboots: Reboots,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -174,7 +175,7 @@ impl Leader {
             rounds: Rounds::default(),
             read_round: Default::default(),
             changes: Changes::default(),
-            lapse: Lapse::new(now),
+            reboots: Reboots::default(),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -270,13 +271,10 @@ impl Leader {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
     }
 
-    /// Sets the time that goes into the archive's manifests, and that may show a sleep (R9). It must
-    /// have been read before the `now` of the next tick, so that the lease covers it.
+    /// Sets the time that goes into the archive's manifests. It must have been read before the `now` of
+    /// the next tick, so that the lease covers it.
     pub fn set_wall_clock(&mut self, wall_micros: i64) {
-        let last = std::mem::replace(&mut self.wall_micros, wall_micros);
-        if let (true, Ok(step)) = (last != 0, wall_micros.saturating_sub(last).try_into()) {
-            self.lapse.handle_wall_step(Duration::from_micros(step), self.rounds.latest());
-        }
+        self.wall_micros = wall_micros;
     }
 
     /// Queues a batch. [`Self::flush`] sends it.
@@ -371,7 +369,9 @@ impl Leader {
             }
             // R1: only what a node said while in our epoch, and knowing our history, counts.
             _ if view != self.view() => {}
-            ReplyBody::Ack(ack) if self.is_sound(now, from, ack.boot, ack.position) => {
+            ReplyBody::Ack(ack)
+                if self.is_sound(now, from, ack.boot, ack.position, ack.continuity) =>
+            {
                 if let Some(old) = ack.assignment.and_then(|id| self.refutation(id)) {
                     return self.actions.push_back(Action::Refuted(old));
                 }
@@ -379,13 +379,18 @@ impl Leader {
                 self.roster.note(now, from, &ack);
                 self.witnesses.handle_reply(from, ack.boot.number, stored);
                 self.rounds.handle_echo(now, ack.round);
-                for progress in ack.segments {
-                    self.quorum.handle_progress(from, progress);
+                // The next full heartbeat asks for whatever is left out here.
+                if !self.reboots.doubts(from) {
+                    for progress in ack.segments {
+                        self.quorum.handle_progress(from, progress);
+                    }
                 }
             }
             // The cut lies in an earlier epoch, and only once it is open has this one any batch.
             ReplyBody::Report(report) if report.highest().epoch() >= self.state.epoch => {}
-            ReplyBody::Report(report) if self.is_sound(now, from, report.boot, report.position) => {
+            ReplyBody::Report(report)
+                if self.is_sound(now, from, report.boot, report.position, report.continuity) =>
+            {
                 if let Some(old) = report.assignment.and_then(|id| self.refutation(id)) {
                     return self.actions.push_back(Action::Refuted(old));
                 }
@@ -443,13 +448,16 @@ impl Leader {
         node: NodeId,
         boot: Boot,
         position: JournalPosition,
+        continuity: Continuity,
     ) -> bool {
         let known_boot = self.roster.get(node).map(|contact| contact.mark.boot);
         let verdict = self.roster.check(now, node, boot, position);
         match verdict {
             Verdict::Sound if known_boot != Some(boot.number) => {
                 self.due.marks = now;
-                self.lapse.handle_boot(now, node, self.rounds.latest());
+                if !known_boot.is_some_and(|known| continuity.spans(known, boot.number)) {
+                    self.doubt_reboot(now, node, continuity);
+                }
             }
             Verdict::Sound | Verdict::Outdated => {}
             Verdict::Condemned => {
@@ -470,9 +478,7 @@ impl Leader {
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
         self.count_witnesses(now);
-        if !self.lapse.is_in_doubt()
-            && let Phase::Open(shipping) = &mut self.phase
-        {
+        if let Phase::Open(shipping) = &mut self.phase {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
                 self.actions.push_back(Action::Durable(batch));
             }
@@ -532,18 +538,13 @@ impl Leader {
     }
 
     fn confirm(&mut self) {
-        if !self.is_open()
-            || self.lapse.is_in_doubt()
-            || self.rounds.confirmed() == self.rounds.latest()
-        {
+        if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
             return;
         }
-        let round = self
-            .quorum
-            .confirmed_round(|node| self.roster.get(node).map_or(0, |contact| contact.round));
+        let counted = |node| self.roster.get(node).filter(|_| !self.reboots.doubts(node));
+        let round = self.quorum.confirmed_round(|node| counted(node).map_or(0, |it| it.round));
         if let Some(until) = self.rounds.confirm(round) {
             self.working_until = until;
-            self.lapse.handle_confirmed(round, until);
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

@@ -250,6 +250,7 @@ pub struct Ack {
     /// Complete points, on disk (R1): those that moved, and those of segments sent a slice again.
     pub segments: Vec<Progress>,
     pub health: Health,
+    pub continuity: Continuity,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

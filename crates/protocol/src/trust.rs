@@ -2,6 +2,6 @@
 
 pub mod disk;
 pub mod generation;
-pub mod lapse;
 pub mod name;
+pub mod reboots;
 pub mod votes;

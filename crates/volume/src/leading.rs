@@ -272,7 +272,6 @@ impl LeaderDriver<'_> {
                 self.leader.handle_registrations(registrations);
             }
             Input::StoreAnswered => {
-                self.leader.handle_store_answer(now);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
             }
             Input::StoreEmptied => self.handle_emptied_store(),
@@ -304,9 +303,6 @@ impl LeaderDriver<'_> {
             return Flow::Break(
                 "a batch does not fit the storage nodes' journals; raise journal_mb",
             );
-        }
-        if self.leader.is_out_of_touch(now) {
-            return Flow::Break("storage nodes have restarted while it was out of touch");
         }
         self.cannot_grow.store(self.leader.headroom() == 0 && self.store_is_away(), Relaxed);
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));

@@ -178,6 +178,14 @@ impl Leader {
                     || !self.roster.answers(now, voter.node)
             })
         };
+        let is_stalled = now.since(self.working_until).max(self.waited(now)) > STALL;
+        // Until there is a cut, recovery itself asks for at least as many votes.
+        if is_stalled
+            && self.phase.target().is_some()
+            && let Some(blockage) = self.reboot_blockage()
+        {
+            return Some(blockage);
+        }
         let recovery = match &self.phase {
             // Without a lease the engine takes no commit, so none is waiting.
             Phase::Open(shipping) if shipping.waited(now) < STALL => {

@@ -101,8 +101,7 @@ impl Leader {
             self.due.catch_up = true;
             self.note_who_has_caught_up(now);
         }
-        // The marks would record a boot as checked, which a deposed leader cannot know.
-        if self.proposed.is_none() && !self.lapse.is_in_doubt() {
+        if self.proposed.is_none() {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {
                 self.propose(now, self.state.history.clone(), layout);
@@ -204,6 +203,11 @@ impl Leader {
         self.due.marks = now + MARKS;
         let mut marks = self.roster.marks();
         marks.retain(|node, _| layout.nodes.contains_key(node));
+        // A successor must doubt the boots that we still do.
+        for (node, mark) in marks.iter_mut().filter(|(node, _)| self.reboots.doubts(**node)) {
+            let last_checked = self.state.marks.get(node).and_then(|it| it.latest_checked());
+            (mark.checked, mark.last_checked) = (false, last_checked);
+        }
         let inherited_layout =
             self.state.inherited_layout.filter(|_| history == self.state.history);
         let rebuilt_from =

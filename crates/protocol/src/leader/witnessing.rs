@@ -1,35 +1,60 @@
-//! What the leader knows of the witnesses to a change of voters (R13).
+//! What shows the leader that it has no rival: the witnesses to a change of voters (R13), and the echoes
+//! that follow a reboot (R9).
 
 use std::collections::BTreeSet;
 
 use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
-use crate::doubt::Trust;
+use crate::doubt::{Continuity, Trust};
 use crate::layout::Member;
+use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Reason};
 use crate::trust::generation::{Testimony, missing_witnesses, voters};
+use crate::trust::votes::{self, Shortfall, Tally};
 use crate::{BootNumber, NodeId};
 
 impl Leader {
-    /// The metadata store has just been found to name this claim.
-    pub fn handle_store_answer(&mut self, now: Instant) {
-        self.lapse.handle_store_answer(now);
+    /// Only a voter can stand in for one that a successor has fenced. Before the first cut, every boot is
+    /// new, and no commit has been made.
+    pub(super) fn doubt_reboot(&mut self, now: Instant, node: NodeId, continuity: Continuity) {
+        let VolumeState { layout, former_voters, history, .. } = &self.state;
+        let is_voter = layout.groups.iter().flatten().any(|member| member.voter.node == node)
+            || former_voters.iter().any(|group| group.contains(&node));
+        if is_voter && !history.cuts().is_empty() {
+            self.reboots.handle_boot(node, continuity, self.rounds.latest());
+            self.due.heartbeat = now;
+        }
     }
 
-    /// If so, the epoch is to be given up, as only a recovery can judge the disks that answer.
-    pub fn is_out_of_touch(&self, now: Instant) -> bool {
-        self.lapse.is_overdue(now)
+    /// Names the rebooted disks, if an operator's word for them would end the wait.
+    pub(super) fn reboot_blockage(&self) -> Option<Blockage> {
+        if !self.reboots.is_in_doubt() {
+            return None;
+        }
+        let (layout, roster) = (&self.state.layout, &self.roster);
+        let trust = |node| self.reboots.trust(node, roster);
+        let doubt = votes::doubt_by(layout, roster, trust)?;
+        let shortfall = |members| Tally::by(members, roster, trust).shortfall();
+        if layout.groups.iter().any(|it| shortfall(it) == Some(Shortfall::Unreachable)) {
+            return None;
+        }
+        let groups = layout.iter().filter(|(_, it)| shortfall(it).is_some()).map(|(id, _)| id);
+        let reason = if doubt.old.is_empty() { Reason::DoubtfulDisks } else { Reason::OldDisks };
+        let blockage =
+            Blockage::new(reason, layout, groups.collect(), |_, it| trust(it.node).is_none())?;
+        Some(Blockage { doubt: Some(doubt), ..blockage })
     }
 
     /// Whether the leader may record a cut, give an assignment, or change voters.
     pub(super) fn is_entitled(&self) -> bool {
-        self.witnesses.is_settled() && !self.lapse.is_in_doubt()
+        self.witnesses.is_settled() && !self.reboots.is_in_doubt()
     }
 
     /// Settles the recorded change of voters, if enough of the former ones have stored its generation.
     pub(super) fn count_witnesses(&mut self, now: Instant) {
+        self.reboots.advance(&self.state.layout, &self.roster);
         if !self.witnesses.is_settled() {
             let mut witnesses = std::mem::take(&mut self.witnesses);
             witnesses.advance(|node, boot| self.testimony(now, node, boot));
@@ -38,7 +63,6 @@ impl Leader {
                 self.quorum.set_layout(&self.state.layout);
             }
         }
-        self.lapse.advance(now, &self.state.layout, &self.roster);
     }
 
     /// A change that is recorded cannot be taken back, and a successor would wait for its witnesses.
@@ -64,7 +88,8 @@ impl Leader {
 
     /// `boot` is the one that has stored the generation, if any has.
     fn testimony(&self, now: Instant, node: NodeId, boot: Option<BootNumber>) -> Testimony {
-        match boot.filter(|&boot| self.roster.is_current(node, boot)) {
+        match boot.filter(|&boot| self.roster.is_current(node, boot) && !self.reboots.doubts(node))
+        {
             // Our cut has allowed for old disks among our own voters, but not among a predecessor's.
             Some(_) if !self.is_change_inherited() => Testimony::Proven,
             Some(boot) => {

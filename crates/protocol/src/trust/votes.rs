@@ -110,15 +110,6 @@ impl Tally {
     }
 }
 
-pub(crate) fn repliers<'a>(
-    members: &'a Members,
-    reports: &'a Reports,
-    roster: &'a Roster,
-) -> impl Iterator<Item = (NodeId, Trust)> + 'a {
-    let replies = members.iter().filter_map(|member| reports.get_key_value(&member.voter.node));
-    replies.map(|(&node, report)| (node, trust(node, report, roster)))
-}
-
 fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
     let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
     match roster.trust(node, report.boot.number, report.continuity) {
@@ -129,17 +120,27 @@ fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
 
 /// What would end the wait of the groups that have three replies and need more.
 pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Option<Doubt> {
+    doubt_by(layout, roster, |node| Some(trust(node, reports.get(&node)?, roster)))
+}
+
+/// `trust` is as for [`Tally::by`].
+pub(crate) fn doubt_by(
+    layout: &Layout,
+    roster: &Roster,
+    trust: impl Fn(NodeId) -> Option<Trust>,
+) -> Option<Doubt> {
     let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
     let mut copied = false;
     for members in &layout.groups {
-        let tally = Tally::of(members, reports, roster);
+        let tally = Tally::by(members, roster, &trust);
         if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
             continue;
         }
         let needed = tally.needed();
         worst = worst.max(Some((needed - tally.votes(), needed)));
         copied |= tally.copied >= OLD_DISKS;
-        for (node, trust) in repliers(members, reports, roster) {
+        for node in members.map(|member| member.voter.node) {
+            let Some(trust) = trust(node) else { continue };
             let name = || layout.nodes[&node].name.clone();
             match trust {
                 Trust::Restarted if tally.votes() <= READ_QUORUM => _ = doubtful.insert(name()),

@@ -516,6 +516,7 @@ fn metadata_copied_during_a_stall_does_not_clear_an_old_disk_when_the_rest_are_l
         let images = Vec::from_iter(old.iter().map(|node| node.drive().image()));
         stage.power_off(&stage.nodes("a2 b2"));
         stage.restart(&lost);
+        stage.vouch(&lost).await;
         let acknowledged = stage.commit().await;
         stage.power_off(&stage.all());
         stage.wipe(&lost);
@@ -546,6 +547,7 @@ fn metadata_copied_during_a_stall_does_not_clear_a_disk_that_a_clone_has_stood_i
         let clone = copy_of(stage, &original);
         stage.boot(&clone);
         stage.restart(&lost);
+        stage.vouch(&lost).await;
         let acknowledged = stage.commit().await;
         stage.all().iter().for_each(KILL);
         stage.wipe(&lost);

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_simhost::DiskImage;
+use ledgerline_volume::admin;
 
 use crate::generations::{Backup, Restore, part};
+use crate::namesakes::copy_of;
 use crate::stage::{SECOND, Stage, nine_nodes, play, play_times, six_nodes};
 
 struct Past {
@@ -60,36 +62,81 @@ fn an_old_disk_does_not_confirm_a_writer_that_was_deposed_only_seconds_ago() {
     });
 }
 
-async fn wake_to_an_old_disk(stage: &Stage, wall_clock_stops: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Stopped {
+    WritersMonotonicClock,
+    WritersClocks,
+    /// Those of every machine that the deposed writer can hear afterwards.
+    AllClocks,
+}
+
+async fn wake_to_an_old_disk(stage: &Stage, stopped: Stopped) {
     let past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
     let suspended = stage.sim.now();
     stage.referee().stopped_clocks.insert(past.deposed.id());
-    past.deposed.pause_with_clock();
+    let mut sleepers = vec![past.deposed.clone()];
+    if stopped == Stopped::AllClocks {
+        sleepers.extend(stage.nodes("b1 c1 c2 c3"));
+    }
+    sleepers.iter().for_each(|node| node.pause_with_clock());
     past.commit_on_a_successor(stage).await;
     stage.wait(20 * SECOND).await;
     past.put_back(stage, "a1 a2 a3 b2 b3").await;
     stage.boot(&stage.named("b2"));
     stage.wait(SECOND).await;
-    if wall_clock_stops {
-        past.deposed.jump_wall_clock(-((stage.sim.now() - suspended).as_micros() as i64));
+    let step = -((stage.sim.now() - suspended).as_micros() as i64);
+    if stopped == Stopped::AllClocks {
+        stage.nodes("b2 meta").iter().for_each(|node| node.jump_wall_clock(step));
     }
-    past.deposed.resume();
+    for node in &sleepers {
+        if stopped != Stopped::WritersMonotonicClock {
+            node.jump_wall_clock(step);
+        }
+        node.resume();
+    }
     // By its own clock it still has the rest of its lease, but no read rests on that.
     stage.wait(SECOND).await;
     let serves = stage.within(30 * SECOND, || stage.serves(&past.deposed)).await;
     assert!(!serves, "the deposed writer serves old data");
+    past.backup.expect_refusal(stage).await;
 }
 
 #[test]
 fn an_old_disk_does_not_confirm_a_deposed_writer_whose_wall_clock_shows_that_it_slept() {
-    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, false).await);
+    play(nine_nodes, async |stage| {
+        wake_to_an_old_disk(stage, Stopped::WritersMonotonicClock).await
+    });
 }
 
-/// A stated limit. To the writer, a zone and a node were lost just as another machine rebooted.
 #[test]
-#[should_panic(expected = "the deposed writer serves old data")]
 fn an_old_disk_does_not_confirm_a_deposed_writer_whose_clocks_both_stood_still() {
-    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, true).await);
+    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, Stopped::WritersClocks).await);
+}
+
+#[test]
+fn an_old_disk_does_not_confirm_a_deposed_writer_when_every_clock_stood_still() {
+    play(nine_nodes, async |stage| wake_to_an_old_disk(stage, Stopped::AllClocks).await);
+}
+
+/// A stated limit. To the writer, a zone and a node were lost just as another node's process restarted.
+#[test]
+#[should_panic(expected = "OneLease")]
+fn a_disk_that_a_clone_has_stood_in_for_does_not_confirm_a_deposed_writer() {
+    play(nine_nodes, async |stage| {
+        let mut past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
+        let (original, _) = past.disks.remove(0);
+        original.kill();
+        let clone = copy_of(stage, &original);
+        stage.boot(&clone);
+        stage.wait(5 * SECOND).await;
+        admin::vouch(&*stage.bystander, "b2").await.unwrap();
+        past.commit_on_a_successor(stage).await;
+        stage.wait(20 * SECOND).await;
+        clone.power_off();
+        past.put_back(stage, "a1 a2 a3 b3").await;
+        stage.boot(&original);
+        past.expect_refusal(stage, Duration::ZERO).await;
+    });
 }
 
 #[test]
@@ -135,12 +182,18 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
 
 /// The price of these refusals. The writer sees the same as in the first test.
 #[test]
-fn a_restart_on_three_copies_needs_an_operator_only_if_the_store_was_away_too() {
-    for is_store_away in [false, true] {
+fn a_restart_on_three_copies_needs_an_operator_only_if_the_machine_rebooted() {
+    for (is_rebooted, is_store_away) in [(false, false), (false, true), (true, false), (true, true)]
+    {
         play(nine_nodes, async |stage| {
             let acknowledged = stage.commit().await;
             let (restarted, meta) = (stage.named("b2"), stage.named("meta"));
-            stage.power_off(&stage.nodes("b1 b2 c1 c2 c3"));
+            stage.power_off(&stage.nodes("b1 c1 c2 c3"));
+            if is_rebooted {
+                restarted.power_off()
+            } else {
+                restarted.kill()
+            }
             if is_store_away {
                 meta.power_off();
             }
@@ -148,6 +201,8 @@ fn a_restart_on_three_copies_needs_an_operator_only_if_the_store_was_away_too() 
             stage.boot(&restarted);
             if is_store_away {
                 stage.boot(&meta);
+            }
+            if is_rebooted {
                 stage.vouch(&[restarted]).await;
             }
             stage.commit().await;

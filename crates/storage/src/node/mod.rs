@@ -304,7 +304,9 @@ impl StorageNode {
                 self.hard_state.assignment.as_ref().filter(|_| self.admitted).map(|it| it.id);
             let (boot, round, health) = (self.boot, self.leader.round, self.health());
             let durable = store.known().durable;
-            let ack = Ack { boot, position, round, durable, assignment, segments, health };
+            let continuity = self.local_mark.continuity();
+            let ack =
+                Ack { boot, position, round, durable, assignment, segments, health, continuity };
             store.reply(link, ReplyBody::Ack(ack));
         }
     }
