@@ -79,13 +79,14 @@ that still ran. They are in `sim/tests/scenarios/lapses.rs`.
 | A disk that was once unmounted and stood in as lost, and one old disk | The same. It needed no operator's word | The same |
 
 That still lost commits if the writer's wall clock stood still too, which the watch had survived. Such a writer sees what it would if a zone and a node were lost just as another machine rebooted.
-No rule can tell the two apart, so the timer was a guess, and it is gone. A leader now doubts every rebooted voter until a later round is echoed by four other voters of some group, or by
+No rule can tell the two apart, so the timer was a guess, and it is gone. A leader now doubts every restarted voter (`trust/restarts.rs`) until a later round is echoed by four other voters of some group, or by
 the votes that a recovery would need of every group. In a healthy fleet that takes one round trip, and commits on the other nodes go on. Otherwise it waits, and `status` prints the `vouch`.
 Giving up the epoch would gain nothing, as a recovery applies the same table. Acknowledgments now carry what the node's machine remembers.
 
-**The cost.** A reboot while a zone and a node are out needs `vouch`, unless some group has four other voters. So do two while a zone is out, and three of a group while a node is.
+**The cost.** A restart while a zone and a node are out needs `vouch`, unless some group has four other voters. So do two reboots while a zone is out, and three of a group while a node is.
 
-**The limit.** A restart of the process alone is believed. If a copy of that disk has served the successor meanwhile, the deposed writer serves again. The timer refused that.
+**A wrong guess.** We first believed a restart of the process alone, since its machine remembers the disk. But a copy of that disk may have served the successor meanwhile. The deposed writer then
+served again, where the timer had refused. So such a restart is doubted too, and as in a recovery, any number of them need only four votes.
 
 ### Without the timer: built, and not merged
 | Commit | A leader doubts a restarted voter until other echoes rule a successor out | Result |

@@ -23,7 +23,7 @@ use crate::archiving::Archiving;
 use crate::assignment::Assignments;
 use crate::batching::Batch;
 use crate::catch_up::Budget;
-use crate::doubt::Continuity;
+use crate::doubt::{Continuity, Trust};
 use crate::lease::Rounds;
 use crate::membership::Changes;
 use crate::message::{AssignmentId, Boot, Fence, Progress, Reply, ReplyBody, RequestBody};
@@ -36,7 +36,7 @@ use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
 use crate::trust::generation::Witnesses;
-use crate::trust::reboots::Reboots;
+use crate::trust::restarts::Restarts;
 use crate::{BootNumber, JournalPosition, NodeId, View, codec};
 
 /// How often [`Leader::tick`] is to be called.
@@ -99,7 +99,7 @@ pub struct Leader {
     changes: Changes,
     /// To the generation of `state`.
     witnesses: Witnesses,
-    reboots: Reboots,
+    restarts: Restarts,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -175,7 +175,7 @@ impl Leader {
             rounds: Rounds::default(),
             read_round: Default::default(),
             changes: Changes::default(),
-            reboots: Reboots::default(),
+            restarts: Restarts::default(),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -380,7 +380,7 @@ impl Leader {
                 self.witnesses.handle_reply(from, ack.boot.number, stored);
                 self.rounds.handle_echo(now, ack.round);
                 // The next full heartbeat asks for whatever is left out here.
-                if !self.reboots.doubts(from) {
+                if !self.restarts.doubts(from) {
                     for progress in ack.segments {
                         self.quorum.handle_progress(from, progress);
                     }
@@ -455,9 +455,12 @@ impl Leader {
         match verdict {
             Verdict::Sound if known_boot != Some(boot.number) => {
                 self.due.marks = now;
-                if !known_boot.is_some_and(|known| continuity.spans(known, boot.number)) {
-                    self.doubt_reboot(now, node, continuity);
-                }
+                let trust = match known_boot {
+                    Some(known) if continuity.spans(known, boot.number) => Trust::Restarted,
+                    _ if continuity.began_old => Trust::Old,
+                    _ => Trust::Doubtful,
+                };
+                self.doubt_restart(now, node, trust);
             }
             Verdict::Sound | Verdict::Outdated => {}
             Verdict::Condemned => {
@@ -541,7 +544,7 @@ impl Leader {
         if !self.is_open() || self.rounds.confirmed() == self.rounds.latest() {
             return;
         }
-        let counted = |node| self.roster.get(node).filter(|_| !self.reboots.doubts(node));
+        let counted = |node| self.roster.get(node).filter(|_| !self.restarts.doubts(node));
         let round = self.quorum.confirmed_round(|node| counted(node).map_or(0, |it| it.round));
         if let Some(until) = self.rounds.confirm(round) {
             self.working_until = until;

@@ -3,5 +3,5 @@
 pub mod disk;
 pub mod generation;
 pub mod name;
-pub mod reboots;
+pub mod restarts;
 pub mod votes;

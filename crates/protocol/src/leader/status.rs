@@ -182,7 +182,7 @@ impl Leader {
         // Until there is a cut, recovery itself asks for at least as many votes.
         if is_stalled
             && self.phase.target().is_some()
-            && let Some(blockage) = self.reboot_blockage()
+            && let Some(blockage) = self.restart_blockage()
         {
             return Some(blockage);
         }

@@ -204,7 +204,7 @@ impl Leader {
         let mut marks = self.roster.marks();
         marks.retain(|node, _| layout.nodes.contains_key(node));
         // A successor must doubt the boots that we still do.
-        for (node, mark) in marks.iter_mut().filter(|(node, _)| self.reboots.doubts(**node)) {
+        for (node, mark) in marks.iter_mut().filter(|(node, _)| self.restarts.doubts(**node)) {
             let last_checked = self.state.marks.get(node).and_then(|it| it.latest_checked());
             (mark.checked, mark.last_checked) = (false, last_checked);
         }

@@ -1,12 +1,12 @@
 //! What shows the leader that it has no rival: the witnesses to a change of voters (R13), and the echoes
-//! that follow a reboot (R9).
+//! that follow a restart (R9).
 
 use std::collections::BTreeSet;
 
 use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
-use crate::doubt::{Continuity, Trust};
+use crate::doubt::Trust;
 use crate::layout::Member;
 use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
@@ -18,23 +18,23 @@ use crate::{BootNumber, NodeId};
 impl Leader {
     /// Only a voter can stand in for one that a successor has fenced. Before the first cut, every boot is
     /// new, and no commit has been made.
-    pub(super) fn doubt_reboot(&mut self, now: Instant, node: NodeId, continuity: Continuity) {
+    pub(super) fn doubt_restart(&mut self, now: Instant, node: NodeId, trust: Trust) {
         let VolumeState { layout, former_voters, history, .. } = &self.state;
         let is_voter = layout.groups.iter().flatten().any(|member| member.voter.node == node)
             || former_voters.iter().any(|group| group.contains(&node));
         if is_voter && !history.cuts().is_empty() {
-            self.reboots.handle_boot(node, continuity, self.rounds.latest());
+            self.restarts.handle_boot(node, trust, self.rounds.latest());
             self.due.heartbeat = now;
         }
     }
 
-    /// Names the rebooted disks, if an operator's word for them would end the wait.
-    pub(super) fn reboot_blockage(&self) -> Option<Blockage> {
-        if !self.reboots.is_in_doubt() {
+    /// Names the restarted disks, if an operator's word for them would end the wait.
+    pub(super) fn restart_blockage(&self) -> Option<Blockage> {
+        if !self.restarts.is_in_doubt() {
             return None;
         }
         let (layout, roster) = (&self.state.layout, &self.roster);
-        let trust = |node| self.reboots.trust(node, roster);
+        let trust = |node| self.restarts.trust(node, roster);
         let doubt = votes::doubt_by(layout, roster, trust)?;
         let shortfall = |members| Tally::by(members, roster, trust).shortfall();
         if layout.groups.iter().any(|it| shortfall(it) == Some(Shortfall::Unreachable)) {
@@ -49,12 +49,12 @@ impl Leader {
 
     /// Whether the leader may record a cut, give an assignment, or change voters.
     pub(super) fn is_entitled(&self) -> bool {
-        self.witnesses.is_settled() && !self.reboots.is_in_doubt()
+        self.witnesses.is_settled() && !self.restarts.is_in_doubt()
     }
 
     /// Settles the recorded change of voters, if enough of the former ones have stored its generation.
     pub(super) fn count_witnesses(&mut self, now: Instant) {
-        self.reboots.advance(&self.state.layout, &self.roster);
+        self.restarts.advance(&self.state.layout, &self.roster);
         if !self.witnesses.is_settled() {
             let mut witnesses = std::mem::take(&mut self.witnesses);
             witnesses.advance(|node, boot| self.testimony(now, node, boot));
@@ -88,7 +88,7 @@ impl Leader {
 
     /// `boot` is the one that has stored the generation, if any has.
     fn testimony(&self, now: Instant, node: NodeId, boot: Option<BootNumber>) -> Testimony {
-        match boot.filter(|&boot| self.roster.is_current(node, boot) && !self.reboots.doubts(node))
+        match boot.filter(|&boot| self.roster.is_current(node, boot) && !self.restarts.doubts(node))
         {
             // Our cut has allowed for old disks among our own voters, but not among a predecessor's.
             Some(_) if !self.is_change_inherited() => Testimony::Proven,

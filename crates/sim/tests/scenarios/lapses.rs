@@ -118,9 +118,8 @@ fn an_old_disk_does_not_confirm_a_deposed_writer_when_every_clock_stood_still() 
     play(nine_nodes, async |stage| wake_to_an_old_disk(stage, Stopped::AllClocks).await);
 }
 
-/// A stated limit. To the writer, a zone and a node were lost just as another node's process restarted.
+/// To the writer, a zone and a node were lost just as another node's process restarted.
 #[test]
-#[should_panic(expected = "OneLease")]
 fn a_disk_that_a_clone_has_stood_in_for_does_not_confirm_a_deposed_writer() {
     play(nine_nodes, async |stage| {
         let mut past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
@@ -182,7 +181,7 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
 
 /// The price of these refusals. The writer sees the same as in the first test.
 #[test]
-fn a_restart_on_three_copies_needs_an_operator_only_if_the_machine_rebooted() {
+fn a_restart_on_three_copies_needs_an_operator() {
     for (is_rebooted, is_store_away) in [(false, false), (false, true), (true, false), (true, true)]
     {
         play(nine_nodes, async |stage| {
@@ -202,9 +201,7 @@ fn a_restart_on_three_copies_needs_an_operator_only_if_the_machine_rebooted() {
             if is_store_away {
                 stage.boot(&meta);
             }
-            if is_rebooted {
-                stage.vouch(&[restarted]).await;
-            }
+            stage.vouch(&[restarted]).await;
             stage.commit().await;
             assert!(stage.is_kept(acknowledged));
         });

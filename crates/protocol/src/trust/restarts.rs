@@ -1,8 +1,8 @@
-//! A leader counts a voter whose machine has rebooted only once it knows that it is not deposed (R9).
+//! A leader counts a voter that has restarted only once it knows that it is not deposed (R9).
 //!
 //! A deposed leader is refused by the nodes that its successor fenced, unless some have been put back, and
 //! have read the epoch from an old copy of the metadata. Such a disk passes the leader's check, as it has
-//! all that this leader knows of. But its machine cannot show that it has lost nothing.
+//! all that this leader knows of. Even its machine may agree, if a copy ran elsewhere meanwhile.
 //!
 //! So the voters must echo a round that began after that boot was heard. A successor has fenced three of
 //! every group, so four of any group that are not in doubt rule one out. One that has opened the volume
@@ -12,22 +12,26 @@
 use std::collections::BTreeMap;
 
 use super::votes::Tally;
-use crate::doubt::{Continuity, Trust};
+use crate::doubt::Trust;
 use crate::layout::{Members, WRITE_QUORUM};
 use crate::roster::Roster;
 use crate::{Layout, NodeId};
 
 #[derive(Clone, Debug, Default)]
-pub struct Reboots {
+pub struct Restarts {
     doubted: BTreeMap<NodeId, Trust>,
     /// The latest round when the last of those boots was first heard.
     round: u64,
 }
 
-impl Reboots {
-    /// Takes a boot whose machine does not remember the disk back to the last boot that we knew.
-    pub fn handle_boot(&mut self, node: NodeId, continuity: Continuity, latest_round: u64) {
-        self.doubted.insert(node, if continuity.began_old { Trust::Old } else { Trust::Doubtful });
+impl Restarts {
+    /// Takes a new boot, with what its machine says of the disk since the last boot that we knew.
+    pub fn handle_boot(&mut self, node: NodeId, trust: Trust, latest_round: u64) {
+        let doubted = self.doubted.entry(node).or_insert(trust);
+        // A machine that remembers a doubted boot clears no doubt of that one.
+        if trust != Trust::Restarted {
+            *doubted = trust;
+        }
         self.round = latest_round;
     }
 
