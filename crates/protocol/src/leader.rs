@@ -36,6 +36,7 @@ use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
 use crate::trust::generation::Witnesses;
+use crate::trust::lapse::Lapse;
 use crate::trust::restarts::Restarts;
 use crate::{BootNumber, JournalPosition, NodeId, View, codec};
 
@@ -100,6 +101,7 @@ pub struct Leader {
     /// To the generation of `state`.
     witnesses: Witnesses,
     restarts: Restarts,
+    lapse: Lapse,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -176,6 +178,7 @@ impl Leader {
             read_round: Default::default(),
             changes: Changes::default(),
             restarts: Restarts::default(),
+            lapse: Lapse::new(now),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -271,10 +274,13 @@ impl Leader {
         self.archiving.iter_mut().for_each(|archiving| archiving.handle_shortage(now));
     }
 
-    /// Sets the time that goes into the archive's manifests. It must have been read before the `now` of
-    /// the next tick, so that the lease covers it.
+    /// Sets the time that goes into the archive's manifests, and that may show a sleep (R9). It must
+    /// have been read before the `now` of the next tick, so that the lease covers it.
     pub fn set_wall_clock(&mut self, wall_micros: i64) {
-        self.wall_micros = wall_micros;
+        let last = std::mem::replace(&mut self.wall_micros, wall_micros);
+        if let (true, Ok(step)) = (last != 0, wall_micros.saturating_sub(last).try_into()) {
+            self.lapse.handle_wall_step(Duration::from_micros(step), self.rounds.latest());
+        }
     }
 
     /// Queues a batch. [`Self::flush`] sends it.
@@ -548,6 +554,7 @@ impl Leader {
         let round = self.quorum.confirmed_round(|node| counted(node).map_or(0, |it| it.round));
         if let Some(until) = self.rounds.confirm(round) {
             self.working_until = until;
+            self.lapse.handle_confirmed(round, until);
             self.actions.push_back(Action::Confirmed { round: self.rounds.confirmed(), until });
         }
     }

@@ -2,6 +2,7 @@
 
 pub mod disk;
 pub mod generation;
+pub mod lapse;
 pub mod name;
 pub mod restarts;
 pub mod votes;

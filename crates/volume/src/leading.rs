@@ -272,6 +272,7 @@ impl LeaderDriver<'_> {
                 self.leader.handle_registrations(registrations);
             }
             Input::StoreAnswered => {
+                self.leader.handle_store_answer(now);
                 (self.unconfirmed_for, self.restoration) = (Duration::ZERO, Restoration::NotNeeded);
             }
             Input::StoreEmptied => self.handle_emptied_store(),

@@ -7,7 +7,7 @@ use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
 use crate::doubt::Trust;
-use crate::layout::Member;
+use crate::layout::{Member, Members};
 use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Reason};
@@ -16,13 +16,19 @@ use crate::trust::votes::{self, Shortfall, Tally};
 use crate::{BootNumber, NodeId};
 
 impl Leader {
+    /// Takes note that the metadata store still names this leader.
+    pub fn handle_store_answer(&mut self, now: Instant) {
+        self.lapse.handle_store_answer(now);
+    }
+
     /// Only a voter can stand in for one that a successor has fenced. Before the first cut, every boot is
     /// new, and no commit has been made.
     pub(super) fn doubt_restart(&mut self, now: Instant, node: NodeId, trust: Trust) {
         let VolumeState { layout, former_voters, history, .. } = &self.state;
         let is_voter = layout.groups.iter().flatten().any(|member| member.voter.node == node)
             || former_voters.iter().any(|group| group.contains(&node));
-        if is_voter && !history.cuts().is_empty() {
+        let is_proven = trust == Trust::Restarted && !self.lapse.has_lapsed(now);
+        if is_voter && !is_proven && !history.cuts().is_empty() {
             self.restarts.handle_boot(node, trust, self.rounds.latest());
             self.due.heartbeat = now;
         }
@@ -35,12 +41,16 @@ impl Leader {
         }
         let (layout, roster) = (&self.state.layout, &self.roster);
         let trust = |node| self.restarts.trust(node, roster);
-        let doubt = votes::doubt_by(layout, roster, trust)?;
-        let shortfall = |members| Tally::by(members, roster, trust).shortfall();
-        if layout.groups.iter().any(|it| shortfall(it) == Some(Shortfall::Unreachable)) {
+        let former = self.witnesses.former();
+        let doubt = votes::doubt_by(layout, voters(layout).union(former), roster, trust)?;
+        let shortfall = |group: &_| Tally::by(group, roster, trust).shortfall();
+        if voters(layout).union(former).any(|it| shortfall(it) == Some(Shortfall::Unreachable)) {
             return None;
         }
-        let groups = layout.iter().filter(|(_, it)| shortfall(it).is_some()).map(|(id, _)| id);
+        let waits = |members: &Members| {
+            !former.is_empty() || shortfall(&members.map(|it| it.voter.node)).is_some()
+        };
+        let groups = layout.iter().filter(|(_, members)| waits(members)).map(|(id, _)| id);
         let reason = if doubt.old.is_empty() { Reason::DoubtfulDisks } else { Reason::OldDisks };
         let blockage =
             Blockage::new(reason, layout, groups.collect(), |_, it| trust(it.node).is_none())?;
@@ -54,7 +64,13 @@ impl Leader {
 
     /// Settles the recorded change of voters, if enough of the former ones have stored its generation.
     pub(super) fn count_witnesses(&mut self, now: Instant) {
-        self.restarts.advance(&self.state.layout, &self.roster);
+        if self.restarts.is_in_doubt() {
+            self.restarts.advance(&self.state.layout, self.witnesses.former(), &self.roster);
+            // Until the marks say that those boots are checked, a successor would doubt them.
+            if !self.restarts.is_in_doubt() {
+                self.due.marks = now;
+            }
+        }
         if !self.witnesses.is_settled() {
             let mut witnesses = std::mem::take(&mut self.witnesses);
             witnesses.advance(|node, boot| self.testimony(now, node, boot));

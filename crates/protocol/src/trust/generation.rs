@@ -109,6 +109,11 @@ impl Witnesses {
         self.former.is_empty()
     }
 
+    /// The voters from before the change, until they have witnessed it.
+    pub fn former(&self) -> &Voters {
+        &self.former
+    }
+
     /// The caller has checked that the reply is of this epoch and history, and of a sound boot.
     pub fn handle_reply(&mut self, from: NodeId, boot: BootNumber, stored: Generation) {
         if !self.is_settled() && stored == self.generation {

@@ -1,8 +1,8 @@
-//! A leader counts a voter that has restarted only once it knows that it is not deposed (R9).
+//! A leader counts a voter that has restarted without proof only once it knows that it is not deposed (R9).
 //!
 //! A deposed leader is refused by the nodes that its successor fenced, unless some have been put back, and
 //! have read the epoch from an old copy of the metadata. Such a disk passes the leader's check, as it has
-//! all that this leader knows of. Even its machine may agree, if a copy ran elsewhere meanwhile.
+//! all that this leader knows of.
 //!
 //! So the voters must echo a round that began after that boot was heard. A successor has fenced three of
 //! every group, so four of any group that are not in doubt rule one out. One that has opened the volume
@@ -11,9 +11,10 @@
 
 use std::collections::BTreeMap;
 
+use super::generation::{Voters, voters};
 use super::votes::Tally;
 use crate::doubt::Trust;
-use crate::layout::{Members, WRITE_QUORUM};
+use crate::layout::{COPIES, WRITE_QUORUM};
 use crate::roster::Roster;
 use crate::{Layout, NodeId};
 
@@ -35,8 +36,9 @@ impl Restarts {
         self.round = latest_round;
     }
 
-    /// Ends the doubt of the disks that are vouched for, and of all if the echoes suffice.
-    pub fn advance(&mut self, layout: &Layout, roster: &Roster) {
+    /// Ends the doubt of the disks that are vouched for, and of all if the echoes suffice. A rival may
+    /// have begun from the `former` voters of a change that is not yet witnessed, so theirs must too.
+    pub fn advance(&mut self, layout: &Layout, former: &Voters, roster: &Roster) {
         self.doubted.retain(|&node, _| {
             roster.get(node).is_some_and(|it| it.vouched_boot != Some(it.mark.boot))
         });
@@ -44,12 +46,12 @@ impl Restarts {
             return;
         }
         let trust = |node| self.trust(node, roster);
-        let has_four = |members: &Members| {
-            let whole = members.iter().filter(|it| trust(it.voter.node) == Some(Trust::Whole));
-            whole.count() >= WRITE_QUORUM
+        let has_four = |group: &[NodeId; COPIES]| {
+            group.iter().filter(|&&node| trust(node) == Some(Trust::Whole)).count() >= WRITE_QUORUM
         };
-        let has_votes = |members| Tally::by(members, roster, trust).shortfall().is_none();
-        if layout.groups.iter().any(has_four) || layout.groups.iter().all(has_votes) {
+        let has_votes = |group: &_| Tally::by(group, roster, trust).shortfall().is_none();
+        let suffice = |groups: &Voters| groups.iter().any(has_four) || groups.iter().all(has_votes);
+        if suffice(&voters(layout)) && suffice(former) {
             self.doubted.clear();
         }
     }

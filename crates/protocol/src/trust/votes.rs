@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::generation::voters;
 use crate::cut::Reports;
 use crate::doubt::{OLD_DISKS, Trust, replies_needed_with_copies};
 use crate::layout::{COPIES, Members, READ_QUORUM};
@@ -63,12 +64,17 @@ impl FromIterator<Trust> for Tally {
 
 impl Tally {
     pub fn of(members: &Members, reports: &Reports, roster: &Roster) -> Self {
-        Self::by(members, roster, |node| Some(trust(node, reports.get(&node)?, roster)))
+        let voters = members.map(|member| member.voter.node);
+        Self::by(&voters, roster, |node| Some(trust(node, reports.get(&node)?, roster)))
     }
 
     /// `trust` gives nothing for a node that has not replied.
-    pub fn by(members: &Members, roster: &Roster, trust: impl Fn(NodeId) -> Option<Trust>) -> Self {
-        let replies = members.map(|member| (member.voter.node, trust(member.voter.node)));
+    pub fn by(
+        voters: &[NodeId; COPIES],
+        roster: &Roster,
+        trust: impl Fn(NodeId) -> Option<Trust>,
+    ) -> Self {
+        let replies = voters.map(|node| (node, trust(node)));
         let silent = replies.iter().filter(|&&(node, it)| it.is_none() && !roster.is_lost(node));
         Self { silent: silent.count(), ..replies.iter().filter_map(|&(_, it)| it).collect() }
     }
@@ -120,26 +126,27 @@ fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
 
 /// What would end the wait of the groups that have three replies and need more.
 pub(crate) fn doubt(layout: &Layout, reports: &Reports, roster: &Roster) -> Option<Doubt> {
-    doubt_by(layout, roster, |node| Some(trust(node, reports.get(&node)?, roster)))
+    doubt_by(layout, &voters(layout), roster, |node| Some(trust(node, reports.get(&node)?, roster)))
 }
 
 /// `trust` is as for [`Tally::by`].
-pub(crate) fn doubt_by(
+pub(crate) fn doubt_by<'a>(
     layout: &Layout,
+    groups: impl IntoIterator<Item = &'a [NodeId; COPIES]>,
     roster: &Roster,
     trust: impl Fn(NodeId) -> Option<Trust>,
 ) -> Option<Doubt> {
     let (mut worst, mut doubtful, mut old) = (None, BTreeSet::new(), BTreeSet::new());
     let mut copied = false;
-    for members in &layout.groups {
-        let tally = Tally::by(members, roster, &trust);
+    for group in groups {
+        let tally = Tally::by(group, roster, &trust);
         if !matches!(tally.shortfall(), Some(Shortfall::Doubtful | Shortfall::Old)) {
             continue;
         }
         let needed = tally.needed();
         worst = worst.max(Some((needed - tally.votes(), needed)));
         copied |= tally.copied >= OLD_DISKS;
-        for node in members.map(|member| member.voter.node) {
+        for &node in group {
             let Some(trust) = trust(node) else { continue };
             let name = || layout.nodes[&node].name.clone();
             match trust {

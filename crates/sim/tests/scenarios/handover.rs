@@ -193,11 +193,10 @@ fn a_writer_with_three_copies_stays_if_it_alone_has_checked_one_of_them() {
         let (writer, meta, voters) =
             (stage.writer().unwrap(), stage.named("meta"), stage.voters(0));
         stage.sim.net().cut(writer.id(), meta.id());
-        voters[4].kill();
-        stage.boot(&voters[4]);
-        stage.wait(2 * SECOND).await;
         stage.power_off(&[stage.storage_in(0), vec![voters[2].clone()]].concat());
         stage.declare_lost(&voters[2]).await;
+        voters[4].kill();
+        stage.boot(&voters[4]);
         stage.wait(30 * SECOND).await;
         stage.sim.net().mend(writer.id(), meta.id());
         stage.commit().await;

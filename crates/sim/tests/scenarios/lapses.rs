@@ -179,28 +179,40 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
     }
 }
 
-/// The price of these refusals. The writer sees the same as in the first test.
+/// Loses a zone and a node, and starts b2 again after `stop`, before its groups have been repaired.
+async fn restart_on_three_copies(stage: &Stage, stop: fn(&Node), is_store_away: bool) -> Node {
+    let (restarted, meta) = (stage.named("b2"), stage.named("meta"));
+    stage.power_off(&stage.nodes("b1 c1 c2 c3"));
+    stop(&restarted);
+    if is_store_away {
+        meta.power_off();
+    }
+    stage.wait(4 * SECOND).await;
+    if is_store_away {
+        stage.boot(&meta);
+    }
+    stage.boot(&restarted);
+    restarted
+}
+
 #[test]
-fn a_restart_on_three_copies_needs_an_operator() {
-    for (is_rebooted, is_store_away) in [(false, false), (false, true), (true, false), (true, true)]
-    {
+fn a_process_that_restarts_on_three_copies_needs_no_operator() {
+    play(nine_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        restart_on_three_copies(stage, |node| node.kill(), false).await;
+        stage.commit().await;
+        assert!(stage.is_kept(acknowledged));
+    });
+}
+
+/// The price of these refusals. The writer sees the same as it does with an old disk, or after a clone.
+#[test]
+fn a_reboot_on_three_copies_needs_an_operator_and_so_does_a_restart_after_a_lapse() {
+    let (reboot, kill): (fn(&Node), fn(&Node)) = (|node| node.power_off(), |node| node.kill());
+    for (stop, is_store_away) in [(reboot, false), (reboot, true), (kill, true)] {
         play(nine_nodes, async |stage| {
             let acknowledged = stage.commit().await;
-            let (restarted, meta) = (stage.named("b2"), stage.named("meta"));
-            stage.power_off(&stage.nodes("b1 c1 c2 c3"));
-            if is_rebooted {
-                restarted.power_off()
-            } else {
-                restarted.kill()
-            }
-            if is_store_away {
-                meta.power_off();
-            }
-            stage.wait(4 * SECOND).await;
-            stage.boot(&restarted);
-            if is_store_away {
-                stage.boot(&meta);
-            }
+            let restarted = restart_on_three_copies(stage, stop, is_store_away).await;
             stage.vouch(&[restarted]).await;
             stage.commit().await;
             assert!(stage.is_kept(acknowledged));
