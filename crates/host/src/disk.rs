@@ -38,6 +38,8 @@ pub trait Disk: Send + Sync {
     fn birth(&self, name: &str) -> Birth;
     /// This folder's memo of that name. An error says why the machine cannot keep one.
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
+    /// The memo of that name which every folder and process of the machine shares.
+    fn shared_memo(&self, name: &str) -> io::Result<Box<dyn Memo>>;
     /// Changes when the machine is loaded from a snapshot, which may have put back the folder, its memos
     /// and this process together. `None` if no hypervisor says. Takes no longer than a system call.
     fn vm_generation(&self) -> Option<u64>;

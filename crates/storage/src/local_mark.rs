@@ -1,15 +1,20 @@
 //! Keeps the local mark in the machine's memory, so that the next process can tell whether the disk
 //! still has all that this one acknowledged (R9).
+//!
+//! The mark is its folder's own. A second memo, which the whole machine shares, names the disk's latest
+//! boot. Through it a process in any folder revokes the mark, even while the mark's own process runs.
 
 use ledgerline_host::{Disk, Host, Memo};
 use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
-use ledgerline_protocol::trust::disk::{Memory, first_mark};
-use ledgerline_protocol::{BootNumber, codec};
+use ledgerline_protocol::trust::disk::{Memory, REVOKED, first_mark};
+use ledgerline_protocol::{BootNumber, NodeId, codec};
 
+use crate::Config;
 use crate::format::files::Identity;
 
 pub struct Keeper {
     memo: Option<Box<dyn Memo>>,
+    latest_boot: LatestBoot,
     mark: LocalMark,
     /// The hypervisor's counter of snapshots loaded, as last read before this boot had a number.
     generation: Option<u64>,
@@ -18,6 +23,7 @@ pub struct Keeper {
 /// The machine's memory while a boot is being numbered.
 pub struct Beginning {
     memo: Option<Box<dyn Memo>>,
+    latest_boot: LatestBoot,
     last: Option<LocalMark>,
     /// This boot has written `last`.
     is_marked: bool,
@@ -29,7 +35,7 @@ pub struct Beginning {
 }
 
 impl Beginning {
-    pub fn read(disk: &dyn Disk, identity: &Identity, found: Reach) -> Self {
+    pub fn read(disk: &dyn Disk, config: &Config, identity: &Identity, found: Reach) -> Self {
         let memo = disk.memo(&memo_name(identity)).inspect_err(warn).ok();
         let (last, noted) = memo.as_ref().and_then(|memo| decode(&memo.read()?)).unzip();
         let (noted, shown) = (noted.flatten(), disk.vm_generation());
@@ -39,7 +45,8 @@ impl Beginning {
         // One failed read must not end the watch for a whole boot.
         let generation = shown.or(noted);
         let is_from_snapshot = noted.is_some() && noted != generation;
-        Self { memo, last, is_marked: false, found, generation, is_from_snapshot }
+        let latest_boot = LatestBoot::open(disk, config, identity.cluster, identity.id);
+        Self { memo, latest_boot, last, is_marked: false, found, generation, is_from_snapshot }
     }
 
     /// A number above `highest`, which is marked before it is registered. A registration without its
@@ -50,7 +57,8 @@ impl Beginning {
             return mark.boot;
         }
         let is_from_snapshot = std::mem::take(&mut self.is_from_snapshot);
-        let memory = Memory { last: self.last, is_from_snapshot };
+        let memory =
+            Memory { last: self.last, is_from_snapshot, latest_boot: self.latest_boot.read() };
         let mark = first_mark(memory, self.found, highest, random);
         if mark.continuity == (Continuity { boots: 0, began_old: true }) {
             tracing::warn!(
@@ -61,6 +69,7 @@ impl Beginning {
         // Nothing has been promised yet, and the next boot will see that this one left no mark.
         let bytes = encode(&mark, self.generation);
         self.memo.take_if(|memo| memo.write(&bytes).inspect_err(warn).is_err());
+        self.latest_boot.write(mark.boot);
         (self.last, self.is_marked) = (Some(mark), true);
         mark.boot
     }
@@ -68,17 +77,34 @@ impl Beginning {
     /// The last number that was given out has been registered.
     pub fn registered(self) -> Keeper {
         let mark = self.last.filter(|_| self.is_marked).expect("the boot has a number");
-        Keeper { memo: self.memo, mark, generation: self.generation }
+        Keeper { memo: self.memo, latest_boot: self.latest_boot, mark, generation: self.generation }
     }
 }
 
-/// To be called before another disk stands in for this one, which may only be unmounted. The metadata may
-/// forget that, so the machine must remember it, and speak for the disk no more.
-pub fn interrupt(disk: &dyn Disk, identity: &Identity) {
-    let Ok(memo) = disk.memo(&memo_name(identity)) else { return };
-    if let Some((mark, generation)) = memo.read().and_then(|bytes| decode(&bytes)) {
-        memo.write(&encode(&mark.interrupted(), generation)).inspect_err(warn).ok();
+struct LatestBoot(Option<Box<dyn Memo>>);
+
+impl LatestBoot {
+    /// A copy of a cluster that has its own store is another cluster, though it has the same ids.
+    fn open(disk: &dyn Disk, config: &Config, cluster: u64, id: NodeId) -> Self {
+        let store = crc32c::crc32c(config.own_store.as_deref().unwrap_or_default().as_bytes());
+        Self(disk.shared_memo(&format!("{cluster:016x}-{:016x}-{store:08x}", id.0)).ok())
     }
+
+    fn read(&self) -> Option<BootNumber> {
+        Some(BootNumber(u64::from_le_bytes(self.0.as_ref()?.read()?.try_into().ok()?)))
+    }
+
+    fn write(&self, boot: BootNumber) {
+        if let Some(memo) = &self.0 {
+            memo.write(&boot.0.to_le_bytes()).inspect_err(warn).ok();
+        }
+    }
+}
+
+/// To be called before the metadata says that disk `id` is condemned or replaced. It may only be unmounted,
+/// or be in another folder.
+pub fn revoke(disk: &dyn Disk, config: &Config, cluster: u64, id: NodeId) {
+    LatestBoot::open(disk, config, cluster, id).write(REVOKED);
 }
 
 fn memo_name(identity: &Identity) -> String {
@@ -117,6 +143,11 @@ impl Keeper {
     /// acknowledged more than it remembers.
     pub fn is_from_snapshot(&self, disk: &dyn Disk) -> bool {
         self.generation.is_some_and(|then| disk.vm_generation().is_some_and(|now| now != then))
+    }
+
+    /// Whether another process of this machine has put a disk in this one's place.
+    pub fn is_revoked(&self) -> bool {
+        self.latest_boot.read() == Some(REVOKED)
     }
 
     /// To be called before any reply that speaks of `reach`. A mark that could not be raised would

@@ -237,7 +237,12 @@ impl Disk for Folder {
 
     fn memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
         self.for_change()?;
-        Ok(Box::new(memo::open(&self.path, name)?))
+        Ok(Box::new(memo::open(Some(&self.path), name)?))
+    }
+
+    fn shared_memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
+        self.for_change()?;
+        Ok(Box::new(memo::open(None, name)?))
     }
 
     fn vm_generation(&self) -> Option<u64> {

@@ -24,13 +24,14 @@ const HEADER_BYTES: usize = 5;
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 pub struct MemoFile {
-    /// Locked, so that one process writes it and none sweeps it away.
+    /// Locked, so that no process sweeps it away. Only one at a time holds that of a folder.
     file: File,
     /// Of the machine's boot id and the folder's path, so that no other boot or folder reads the memo.
     seed: u32,
 }
 
-pub fn open(folder: &Path, name: &str) -> io::Result<MemoFile> {
+/// Without a folder, the memo is the whole machine's.
+pub fn open(folder: Option<&Path>, name: &str) -> io::Result<MemoFile> {
     let directory = match std::env::var_os(VARIABLE) {
         Some(value) if value == "none" => {
             return Err(io::Error::other(format!("{VARIABLE} is none")));
@@ -43,13 +44,22 @@ pub fn open(folder: &Path, name: &str) -> io::Result<MemoFile> {
         .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", directory.display())))
 }
 
-fn open_in(directory: &Path, boot_id: &[u8], folder: &Path, name: &str) -> io::Result<MemoFile> {
+fn open_in(
+    directory: &Path,
+    boot_id: &[u8],
+    folder: Option<&Path>,
+    name: &str,
+) -> io::Result<MemoFile> {
     let directory = private_directory(directory)?;
-    let path = crc32c::crc32c(fs::canonicalize(folder)?.as_os_str().as_bytes());
+    let path = folder.map(fs::canonicalize).transpose()?.unwrap_or_default();
+    let path = crc32c::crc32c(path.as_os_str().as_bytes());
     let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let name = format!("{name}-{path:08x}.memo");
     let file = File::from(rustix::fs::openat(&directory, name, flags, Mode::RUSR | Mode::WUSR)?);
-    file.try_lock()?;
+    match folder {
+        Some(_) => file.try_lock()?,
+        None => file.try_lock_shared()?,
+    }
     sweep(&directory).ok();
     Ok(MemoFile { file, seed: crc32c::crc32c_append(path, boot_id) })
 }
@@ -127,7 +137,7 @@ mod tests {
     #[test]
     fn a_memo_is_read_only_for_its_own_folder_name_and_boot() {
         let (memory, directory, folder) = places();
-        let open = |boot: &[u8], folder: &Path, name| open_in(&directory, boot, folder, name);
+        let open = |boot: &[u8], folder: &Path, name| open_in(&directory, boot, Some(folder), name);
         let first = open(b"boot", folder.path(), "disk").unwrap();
         assert_eq!(first.read(), None);
         first.write(b"a longer one").unwrap();
@@ -139,6 +149,15 @@ mod tests {
         assert_eq!(open(b"next boot", folder.path(), "disk").unwrap().read(), None);
         assert_eq!(open(b"boot", folder.path(), "other").unwrap().read(), None);
         assert_eq!(open(b"boot", memory.path(), "disk").unwrap().read(), None);
+    }
+
+    #[test]
+    fn a_memo_without_a_folder_shows_each_holder_what_another_wrote() {
+        let (_memory, directory, _) = places();
+        let [one, other] = [(); 2].map(|()| open_in(&directory, b"boot", None, "disk").unwrap());
+        one.write(b"first").unwrap();
+        other.write(b"second").unwrap();
+        assert_eq!(one.read().unwrap(), b"second");
     }
 
     #[test]
@@ -155,7 +174,7 @@ mod tests {
     #[test]
     fn only_old_memos_that_nobody_holds_are_swept_away() {
         let (_memory, directory, folder) = places();
-        let open = |name| open_in(&directory, b"boot", folder.path(), name).unwrap();
+        let open = |name| open_in(&directory, b"boot", Some(folder.path()), name).unwrap();
         let [held, abandoned, recent] = ["held", "abandoned", "recent"].map(open);
         for memo in [&held, &abandoned, &recent] {
             memo.write(b"mark").unwrap();

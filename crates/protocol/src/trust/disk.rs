@@ -122,7 +122,13 @@ pub struct Memory {
     pub last: Option<LocalMark>,
     /// The hypervisor has loaded a snapshot since `last` was written.
     pub is_from_snapshot: bool,
+    /// The disk's latest boot in any folder of the machine, or [`REVOKED`].
+    pub latest_boot: Option<BootNumber>,
 }
+
+/// Stands for the latest boot of a disk that has been condemned or replaced since. Others may have counted
+/// on its being lost (R13). The metadata may forget that, so the machine speaks for the disk no more.
+pub const REVOKED: BootNumber = BootNumber::ZERO;
 
 /// Numbers a boot that has found its disk at `found`, and says what the machine can show of the disk.
 ///
@@ -134,11 +140,13 @@ pub fn first_mark(
     highest: BootNumber,
     random: Option<u64>,
 ) -> LocalMark {
+    let is_latest = |mark: LocalMark| memory.latest_boot.is_none_or(|boot| boot == mark.boot);
+    let last = memory.last.map(|mark| if is_latest(mark) { mark } else { mark.interrupted() });
     // A mark from a snapshot may have missed boots and frames. It can still speak against the disk.
-    let current = memory.last.filter(|_| !memory.is_from_snapshot);
+    let current = last.filter(|_| !memory.is_from_snapshot);
     let boot =
         random.map_or(highest.next(), |random| LocalMark::next_boot(current, highest, random));
-    let mut mark = LocalMark::at_start(memory.last, boot, found);
+    let mut mark = LocalMark::at_start(last, boot, found);
     if memory.is_from_snapshot {
         mark.continuity.boots = 0;
         mark.continuity.began_old |= memory.last.is_some_and(|it| it.continuity.began_old);

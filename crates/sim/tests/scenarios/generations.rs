@@ -272,21 +272,42 @@ fn an_old_disk_does_not_confirm_a_deposed_writer_on_old_metadata() {
     }
 }
 
-/// A stated limit. Three voters and an old disk are also what is left after a zone is lost and a machine
-/// reboots, so a change that had only three witnesses rests on the operator's word.
+/// The operator's word was false, but the disk's machine has rebooted, so it is doubtful.
 #[test]
-#[should_panic(expected = "the volume goes on without acknowledged commits")]
-fn a_disk_that_was_declared_lost_does_not_confirm_old_metadata_together_with_an_old_disk() {
-    play(six_nodes, async |stage| {
-        let (backup, old) = (Backup::take(stage).await, stage.named("a1"));
-        let image = old.drive().image();
-        replace_three_voters_and_commit(stage, &[]).await;
-        lose_all_who_know(stage, None);
-        old.drive().restore(&image);
-        backup.restore(stage, Restore::Disk).await;
-        stage.restart(&[vec![old], stage.of_kind(Kind::Database)].concat());
+fn a_disk_that_was_declared_lost_does_not_confirm_old_metadata_after_a_reboot() {
+    play_times(3, six_nodes, async |stage| {
+        let declared = stage.voters(0).remove(3);
+        let (backup, _) = put_back_after_a_false_word(stage, std::slice::from_ref(&declared)).await;
         backup.expect_refusal(stage).await;
     });
+}
+
+/// This is the contract of `declare-lost`. Three voters and an old disk are also what is left after a zone
+/// is lost and a machine reboots, which must open.
+#[test]
+fn a_false_declare_lost_lets_old_metadata_open_and_the_loss_is_reported() {
+    play_times(3, six_nodes, async |stage| {
+        let (backup, witness) = put_back_after_a_false_word(stage, &[]).await;
+        stage.stop_steering();
+        stage.until("the volume opens", || stage.writer().is_some()).await;
+        assert_eq!(stored_volume(stage).await.generation, backup.state.generation);
+        stage.boot(&witness);
+        stage.until("the loss is reported", || stage.gauge("storage_quarantined") > 0).await;
+    });
+}
+
+/// Puts the store and a1 back while the disk that was declared lost is whole. Gives a witness that is off.
+async fn put_back_after_a_false_word(stage: &Stage, rebooted: &[Node]) -> (Backup, Node) {
+    let (backup, old) = (Backup::take(stage).await, stage.named("a1"));
+    let image = old.drive().image();
+    replace_three_voters_and_commit(stage, &[]).await;
+    stage.wait(SECOND).await;
+    lose_all_who_know(stage, None);
+    stage.power_off(rebooted);
+    old.drive().restore(&image);
+    backup.restore(stage, Restore::Disk).await;
+    stage.restart(&[&[old], rebooted, &stage.of_kind(Kind::Database)].concat());
+    (backup, stage.named("a2"))
 }
 
 /// The writer is cut off with the new group, whose nodes vote in no other. A recovery on the old copy

@@ -179,6 +179,74 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
     }
 }
 
+/// A second process under the node's name on its machine, in a copy of its folder. It is not started.
+fn neighbour_of(stage: &Stage, original: &Node) -> Node {
+    let neighbour = copy_of(stage, original);
+    neighbour.drive().share_memory_of(&original.drive());
+    neighbour
+}
+
+/// An empty folder beside c1's was the fourth witness, while c1's own process was stopped or only paused.
+#[test]
+fn a_disk_that_another_folder_has_replaced_does_not_confirm_old_metadata() {
+    for case in 0..8 {
+        let [writer_lives, is_emptied, is_paused] = [1, 2, 4].map(|bit| case & bit != 0);
+        play_times(2, six_nodes, async |stage| {
+            let mut past = Past::cut_writer_off(stage, "b2 c1 c2", "a1").await;
+            let replaced = stage.named("c1");
+            let stand_in = neighbour_of(stage, &replaced);
+            if is_paused {
+                replaced.pause()
+            } else {
+                replaced.kill()
+            }
+            stand_in.drive().wipe();
+            stage.boot(&stand_in);
+            past.commit_on_a_successor(stage).await;
+            stage.wait(20 * SECOND).await;
+
+            stand_in.kill();
+            if is_emptied {
+                past.disks[0].1 = DiskImage::default();
+            }
+            past.put_back(stage, "a1 a2 b1").await;
+            if is_paused {
+                replaced.resume()
+            } else {
+                stage.boot(&replaced)
+            }
+            if !writer_lives {
+                stage.boot(&past.deposed);
+            }
+            past.expect_refusal(stage, 10 * SECOND).await;
+        });
+    }
+}
+
+/// The writer's clocks stand still, so only b2's machine can tell that a copy of the folder has run since.
+#[test]
+fn a_folder_that_its_copy_has_stood_in_for_does_not_confirm_a_writer_whose_clocks_stood_still() {
+    play_times(3, nine_nodes, async |stage| {
+        let mut past = Past::cut_writer_off(stage, "b1 c1 c2 c3", "b2").await;
+        let ((original, _), suspended) = (past.disks.remove(0), stage.sim.now());
+        stage.referee().stopped_clocks.insert(past.deposed.id());
+        past.deposed.pause_with_clock();
+        original.kill();
+        let copy = neighbour_of(stage, &original);
+        stage.boot(&copy);
+        stage.wait(5 * SECOND).await;
+        admin::vouch(&*stage.bystander, "b2").await.unwrap();
+        past.commit_on_a_successor(stage).await;
+        copy.kill();
+        past.put_back(stage, "a1 a2 a3 b3").await;
+        stage.boot(&original);
+        stage.wait(SECOND).await;
+        past.deposed.jump_wall_clock(-((stage.sim.now() - suspended).as_micros() as i64));
+        past.deposed.resume();
+        past.expect_refusal(stage, SECOND).await;
+    });
+}
+
 /// Loses a zone and a node, and starts b2 again after `stop`, before its groups have been repaired.
 async fn restart_on_three_copies(stage: &Stage, stop: fn(&Node), is_store_away: bool) -> Node {
     let (restarted, meta) = (stage.named("b2"), stage.named("meta"));

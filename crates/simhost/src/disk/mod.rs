@@ -107,6 +107,8 @@ struct State {
     name_changes: u64,
     /// In the machine's memory, so no image has them.
     memos: BTreeMap<String, Vec<u8>>,
+    /// The drive whose `memos` hold the shared ones, if it is another.
+    neighbour: Option<Drive>,
 }
 
 /// A creation, a removal or a rename. Each is atomic.
@@ -136,6 +138,7 @@ impl Drive {
             unsynced_names: VecDeque::new(),
             name_changes: 0,
             memos: BTreeMap::new(),
+            neighbour: None,
         };
         Self { executor, state: Arc::new(Mutex::new(state)) }
     }
@@ -171,6 +174,11 @@ impl Drive {
 
     pub fn restore_memos(&self, memos: BTreeMap<String, Vec<u8>>) {
         self.state.lock().memos = memos;
+    }
+
+    /// Makes this a second folder on the machine of `other`, as far as their shared memos show.
+    pub fn share_memory_of(&self, other: &Self) {
+        self.state.lock().neighbour = Some(other.clone());
     }
 
     /// Puts a copy in the place of a file, which [`Drive::restore`] does not: that is a snapshot of the

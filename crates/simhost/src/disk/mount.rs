@@ -149,6 +149,11 @@ impl Disk for Mount {
         Ok(Box::new(NamedMemo { mount: self.clone(), name: name.to_owned() }))
     }
 
+    fn shared_memo(&self, name: &str) -> io::Result<Box<dyn Memo>> {
+        let drive = self.drive.state.lock().neighbour.clone().unwrap_or_else(|| self.drive.clone());
+        Self { drive, ..self.clone() }.memo(&format!("shared-{name}"))
+    }
+
     fn vm_generation(&self) -> Option<u64> {
         self.drive.state.lock().conditions.vm_generation
     }

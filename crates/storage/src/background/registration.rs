@@ -12,12 +12,13 @@ use ledgerline_protocol::metadata::{Registration, STORAGE_PREFIX, VOLUME_KEY, Vo
 use ledgerline_protocol::trust::name::MachineId;
 
 use crate::store::{Event, Store};
+use crate::{Config, local_mark};
 
 /// A thousand nodes then make some fifty reads a second.
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 
 /// `own` has this boot's disk, addresses and number.
-pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registration) {
+pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, config: Config, own: Registration) {
     let key = format!("{STORAGE_PREFIX}{}", store.identity.name);
     loop {
         store.host.sleep(jitter(LOOK_EVERY, store.host.random())).await;
@@ -28,6 +29,9 @@ pub async fn run(store: Arc<Store>, meta: Arc<dyn meta::Store>, own: Registratio
         if entry.boot < own.boot {
             // Boots only rise under a name, so this takes nothing from a namesake (R16).
             tracing::warn!("the metadata store has forgotten this node's start; registering again");
+            if entry.id != own.id {
+                local_mark::revoke(&*store.disk, &config, store.identity.cluster, entry.id);
+            }
             let entry = Registration {
                 condemned: entry.condemned,
                 draining: entry.draining,

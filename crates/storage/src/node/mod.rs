@@ -55,6 +55,8 @@ pub enum Ending {
     Unregistered,
     /// The machine was loaded from a snapshot, so this boot may have forgotten what it acknowledged (R9).
     FromSnapshot,
+    /// Another disk has taken the name on this machine, so this one may have been counted as lost (R13).
+    Revoked,
 }
 
 pub struct StorageNode {
@@ -152,7 +154,7 @@ impl StorageNode {
         loop {
             let mut next = self.wait().await;
             // New frames would make up for lost ones, and hide the loss from the leader.
-            self.notice_snapshot();
+            self.check_local_mark();
             if let Some(ending) = self.ending {
                 return ending;
             }
@@ -174,10 +176,14 @@ impl StorageNode {
         }
     }
 
-    fn notice_snapshot(&mut self) {
+    fn check_local_mark(&mut self) {
         if self.ending.is_none() && self.local_mark.is_from_snapshot(&*self.store.disk) {
             tracing::warn!("this machine was loaded from a snapshot; starting as after a reboot");
             self.ending = Some(Ending::FromSnapshot);
+        }
+        if self.ending.is_none() && self.local_mark.is_revoked() {
+            tracing::warn!("another disk has taken this node's name; starting as after a reboot");
+            self.ending = Some(Ending::Revoked);
         }
     }
 
@@ -270,8 +276,8 @@ impl StorageNode {
 
     async fn answer_leader(&mut self) {
         // A snapshot from after this look holds the requests too, so its answers are merely late.
-        self.notice_snapshot();
-        if matches!(self.ending, Some(Ending::FromSnapshot)) {
+        self.check_local_mark();
+        if matches!(self.ending, Some(Ending::FromSnapshot | Ending::Revoked)) {
             return;
         }
         let store = &*self.store;

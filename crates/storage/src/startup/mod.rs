@@ -46,6 +46,9 @@ use crate::{Config, Limits, condemn_guard, local_mark, metrics, namesake, read};
 /// A thousand nodes may start at once, and their retries must not keep the store from answering any.
 const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(6));
 
+/// A process whose name another has taken waits this long for it to listen, and only then asks whether it runs.
+const NAMESAKE_STARTS_WITHIN: Duration = Duration::from_secs(5);
+
 /// Says why a node will not run. Each needs an operator, and leaves the folder as it was.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -160,12 +163,16 @@ impl Process {
             }
             let first = self.first_registration(store.identity.id, None);
             let own = Registration { boot: node.boot_number(), ..first };
-            let watch = registration::run(store.clone(), self.meta.clone(), own);
+            let watch =
+                registration::run(store.clone(), self.meta.clone(), self.config.clone(), own);
             store.spawn("registration", Priority::Background, watch);
             let ending = node.run().await;
             dispatcher.route_to(None);
             queues.close();
             store.stop().await;
+            if matches!(ending, Ending::Revoked) {
+                self.host.sleep(NAMESAKE_STARTS_WITHIN).await;
+            }
             booted = match self.boot(Some((store.identity.id, ending))).await {
                 Ok(booted) => booted,
                 Err(error) => return self.host.runtime.halt(&error.to_string()),
@@ -189,7 +196,7 @@ impl Process {
         let is_new = sound.is_none();
         let replaced = registered.as_ref().map(|it| it.id);
         if let Some(id) = replaced.filter(|&id| sound.as_ref().is_none_or(|it| it.0.id != id)) {
-            local_mark::interrupt(&**disk, &self.identity_for(cluster, id));
+            local_mark::revoke(&**disk, config, cluster, id);
         }
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
         // never will.
@@ -205,7 +212,7 @@ impl Process {
             files::remove_all(host, &**disk, &former.identity).await.ok();
         }
         let found = loaded.hard_state.reach(loaded.replayed.ring.position());
-        let beginning = Mutex::new(Beginning::read(&**disk, &identity, found));
+        let beginning = Mutex::new(Beginning::read(&**disk, config, &identity, found));
         let last_admitted = loaded.hard_state.admitted.number;
         let marked = volume.as_ref().and_then(|it| it.marks.get(&identity.id)).map(|it| it.boot);
         let last_boot =
@@ -350,7 +357,7 @@ impl Process {
         let mut is_loss_accepted = flaw == Flaw::LossAccepted
             || known_loss.is_some_and(|lost| lost.disk == id && lost.acknowledged);
         if is_accused {
-            self.sentence(id).await?;
+            self.sentence(&identity).await?;
         }
         let durable = match is_loss_accepted {
             true => Prefix::default(),
@@ -365,7 +372,7 @@ impl Process {
         // That may have taken hours, and have ended because the original's cluster started.
         let namesakes = records.known.find_namesakes(host, records.cluster, false).await;
         records.known.may_use_name(name::Facts { namesakes: &namesakes, ..Default::default() })?;
-        self.sentence(id).await?;
+        self.sentence(&identity).await?;
         Ok(Former { identity, flaw, is_loss_accepted })
     }
 
@@ -375,11 +382,12 @@ impl Process {
     }
 
     /// Records that the disk is condemned for good.
-    async fn sentence(&self, id: NodeId) -> Result<(), StartError> {
+    async fn sentence(&self, &Identity { cluster, id, .. }: &Identity) -> Result<(), StartError> {
         // A disk that has moved may be a copy, and the verdict would fall on the original too.
         if self.moved.get() == Some(&id) {
             return Ok(());
         }
+        local_mark::revoke(&*self.disk, &self.config, cluster, id);
         self.amend(|mut entry| {
             (!entry.condemned.contains(&id)).then(|| {
                 entry.condemned.push(id);
