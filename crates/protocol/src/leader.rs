@@ -35,6 +35,7 @@ use crate::repair::{Repair, RepairPolicy};
 use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
+use crate::trust::fence::FenceCheck;
 use crate::trust::generation::Witnesses;
 use crate::trust::lapse::Lapse;
 use crate::trust::restarts::Restarts;
@@ -102,6 +103,7 @@ pub struct Leader {
     witnesses: Witnesses,
     restarts: Restarts,
     lapse: Lapse,
+    fence_check: FenceCheck,
     repair: Repair,
     budget: Budget,
     assignments: Assignments,
@@ -179,6 +181,7 @@ impl Leader {
             changes: Changes::default(),
             restarts: Restarts::default(),
             lapse: Lapse::new(now),
+            fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
             budget: Budget::default(),
             assignments: Assignments::default(),
@@ -466,6 +469,9 @@ impl Leader {
                     _ if continuity.began_old => Trust::Old,
                     _ => Trust::Doubtful,
                 };
+                if trust != Trust::Restarted {
+                    self.fence_check.handle_unproven_boot(node, boot.number);
+                }
                 self.doubt_restart(now, node, trust);
             }
             Verdict::Sound | Verdict::Outdated => {}
@@ -486,6 +492,7 @@ impl Leader {
 
     /// Acts on all that was appended or heard since the last call.
     pub fn flush(&mut self, now: Instant) {
+        self.check_fence(now);
         self.count_witnesses(now);
         if let Phase::Open(shipping) = &mut self.phase {
             while let Some(batch) = shipping.poll_durable(now, &mut self.quorum) {
@@ -518,6 +525,7 @@ impl Leader {
             return self.actions.push_back(Action::Rivalled);
         }
         self.recover(now);
+        self.check_fence(now);
         self.upkeep(now);
         self.send_periodic(now);
         self.confirm();

@@ -243,8 +243,7 @@ impl Recovery {
             {
                 let durable = self.told_durable;
                 tracing::warn!(cut = %cut.lsn, %durable, "an old disk gave too low a cut; fencing afresh");
-                self.attempt += 1;
-                self.step = Step::fencing();
+                self.fence_afresh();
             }
             Step::Copying { cut, reports, has_news } => {
                 if std::mem::take(has_news) {
@@ -254,16 +253,20 @@ impl Recovery {
                     .any(|group| !has_source(now, group, cut.of(group), facts))
                 {
                     tracing::info!(cut = %cut.lsn, "the last copy of a kept batch is gone; fencing afresh");
-                    self.attempt += 1;
-                    self.step = Step::fencing();
+                    self.fence_afresh();
                 } else if self.stall.gives_up(now, cut, self.told_durable, facts) {
                     tracing::warn!(cut = %cut.lsn, "a kept batch does not get copied; fencing afresh");
-                    self.attempt += 1;
-                    self.step = Step::fencing();
+                    self.fence_afresh();
                 }
             }
             Step::Recording { .. } | Step::WaitingOutLease { .. } => {}
         }
+    }
+
+    /// Forgets the cut and the reports. The cut must not have gone to the metadata store.
+    pub fn fence_afresh(&mut self) {
+        self.attempt += 1;
+        self.step = Step::fencing();
     }
 
     /// Whether the nodes have shown that they cannot copy the cut from each other.

@@ -53,6 +53,7 @@ impl Leader {
     pub(super) fn upkeep(&mut self, now: Instant) {
         if self.proposed.is_none()
             && self.is_entitled()
+            && self.fence_check.has_passed()
             && let Phase::Recovering(recovery) = &mut self.phase
         {
             let layout = &self.state.layout;

@@ -1,5 +1,5 @@
 //! What shows the leader that it has no rival: the witnesses to a change of voters (R13), and the echoes
-//! that follow a restart (R9).
+//! that follow a fence or a restart (R9).
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use crate::layout::{Member, Members};
 use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
 use crate::status::{Blockage, Reason};
+use crate::trust::fence::Need;
 use crate::trust::generation::{Testimony, missing_witnesses, voters};
 use crate::trust::votes::{self, Shortfall, Tally};
 use crate::{BootNumber, NodeId};
@@ -62,6 +63,19 @@ impl Leader {
         self.witnesses.is_settled() && !self.restarts.is_in_doubt()
     }
 
+    pub(super) fn check_fence(&mut self, now: Instant) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let (layout, round) = (&self.state.layout, self.rounds.latest());
+        match self.fence_check.advance(now, recovery, layout, &self.roster, round) {
+            Some(Need::Round) => self.heartbeat(now),
+            Some(Need::NewReports) => {
+                tracing::info!("nodes have stopped since they reported; fencing afresh");
+                recovery.fence_afresh();
+            }
+            None => {}
+        }
+    }
+
     /// Settles the recorded change of voters, if enough of the former ones have stored its generation.
     pub(super) fn count_witnesses(&mut self, now: Instant) {
         if self.restarts.is_in_doubt() {
@@ -83,7 +97,7 @@ impl Leader {
 
     /// A change that is recorded cannot be taken back, and a successor would wait for its witnesses.
     pub(super) fn may_change_voters(&self, now: Instant) -> bool {
-        self.is_entitled() && self.absent_witnesses(now).is_none()
+        self.is_entitled() && self.fence_check.has_passed() && self.absent_witnesses(now).is_none()
     }
 
     /// The voters that the recorded change waits for, or else that the next one would.

@@ -116,7 +116,7 @@ impl Tally {
     }
 }
 
-fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
+pub(super) fn trust(node: NodeId, report: &Report, roster: &Roster) -> Trust {
     let is_copied = report.copied_after.is_some_and(|it| !roster.is_checked_after(node, it));
     match roster.trust(node, report.boot.number, report.continuity) {
         Trust::Doubtful if is_copied => Trust::Copied,
