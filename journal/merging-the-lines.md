@@ -28,9 +28,9 @@ We guessed that the compiler and the tests would find whatever merged wrongly. T
 
 A volume that f064343c wrote was pinned before anything else. The test of such volumes used to skip any whose versions differed, and now fails on one.
 
-**The merge brought in a stop, which is still open.** A restore's first cut has no digest, so `find_cut` now prefers any point at the same position that has one. A new volume's first cut has none
-either, and a report's digest at `0/0` then makes it look torn. One of 5,500 fresh seeds, 91001247, shows that. Commit f989976e takes the digest only from the recorded point, and that seed passes with it.
-Nothing else has been run on it. Why a report has a digest at `0/0` is not known.
+**The merge seemed to bring in a stop.** A restore's first cut has no digest, so `find_cut` preferred any point at the same position that had one. A new volume's first cut has none
+either, and a report's digest at `0/0` made it look torn in one of 5,500 fresh seeds, 91001247. We listed that as a known issue of the product, wrongly: no leader sends such a point. The simulator's
+`fault/lost_life.rs` zeroed the durable point of the appends that it forged, and left their digest. It now zeroes both. `find_cut` still takes that digest only from the recorded point, and the seed is kept.
 
 ## Kept as users knew them
 The second line had moved `ledgerline audit run` to another program, and renamed the metric `repair_newcomers`. Users gain nothing by either, so both keep their names.

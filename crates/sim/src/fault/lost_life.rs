@@ -101,7 +101,7 @@ impl Forger {
                 }
             }
         }
-        (append.durable, append.floor) = (Lsn::ZERO, Lsn::ZERO);
+        (append.durable, append.digest, append.floor) = (Lsn::ZERO, 0, Lsn::ZERO);
     }
 
     fn claim(&mut self, ack: &mut Ack) {
