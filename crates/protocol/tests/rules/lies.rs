@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::codec::{decode_metadata as decode, encode_metadata as encode};
+use ledgerline_protocol::cut::{Reports, find_cut};
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::leader::{Action, Leader};
-use ledgerline_protocol::message::{Boot, Reply, ReplyBody, Report};
+use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report};
 use ledgerline_protocol::metadata::{Mark, VolumeState};
 use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::{BootNumber, History, JournalPosition, NodeId};
@@ -31,6 +32,16 @@ pub fn state() -> VolumeState {
         former_voters: Default::default(),
         store_mark: None,
         sealed: false,
+    }
+}
+
+/// These nodes echo the leader's latest round, in their first boots.
+pub fn echo(leader: &mut Leader, millis: u64, nodes: &[u64], position: JournalPosition) {
+    for &node in nodes {
+        let boot = Boot { number: BootNumber(1), ..Boot::default() };
+        let ack = Ack { boot, position, round: leader.latest_round(), ..Ack::default() };
+        let reply = Reply { from: NodeId(node), view: leader.view(), body: ReplyBody::Ack(ack) };
+        leader.handle_reply(at(millis), reply);
     }
 }
 
@@ -79,6 +90,7 @@ fn a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut() {
     let mut cuts = Vec::new();
     for millis in (2..3000).step_by(10) {
         leader.tick(at(millis));
+        echo(&mut leader, millis, &[0, 1, 2, 3, 4, 5], JournalPosition(0));
         while let Some(action) = leader.poll_action() {
             if let Action::Record(next) = action {
                 cuts.push(next.history.last_cut());
@@ -87,4 +99,11 @@ fn a_report_of_batches_that_cannot_yet_exist_does_not_move_the_cut() {
         }
     }
     assert_eq!(cuts.last(), Some(&lsn("1/5")));
+}
+
+#[test]
+fn a_digest_in_a_report_of_no_durable_point_does_not_tear_a_new_volume() {
+    let reports = Reports::from([(NodeId(0), Report { digest: 7, ..Report::default() })]);
+    let found = find_cut(&layout(6, 1), &Default::default(), Default::default(), &reports);
+    assert_eq!(found.torn_at, None);
 }

@@ -3,7 +3,7 @@
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::BootNumber;
 use ledgerline_protocol::leader::{Action, Leader};
-use ledgerline_protocol::message::{Boot, Reply, ReplyBody, Report, Request, RequestBody};
+use ledgerline_protocol::message::{Ack, Boot, Reply, ReplyBody, Report, Request, RequestBody};
 use ledgerline_protocol::metadata::{Mark, VolumeState};
 use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::status::Reason;
@@ -89,20 +89,18 @@ fn successor() -> Leader {
     Leader::new(at(0), state, registrations(9), FanOut::Direct, Default::default(), true)
 }
 
-/// Has `nodes` report for half a second from `start`, with the generation that they have `stored`.
+/// Has `nodes` report and echo for half a second from `start`, with the generation that they have `stored`.
 fn hear(leader: &mut Leader, start: u64, nodes: &[u64], stored: Generation) -> Vec<Action> {
     let mut actions = Vec::new();
     for now in (start..start + 500).step_by(10).map(at) {
         for &node in nodes {
-            let report = Report {
-                boot: Boot { number: BootNumber(1), ..Boot::default() },
-                ..Report::default()
-            };
+            let boot = Boot { number: BootNumber(1), ..Boot::default() };
+            let report = Report { boot, ..Report::default() };
+            let echo = Ack { boot, round: leader.latest_round(), ..Ack::default() };
             let view = View { generation: stored, ..leader.view() };
-            leader.handle_reply(
-                now,
-                Reply { from: NodeId(node), view, body: ReplyBody::Report(report) },
-            );
+            for body in [ReplyBody::Report(report), ReplyBody::Ack(echo)] {
+                leader.handle_reply(now, Reply { from: NodeId(node), view, body });
+            }
         }
         leader.tick(now);
         while let Some(action) = leader.poll_action() {
@@ -139,6 +137,21 @@ fn a_successor_that_finds_former_voters_neither_cuts_nor_assigns_until_four_have
     );
     assert!(actions.iter().any(assigns));
     assert!(actions.iter().any(|it| matches!(it, Action::Open { cut } if cut.lsn == Lsn::ZERO)));
+}
+
+/// Nodes 0 and 1 may have been put back since they reported, and have committed with nodes 4 and 5.
+#[test]
+fn reports_count_only_if_their_nodes_still_answer_once_four_are_fenced() {
+    for (later, is_cut) in [(&[2, 3][..], false), (&[1, 2, 3, 4], true)] {
+        let mark = Mark { boot: BootNumber(1), checked: true, ..Mark::default() };
+        let marks = (0..6).map(|node| (NodeId(node), mark)).collect();
+        let state = VolumeState { marks, ..state() };
+        let mut leader =
+            Leader::new(at(0), state, registrations(6), FanOut::Direct, Default::default(), true);
+        hear(&mut leader, 0, &[0, 1], Generation::default());
+        hear(&mut leader, 500, later, Generation::default());
+        assert_eq!(leader.state().history.cuts().len() == 2, is_cut);
+    }
 }
 
 #[test]
