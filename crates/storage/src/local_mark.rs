@@ -57,8 +57,8 @@ impl Beginning {
             return mark.boot;
         }
         let is_from_snapshot = std::mem::take(&mut self.is_from_snapshot);
-        let memory =
-            Memory { last: self.last, is_from_snapshot, latest_boot: self.latest_boot.read() };
+        let latest_boot = self.latest_boot.read().unwrap_or(REVOKED);
+        let memory = Memory { last: self.last, is_from_snapshot, latest_boot };
         let mark = first_mark(memory, self.found, highest, random);
         if mark.continuity == (Continuity { boots: 0, began_old: true }) {
             tracing::warn!(

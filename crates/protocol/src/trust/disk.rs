@@ -122,8 +122,8 @@ pub struct Memory {
     pub last: Option<LocalMark>,
     /// The hypervisor has loaded a snapshot since `last` was written.
     pub is_from_snapshot: bool,
-    /// The disk's latest boot in any folder of the machine, or [`REVOKED`].
-    pub latest_boot: Option<BootNumber>,
+    /// The disk's latest boot in any folder of the machine. It is [`REVOKED`] if that is not known.
+    pub latest_boot: BootNumber,
 }
 
 /// Stands for the latest boot of a disk that has been condemned or replaced since. Others may have counted
@@ -140,7 +140,7 @@ pub fn first_mark(
     highest: BootNumber,
     random: Option<u64>,
 ) -> LocalMark {
-    let is_latest = |mark: LocalMark| memory.latest_boot.is_none_or(|boot| boot == mark.boot);
+    let is_latest = |mark: LocalMark| mark.boot == memory.latest_boot;
     let last = memory.last.map(|mark| if is_latest(mark) { mark } else { mark.interrupted() });
     // A mark from a snapshot may have missed boots and frames. It can still speak against the disk.
     let current = last.filter(|_| !memory.is_from_snapshot);

@@ -7,7 +7,7 @@ use ledgerline_protocol::message::AssignmentId;
 use ledgerline_protocol::metadata::{Mark, Registration, VolumeState};
 use ledgerline_protocol::rebuild::{Account, Evidence};
 use ledgerline_protocol::rollback::{LostCommits, Revision};
-use ledgerline_protocol::trust::disk::{self, Contents, Flaw, Found, Memory, first_mark};
+use ledgerline_protocol::trust::disk::{self, Contents, Flaw, Found, Memory, REVOKED, first_mark};
 use ledgerline_protocol::trust::name::{
     self, Applicant, Folder, JournalBirth, MachineId, Namesake, Surroundings,
 };
@@ -297,22 +297,24 @@ fn a_machine_speaks_for_a_disk_only_from_a_current_mark_of_the_boot_just_before(
         continuity: Continuity::default(),
         reach: reach(JournalPosition(10)),
     });
-    let interrupted = last.map(LocalMark::interrupted);
-    // The mark, whether it is from a snapshot, the disk's position and the highest known boot. Then the
-    // boots that the disk has come through whole, and whether it is old.
+    let own = BootNumber(5);
+    // The machine's latest boot, whether the mark is from a snapshot, the disk's position and the highest
+    // known boot. Then the boots that the disk has come through whole, and whether it is old.
     let table = [
-        ("a kill", last, false, 10, 5, (1, false)),
-        ("a kill between an fsync and its mark", last, false, 11, 5, (1, false)),
+        ("a kill", Some(own), false, 10, 5, (1, false)),
+        ("a kill between an fsync and its mark", Some(own), false, 11, 5, (1, false)),
         ("a reboot", None, false, 10, 5, (0, false)),
-        ("a boot elsewhere in between", last, false, 10, 6, (0, false)),
-        ("an old disk", last, false, 9, 5, (0, true)),
-        ("another disk in between", interrupted, false, 10, 5, (0, false)),
-        ("an old disk after that", interrupted, false, 9, 5, (0, true)),
-        ("a snapshot", last, true, 10, 5, (0, false)),
-        ("a snapshot with a still older disk", last, true, 9, 5, (0, true)),
+        ("a boot elsewhere in between", Some(own), false, 10, 6, (0, false)),
+        ("an old disk", Some(own), false, 9, 5, (0, true)),
+        ("another disk in between", Some(REVOKED), false, 10, 5, (0, false)),
+        ("an old disk after that", Some(REVOKED), false, 9, 5, (0, true)),
+        ("a copy in another folder in between", Some(BootNumber(9)), false, 10, 5, (0, false)),
+        ("a snapshot", Some(own), true, 10, 5, (0, false)),
+        ("a snapshot with a still older disk", Some(own), true, 9, 5, (0, true)),
     ];
-    for (case, last, is_from_snapshot, position, highest, (boots, began_old)) in table {
-        let memory = Memory { last, is_from_snapshot };
+    for (case, latest, is_from_snapshot, position, highest, (boots, began_old)) in table {
+        let (last, latest_boot) = (latest.and(last), latest.unwrap_or(REVOKED));
+        let memory = Memory { last, is_from_snapshot, latest_boot };
         let mark =
             first_mark(memory, reach(JournalPosition(position)), BootNumber(highest), Some(0));
         assert_eq!(mark.continuity, Continuity { boots, began_old }, "{case}");

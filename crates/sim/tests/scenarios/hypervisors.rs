@@ -36,7 +36,8 @@ async fn sweep_idle_memos(stage: &Stage) {
     stage.wait(2 * SECOND).await;
     for (node, earlier) in storage.iter().zip(earlier) {
         let mut memos = node.drive().memos();
-        memos.retain(|name, bytes| earlier.get(name) != Some(bytes));
+        // The running process holds the shared one, without which no mark would be believed.
+        memos.retain(|name, bytes| name.starts_with("shared-") || earlier.get(name) != Some(bytes));
         assert!(!memos.is_empty(), "the mark itself is in use");
         node.drive().restore_memos(memos);
     }

@@ -194,10 +194,6 @@ impl Process {
         let Records { cluster, registered, volume, .. } = records;
 
         let is_new = sound.is_none();
-        let replaced = registered.as_ref().map(|it| it.id);
-        if let Some(id) = replaced.filter(|&id| sound.as_ref().is_none_or(|it| it.0.id != id)) {
-            local_mark::revoke(&**disk, config, cluster, id);
-        }
         // A new disk is registered only once it exists, or a new volume could be laid out on one that
         // never will.
         let (identity, mut loaded) = match sound {
@@ -223,7 +219,7 @@ impl Process {
         let number = |highest: BootNumber| {
             beginning.lock().number(highest.max(last_admitted), (!is_new).then(|| host.random()))
         };
-        self.register(identity.id, number, volume.as_ref()).await?;
+        self.register(&identity, number, volume.as_ref()).await?;
         let local_mark = beginning.into_inner().registered();
         if volume.is_none() && Box::pin(self.restore(&identity)).await? {
             loaded = load(&**disk, &identity, &Default::default()).await?;
@@ -482,7 +478,7 @@ impl Process {
     /// `number` gives that of this boot, from the highest that the metadata knows.
     async fn register(
         &self,
-        id: NodeId,
+        &Identity { cluster, id, .. }: &Identity,
         number: impl Fn(BootNumber) -> BootNumber + Sync,
         volume: Option<&VolumeState>,
     ) -> Result<(), StartError> {
@@ -492,6 +488,9 @@ impl Process {
         let next = |old: Option<Registration>| {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
+            if old.id != id {
+                local_mark::revoke(&*self.disk, &self.config, cluster, old.id);
+            }
             Some(Registration {
                 boot: number(old.boot.max(marked_boot)),
                 lost_commits: old.unacknowledged_loss(),
