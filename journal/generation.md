@@ -57,15 +57,14 @@ A group with two copies waits until all its other voters are back or known to be
 The tie is wider than we first wrote. It arises whenever the lost node is in every group, and in a zone of three that is so from the repair of one node until segments have spread back.
 The outside checker's `long-absence` met it on nine nodes, where 0.1.0 had gone on by itself. `status` forecast a wait of seconds there, and now names the node.
 
-**The limit.** If the disk that stood in as lost runs again, the store is put back, and one of the three real witnesses is put back or emptied too, the volume opens without the
-later commits. The watch refused that when it saw the restore. Those four disks are also what is left after a zone is lost and a machine reboots, which must open.
+**If the disk that stood in as lost runs again,** its machine no longer speaks for it. After `declare-lost` or `adopt` no machine knows, and [that is those commands' contract](restarted-disks.md#the-contract-of-declare-lost-and-adopt).
 
 ## The last timer
 A deposed writer is cut off with a zone and a node. The store is put back to a copy that names it, and one of its successor's witnesses is put back too. That disk passes
 the writer's check, and gives one group four voters. The watch made such a writer leave its epoch three seconds after the store's return; the generation alone does not stop it.
 
 Without a clock, a writer has to doubt every node that restarts while commits are stalled, and then waits for an operator after ordinary faults. So at first only a leader that
-had heard neither storage nor the store for a while did so (`trust/lapse.rs`, in history). If too few voters answered, it gave up its epoch. The first version still recorded its marks
+had heard neither storage nor the store for a while did so (`trust/lapse.rs`). If too few voters answered, it gave up its epoch. The first version still recorded its marks
 meanwhile, and the recovery that followed took the old disk for a checked one. The scenario found that.
 
 It also waited ten seconds, and then asked for four voters of every group. A second reading found four schedules that this lost, each with the store put back under a deposed writer
@@ -78,24 +77,7 @@ that still ran. They are in `sim/tests/scenarios/lapses.rs`.
 | Two old disks on six nodes | Four voters allow for one old disk, where R9 allows for two | The leader counts restarted voters with recovery's own table |
 | A disk that was once unmounted and stood in as lost, and one old disk | The same. It needed no operator's word | The same |
 
-That still lost commits if the writer's wall clock stood still too, which the watch had survived. Such a writer sees what it would if a zone and a node were lost just as another machine rebooted.
-No rule can tell the two apart, so the timer was a guess, and it is gone. A leader now doubts every restarted voter (`trust/restarts.rs`) until a later round is echoed by four other voters of some group, or by
-the votes that a recovery would need of every group. In a healthy fleet that takes one round trip, and commits on the other nodes go on. Otherwise it waits, and `status` prints the `vouch`.
-Giving up the epoch would gain nothing, as a recovery applies the same table. Acknowledgments now carry what the node's machine remembers.
-
-**The cost.** A restart while a zone and a node are out needs `vouch`, unless some group has four other voters. So do two reboots while a zone is out, and three of a group while a node is.
-
-**A wrong guess.** We first believed a restart of the process alone, since its machine remembers the disk. But a copy of that disk may have served the successor meanwhile. The deposed writer then
-served again, where the timer had refused. So such a restart is doubted too, and as in a recovery, any number of them need only four votes.
-
-### Without the timer: built, and not merged
-| Commit | A leader doubts a restarted voter until other echoes rule a successor out | Result |
-|---|---|---|
-| 48ba10f6 | Only if its machine has rebooted | Saves the stopped clocks, but loses what the timer saves: a copy of the disk serves the successor, and the original's process then restarts. Our guess that a local mark is proof enough was wrong. |
-| 9a91fd62 | After any restart | Saves both, with every clock stopped. It passed 359 scenarios, five of them changed, and 1,000 seeds, of which 163 needed `vouch`. We have no such count for the timer. |
-
-The second closes the limit above, at a price in ordinary faults. Unless some group has four other voters, `vouch` is needed after any restart while a zone and a node are out, even of a process alone,
-and after two reboots while a zone is out. It has not met the model check, a real cluster, the outside check or a second reader, so it is kept in history and the limit stands until it has.
+That still lost commits if the writer's wall clock stood still too, or if it read a clone of the store. [A rule without a clock](restarted-disks.md) has replaced it for every restart that is not proven.
 
 Other attempts found nothing: on nine nodes with 3, 4, 5 and 8 groups, every pair of a zone and a node, lost with the writer, is repaired unaided. So it is with three groups when they are lost up to
 40 s apart, or soon after another node has been replaced and has returned. A zone whose third node has been drained is a zone of two, and has the tie.

@@ -129,15 +129,15 @@ pub enum Command {
         cluster: Locate,
     },
     /// Move these storage nodes' names to the machines on which they have been started, and wait. The
-    /// machines that had the names must be gone for good
+    /// machines that had the names must never run them again, or acknowledged commits can be lost
     Adopt {
         #[arg(required = true)]
         names: Vec<String>,
         #[command(flatten)]
         cluster: Locate,
     },
-    /// State that these nodes' disks lost nothing, so that recovery need not wait for more copies.
-    /// If that is untrue, acknowledged commits can be lost
+    /// State that these nodes' disks lost nothing and were never replaced, so that the volume need not
+    /// wait for more copies. If that is untrue, acknowledged commits can be lost
     Vouch {
         #[arg(required = true)]
         names: Vec<String>,
@@ -145,7 +145,7 @@ pub enum Command {
         cluster: Locate,
     },
     /// State that these storage nodes' disks will never run again, so that repair need not wait for
-    /// them. It cannot be undone
+    /// them. It cannot be undone. If such a disk does run, acknowledged commits can be lost
     DeclareLost {
         #[arg(required = true)]
         names: Vec<String>,

@@ -182,7 +182,7 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
 /// A second process under the node's name on its machine, in a copy of its folder. It is not started.
 fn neighbour_of(stage: &Stage, original: &Node) -> Node {
     let neighbour = copy_of(stage, original);
-    neighbour.drive().share_memory_of(&original.drive());
+    neighbour.drive().share_memory_of(original.drive());
     neighbour
 }
 
@@ -276,7 +276,7 @@ fn a_process_that_restarts_on_three_copies_needs_no_operator() {
 /// The price of these refusals. The writer sees the same as it does with an old disk, or after a clone.
 #[test]
 fn a_reboot_on_three_copies_needs_an_operator_and_so_does_a_restart_after_a_lapse() {
-    let (reboot, kill): (fn(&Node), fn(&Node)) = (|node| node.power_off(), |node| node.kill());
+    let [reboot, kill]: [fn(&Node); 2] = [|node| node.power_off(), |node| node.kill()];
     for (stop, is_store_away) in [(reboot, false), (reboot, true), (kill, true)] {
         play(nine_nodes, async |stage| {
             let acknowledged = stage.commit().await;
