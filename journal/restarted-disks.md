@@ -50,6 +50,9 @@ at another path revoked nothing, and nor did one beside a process that was pause
 A mark counts only if that memo names its boot. A start on another disk, and a condemnation, clear the memo before the metadata hears of them, and a copy that starts in another folder overwrites it.
 A running process reads it before each answer to the leader, and starts again as after a reboot if it is cleared. That is one more system call for each fsync. A missing memo counts as cleared, since our first version, which believed it, forgot a revocation after a week. The memo is one user's, in one `/dev/shm`. Marks of 0.1.0 have no such memo, so the upgrade counts as a power cut.
 
+The model check then found the converse. A node starts once on an empty folder, its disk returns, and the writer checks it. A successor on a copy of the store from that moment still takes the disk for lost,
+though it is proven again. So a replaced disk stands in only while the disk that replaced it answers. If that one is dead too, it takes `declare-lost`.
+
 ## The contract of `declare-lost` and `adopt`
 Take six nodes, and a copy of the store from after commit 9. In both histories b2 and zone c are then cut off for a while.
 

@@ -92,7 +92,9 @@ pub fn could_repair_unaided(
         .is_none_or(|it| it.awaited(|node| answering.contains(&node), doubtful.count()).is_empty());
     let is_gone = |node| {
         let entry = layout.nodes.get(&node).map(|it| registrations.get(&it.name));
-        entry.is_none_or(|it| it.is_some_and(|it| it.id != node || it.condemned.contains(&node)))
+        // A disk that is not yet in the layout has not been asked.
+        let may_answer = |new| answering.contains(&new) || !layout.nodes.contains_key(&new);
+        entry.is_none_or(|it| it.is_some_and(|it| it.has_lost(node, may_answer)))
     };
     let testimony = |node| match answering.contains(&node) {
         true => Testimony::Proven,

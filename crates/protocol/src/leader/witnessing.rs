@@ -134,9 +134,18 @@ impl Leader {
                     || !self.roster.is_doubtful(node, boot);
                 if is_proven { Testimony::Proven } else { Testimony::Doubtful }
             }
-            None if self.roster.condition(now, node) == Condition::Gone => Testimony::Gone,
+            None if self.is_lost_witness(now, node) => Testimony::Gone,
             None => Testimony::Silent,
         }
+    }
+
+    fn is_lost_witness(&self, now: Instant, node: NodeId) -> bool {
+        let is_replaced = || {
+            let entry = self.registrations.get(&self.state.layout.nodes[&node].name);
+            entry.is_some_and(|it| it.has_lost(node, |new| self.roster.answers(now, new)))
+        };
+        self.roster.condition(now, node) == Condition::Gone
+            && self.roster.get(node).is_none_or(|it| it.condemned || is_replaced())
     }
 
     fn is_change_inherited(&self) -> bool {

@@ -140,6 +140,13 @@ impl Registration {
         self.applicant.as_ref().filter(|it| it.machine != self.machine)
     }
 
+    /// Whether `disk`, which has had this name, may stand in as a lost witness (R13). That another disk is
+    /// registered shows it only if that one `answers`. In old metadata, `disk` may have returned since.
+    pub fn has_lost(&self, disk: NodeId, answers: impl Fn(NodeId) -> bool) -> bool {
+        self.condemned.contains(&disk)
+            || self.id != disk && (answers(self.id) || self.condemned.contains(&self.id))
+    }
+
     /// Moves the name to the applicant's machine, and gives the applicant.
     pub fn adopt(&mut self) -> Option<&Applicant> {
         let applicant = self.applicant.as_ref()?;

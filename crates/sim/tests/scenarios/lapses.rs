@@ -179,6 +179,40 @@ fn a_disk_that_was_unmounted_does_not_confirm_old_metadata_with_another_that_is_
     }
 }
 
+/// The writer has checked c1's disk since it was unmounted, so it is proven again, but the
+/// successor reads a copy of the store in which it is still replaced.
+#[test]
+fn a_disk_that_has_returned_is_not_taken_for_lost_on_metadata_from_its_absence() {
+    play_times(1, six_nodes, async |stage| {
+        let (unmounted, meta) = (stage.named("c1"), stage.named("meta"));
+        // The writer misses the absence. A change of its layout would show the copy to be old.
+        let link = (stage.writer().unwrap().id(), meta.id());
+        unmounted.kill();
+        let disk = unmounted.drive().image();
+        unmounted.drive().restore(&DiskImage::default());
+        stage.sim.net().cut(link.0, link.1);
+        stage.boot(&unmounted);
+        stage.wait(SECOND / 2).await;
+        let from_its_absence = meta.drive().image();
+        unmounted.kill();
+        unmounted.drive().restore(&disk);
+        stage.boot(&unmounted);
+        stage.sim.net().mend(link.0, link.1);
+        stage.wait(2 * SECOND).await;
+
+        let past = Past::cut_writer_off(stage, "b2 c1 c2", "a1").await;
+        meta.power_off();
+        meta.drive().restore(&from_its_absence);
+        stage.referee().forget_metadata();
+        stage.boot(&meta);
+        stage.add(Kind::Storage, 2);
+        let has_no_successor = || stage.writer().is_none_or(|it| it == past.deposed);
+        stage.always("three voters seat nobody", 30 * SECOND, has_no_successor).await;
+        stage.declare_lost(&unmounted).await;
+        past.commit_on_a_successor(stage).await;
+    });
+}
+
 /// A second process under the node's name on its machine, in a copy of its folder. It is not started.
 fn neighbour_of(stage: &Stage, original: &Node) -> Node {
     let neighbour = copy_of(stage, original);
