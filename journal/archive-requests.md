@@ -1,6 +1,6 @@
 # Fewer requests of the object store
 
-**Decision.** Few nodes archive, each group is merged every two minutes in place of every 30 s, one listing serves all groups, and an idle group is not looked at.
+**Decision.** Few nodes archive, each group is merged every 160 s at most in place of 30, one listing serves all groups, and an idle group is not looked at.
 No object's format changed.
 
 ## The problem
@@ -34,8 +34,22 @@ The first two would have undone each other under real load. A node merged its pa
 outgrow that, and each part would then be a request: 400 a second. So a merge that misses a part fetches 512 kB of its pack, which holds the next groups' parts too.
 Four merges run side by side, and would each have missed the same range, so they take turns to read.
 
+## At 60,000 payments a second
+Arithmetic said 55 requests a second. A real run that reaches every level of runs takes two hours and hundreds of GB, so it was measured in two steps.
+A cluster with versitygw made 1,221,253 payments at 47,800 a second, and packed 138 bytes for each. The archive's test `costs` then sends log of that size
+through the real packing and merging, into a bucket in memory: one node's 200 groups for one period, and one group for 64. It counts a delete for each put.
+
+| Requests a second | Rounds, by arithmetic | Merges of parts | Merges of runs | All |
+|---|---|---|---|---|
+| Before | 8 | 25.0 | 24.0 | **57.0** |
+| A period of 160 s, whole pieces in one read, pieces of 24 MB, and a cache of 192 MB shared among the merge's packs | 8 | 13.4 | 8.0 | **29.4** |
+| The same with a cache of 288 MB | 8 | 11.6 | 8.0 | **27.6** |
+
+The four changes of the second row were measured only together. Bases and listings are left out, and add about 1.5 at most by arithmetic, which is why that row was not enough.
+The price is memory on the nodes that archive, about 0.6 GB by arithmetic, and up to 160 parts for a read-only node to ask. No rule of what is written or deleted changed.
+
 ## What still grows
-- **With the bytes,** by arithmetic. At 60,000 payments a second, reading packs back adds about 16 requests a second, and each level of runs about 6. That is some 55 in all, **above the target**, and was not measured.
+- **With the bytes:** about one request for each MB.
 - **With the groups:** four requests for each busy group in each merge.
 - **With the fleet:** three a second for each node that packs, which is at most one zone's nodes, and at most one for each group. With 400 groups on 1,000 nodes that is about 230 nodes, or 700 requests.
 

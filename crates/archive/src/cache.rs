@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 /// The oldest ranges are dropped beyond this.
-pub const CAPACITY_BYTES: usize = 96 << 20;
+pub const CAPACITY_BYTES: usize = 288 << 20;
 /// About what an entry takes beside its bytes.
 const ENTRY_BYTES: usize = 256;
 

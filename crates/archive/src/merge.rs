@@ -9,11 +9,14 @@ use ledgerline_protocol::archiving::Stretch;
 use crate::chain::Link;
 use crate::layer::{Cursor, Entry, Kind, Layer, LayerId};
 use crate::objects::{REQUESTS_AT_ONCE, side_by_side};
-use crate::plan::MOST_PARTS;
 use crate::{Archive, Error, LayerWriter, Merge, Tuning, cache};
 
-/// So much of every pack of one merge fits in the cache.
-const READ_AHEAD_BYTES: u64 = (cache::CAPACITY_BYTES / MOST_PARTS) as u64;
+/// The packs of one merge share this much of the cache. The rest is for those that are put meanwhile.
+const READ_AHEAD_BYTES: u64 = (cache::CAPACITY_BYTES - (32 << 20)) as u64;
+/// A restore holds this much of each of its large layers, and so does a merge of many.
+const STEP_BYTES: u64 = 2 << 20;
+/// The inputs of a merge of few layers share this much, which takes fewer requests.
+const MERGE_INPUT_BYTES: u64 = 64 << 20;
 
 #[derive(Debug)]
 pub struct MergeError {
@@ -49,11 +52,19 @@ pub(crate) struct Merged {
 
 impl Merged {
     pub async fn open(archive: &Archive, links: Arc<[Link]>) -> Result<Self, MergeError> {
+        Self::with_step(archive, links, STEP_BYTES).await
+    }
+
+    async fn with_step(
+        archive: &Archive,
+        links: Arc<[Link]>,
+        step: u64,
+    ) -> Result<Self, MergeError> {
         let mut cursors = Vec::new();
         for some in links.chunks(REQUESTS_AT_ONCE) {
             let mut opening = Vec::new();
             for Link { layer, after, upto } in some {
-                let cursor = Cursor::open(archive, layer.clone(), Lsn(after.0 + 1)..=*upto);
+                let cursor = Cursor::open(archive, layer.clone(), Lsn(after.0 + 1)..=*upto, step);
                 opening.push(async { cursor.await.map_err(MergeError::of_input(layer.id)) });
             }
             cursors.extend(try_join_all(opening).await?);
@@ -98,7 +109,8 @@ impl Archive {
     /// are merged in the order in which they were packed, so one request serves many of them.
     async fn read_ahead(&self, links: &[Link]) -> Result<(), Error> {
         let parts = links.iter().map(|link| &link.layer).filter(|it| it.id.kind == Kind::Part);
-        let parts: Vec<_> = parts.filter(|part| part.bytes <= READ_AHEAD_BYTES).collect();
+        let share = (READ_AHEAD_BYTES / links.len() as u64).min(2 * STEP_BYTES);
+        let parts: Vec<_> = parts.filter(|part| part.bytes <= share).collect();
         if parts.is_empty() {
             return Ok(());
         }
@@ -106,7 +118,7 @@ impl Archive {
         let mut reads = Vec::new();
         for Layer { object, head, .. } in parts {
             if self.0.cache.lock().get(object, head).is_none() {
-                let range = head.start..head.start.saturating_add(READ_AHEAD_BYTES);
+                let range = head.start..head.start.saturating_add(share);
                 reads.push(async move {
                     match self.0.objects.get_upto(object, range).await {
                         Ok(bytes) => self.0.cache.lock().insert(object, head.start, bytes),
@@ -130,7 +142,8 @@ impl Archive {
             writer = writer.paced();
         }
         self.read_ahead(&merge.links).await?;
-        let mut merged = Merged::open(self, merge.links.clone()).await?;
+        let step = STEP_BYTES.max(MERGE_INPUT_BYTES / merge.links.len() as u64);
+        let mut merged = Merged::with_step(self, merge.links.clone(), step).await?;
         while let Some(page) = merged.page() {
             let mut from = 0;
             while let Some(entry) = merged.take(page, &mut from).await? {

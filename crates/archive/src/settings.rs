@@ -48,6 +48,8 @@ pub struct Tuning {
     pub block_bytes: usize,
     /// An object is closed once it has this much, since it is put from memory in one request.
     pub object_bytes: usize,
+    /// The pieces of runs and bases are so many times larger, since no round waits for those.
+    pub run_piece_factor: usize,
     /// A page is given an image for about every so many bytes of its records.
     pub records_per_image_bytes: u64,
     /// Parts are merged this often, and needless objects deleted half as often. Each merge costs
@@ -68,8 +70,9 @@ impl Default for Tuning {
         Self {
             block_bytes: 32 << 10,
             object_bytes: 8 << 20,
+            run_piece_factor: 3,
             records_per_image_bytes: 64 << 10,
-            upkeep_period: Duration::from_secs(120),
+            upkeep_period: Duration::from_secs(160),
             least_base_log_bytes: 16 << 20,
             long_merge_bytes: 32 << 20,
             largest_run_bytes: 1 << 30,
@@ -84,6 +87,7 @@ impl Tuning {
         Self {
             block_bytes: 512,
             object_bytes: 8 << 10,
+            run_piece_factor: 1,
             records_per_image_bytes: 4 << 10,
             upkeep_period: Duration::from_millis(1200),
             least_base_log_bytes: 16 << 10,

@@ -6,17 +6,16 @@ use std::ops::RangeInclusive;
 use ledgerline_log::items::Key;
 use ledgerline_log::{Lsn, PageId};
 
-use super::piece::Piece;
-use super::{Entry, Layer};
+use super::piece::{DIRECTORY_BYTES, FirstRead, Piece};
+use super::{Entry, Kind, Layer};
 use crate::{Archive, Error};
-
-/// A merge or a restore holds this much for each of its large layers.
-const STEP_BYTES: u64 = 2 << 20;
 
 pub struct Cursor {
     pub layer: Layer,
     /// Entries outside this range are passed over.
     wanted: RangeInclusive<Lsn>,
+    /// How much it fetches, and so holds, at a time.
+    step_bytes: u64,
     head: Piece,
     /// The earlier piece that is being read, if the head's turn has not come.
     earlier: Option<Piece>,
@@ -34,11 +33,17 @@ impl Cursor {
         archive: &Archive,
         layer: Layer,
         wanted: RangeInclusive<Lsn>,
+        step_bytes: u64,
     ) -> Result<Self, Error> {
-        let head = Piece::open_head(archive, &layer, false).await?;
+        // The head's own blocks come after those of any other pieces, which a part's size does not show.
+        let may_have_pieces =
+            layer.id.kind == Kind::Part || layer.bytes > layer.head.end - layer.head.start;
+        let read = FirstRead::for_scan(if may_have_pieces { DIRECTORY_BYTES } else { step_bytes });
+        let head = Piece::open_head(archive, &layer, read).await?;
         let mut cursor = Self {
             layer,
             wanted,
+            step_bytes,
             fetched_bytes: head.fetched.1.len() as u64,
             head,
             earlier: None,
@@ -70,7 +75,10 @@ impl Cursor {
         (self.earlier, self.next_block) = (None, 0);
         if self.next_piece < self.head.directory.pieces.len() {
             let which = (self.layer.id, self.next_piece);
-            let piece = self.head.open_earlier(archive, which, false).await?;
+            let piece = self
+                .head
+                .open_earlier(archive, which, FirstRead::for_scan(self.step_bytes))
+                .await?;
             self.fetched_bytes += piece.fetched.1.len() as u64;
             self.earlier = Some(piece);
             self.next_piece += 1;
@@ -91,7 +99,7 @@ impl Cursor {
             }
             let Some(sealed) = piece.fetched_block(block) else {
                 let extent = piece.extent_of(block);
-                let end = extent.end.max(piece.end().min(extent.start + STEP_BYTES));
+                let end = extent.end.max(piece.end().min(extent.start + self.step_bytes));
                 let bytes = archive.read(&piece.object, extent.start..end, false).await?;
                 let fetched_before = piece.fetched.0 + piece.fetched.1.len() as u64;
                 self.fetched_bytes += end.saturating_sub(fetched_before);

@@ -3,7 +3,7 @@
 use ledgerline_log::Lsn;
 use ledgerline_log::items::Key;
 
-use super::piece::Piece;
+use super::piece::{FirstRead, Piece};
 use super::{Entry, Layer};
 use crate::{Archive, Error};
 
@@ -18,14 +18,15 @@ impl Layer {
     ) -> Result<Vec<Entry>, Error> {
         let first = Key { lsn: Lsn(after.0 + 1), ..last };
         let mut found = Vec::new();
-        let head = Piece::open_head(archive, self, true).await?;
+        let head = Piece::open_head(archive, self, FirstRead::FOR_LOOKUP).await?;
         let mut is_done = search(archive, &head, (first, last), &mut found).await?;
         let earlier = head.directory.pieces.partition_point(|piece| piece.first <= last);
         for number in (0..earlier).rev() {
             if is_done {
                 break;
             }
-            let piece = head.open_earlier(archive, (self.id, number), true).await?;
+            let piece =
+                head.open_earlier(archive, (self.id, number), FirstRead::FOR_LOOKUP).await?;
             is_done = search(archive, &piece, (first, last), &mut found).await?;
         }
         Ok(found)

@@ -16,9 +16,24 @@ pub const IMAGE: u8 = 1;
 /// The number under which a directory is sealed. Blocks count up from zero.
 const DIRECTORY: u64 = u64::MAX;
 const LENGTH_BYTES: usize = 4;
-/// The first read of a piece takes this much. That is nearly always the whole directory, and for a
-/// small layer all its blocks too.
-const FIRST_READ_BYTES: u64 = 64 << 10;
+/// So much of a piece is nearly always its whole directory, and for a small layer all its blocks too.
+pub const DIRECTORY_BYTES: u64 = 64 << 10;
+
+/// The read with which a piece is opened.
+#[derive(Clone, Copy)]
+pub struct FirstRead {
+    bytes: u64,
+    /// Whether what it fetches stays in the cache.
+    keep: bool,
+}
+
+impl FirstRead {
+    pub const FOR_LOOKUP: Self = Self { bytes: DIRECTORY_BYTES, keep: true };
+
+    pub fn for_scan(bytes: u64) -> Self {
+        Self { bytes, keep: false }
+    }
+}
 
 /// Describes a block or a piece.
 #[derive(Clone, Copy, Debug)]
@@ -86,9 +101,13 @@ pub struct Piece {
 }
 
 impl Piece {
-    pub async fn open_head(archive: &Archive, layer: &Layer, keep: bool) -> Result<Self, Error> {
+    pub async fn open_head(
+        archive: &Archive,
+        layer: &Layer,
+        read: FirstRead,
+    ) -> Result<Self, Error> {
         let seal = seal_of(archive, layer.id, None);
-        Self::open(archive, (layer.object.clone(), layer.head.clone()), seal, keep).await
+        Self::open(archive, (layer.object.clone(), layer.head.clone()), seal, read).await
     }
 
     /// Opens one of the pieces that this head lists.
@@ -96,21 +115,21 @@ impl Piece {
         &self,
         archive: &Archive,
         (id, number): (LayerId, usize),
-        keep: bool,
+        read: FirstRead,
     ) -> Result<Self, Error> {
         let extent =
             (archive.id().piece(id, number).into(), 0..self.directory.pieces[number].length);
-        Self::open(archive, extent, seal_of(archive, id, Some(number)), keep).await
+        Self::open(archive, extent, seal_of(archive, id, Some(number)), read).await
     }
 
     async fn open(
         archive: &Archive,
         (object, range): (Arc<str>, Range<u64>),
         seal: Seal,
-        keep: bool,
+        FirstRead { bytes, keep }: FirstRead,
     ) -> Result<Self, Error> {
         let damaged = |why: &str| archive.damaged(&object, why);
-        let first_end = range.end.min(range.start.saturating_add(FIRST_READ_BYTES));
+        let first_end = range.end.min(range.start.saturating_add(bytes));
         let mut front = archive.read(&object, range.start..first_end, keep).await?;
         let length = front.first_chunk().ok_or_else(|| damaged("it is cut short"))?;
         let directory_end = LENGTH_BYTES + u32::from_le_bytes(*length) as usize;

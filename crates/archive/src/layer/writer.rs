@@ -99,7 +99,8 @@ impl LayerWriter {
 
     /// Puts a piece if there is enough for one. The caller does this often, to bound the memory.
     pub async fn spill(&mut self) -> Result<(), Error> {
-        if self.block_bytes < self.tuning.object_bytes {
+        let factor = if self.id.kind == Kind::Part { 1 } else { self.tuning.run_piece_factor };
+        if self.block_bytes < self.tuning.object_bytes * factor {
             return Ok(());
         }
         let (first, number) = (self.blocks[0].0, self.pieces.len());

@@ -1,5 +1,6 @@
 //! The archive by itself, written round by round without a cluster. The simulator tests it with one.
 
+mod costs;
 mod formats;
 mod model;
 mod stores;

@@ -67,7 +67,7 @@ pub struct Model {
     pub batch: u64,
     /// The batches that were logged by a writer whose clock was a year behind.
     pub misdated: Range<u64>,
-    previous: Option<ManifestId>,
+    pub previous: Option<ManifestId>,
 }
 
 pub fn run(seed: u64, key: Option<Key>, script: impl AsyncFnOnce(&mut Model)) {

@@ -46,9 +46,9 @@ impl Stage {
     /// Returns the rates under load and at rest.
     async fn request_rates(&self) -> (f64, f64) {
         self.request_rate(MINUTE, true).await;
-        let busy = self.request_rate(6 * MINUTE, true).await;
+        let busy = self.request_rate(8 * MINUTE, true).await;
         // The last parts are merged, and what they replace is collected.
-        self.request_rate(6 * MINUTE, false).await;
+        self.request_rate(8 * MINUTE, false).await;
         let idle = self.request_rate(4 * MINUTE, false).await;
         println!("{busy:.1} requests a second, and {idle:.2} when idle");
         (busy, idle)
@@ -57,8 +57,8 @@ impl Stage {
 
 #[test]
 fn nine_nodes_with_400_groups_make_under_30_requests_a_second_and_under_one_when_idle() {
-    /// The run ends before any eight runs are merged. That reads and deletes each, every twelve minutes.
-    const MERGES_OF_RUNS: f64 = 400.0 * (8.0 + 8.0 + 1.0) / 720.0;
+    /// The run ends before any eight runs are merged. That reads and deletes each, every sixteen minutes.
+    const MERGES_OF_RUNS: f64 = 400.0 * (8.0 + 8.0 + 1.0) / 960.0;
     play_times(1, fleet(3, 400), async |stage| {
         let (busy, idle) = stage.request_rates().await;
         assert!(busy + MERGES_OF_RUNS < 30.0 && idle < 1.0);
