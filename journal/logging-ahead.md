@@ -90,6 +90,15 @@ No guard was missing, and no wrong answer was found. These three faults were, al
 Wrong guesses: that a stale first key of an inner page would trip the check of new pages (it is skipped), and that storage would make a
 filter from an erased page with no LSN, and deny old keys with it (an erased page keeps its LSN).
 
+## A third reading
+It covered those three mends, and found no loss or wrong answer. `make test-spilled` passed whole: 454 tests and 300 seeds. So did 331 commits on a cluster with
+`spill_bytes = 20000`, with savepoints, a foreign key, a unique index, a commutative column, all isolation levels, 180 timeouts and a kill of the writer.
+
+One cost showed. With 16 MB of cache and 64 for clients, deleting every fourth of 500,000 rows of 2.3 kB grew the writer by 301 to 386 MB, where `f064343c` took 216.
+The statement took under 100. But it now spills at 4 MB, so its commit copies every leaf, which is 846 MB of log. That fills the 64 MB that are kept for replicas,
+outside both budgets: the writer grew by 130 MB in the commit's first two seconds. That log is now bounded by the cache's size too, down to 16 MB. Three runs then grew by 249 to 269 MB.
+We first suspected the undo records, but those are paid for from the cache. The copying itself remains.
+
 ## Locks on disk
 They are filed by hash, so a scan that skips locked rows read and decoded a block of 16 kB for each row, and then entered
 each lock in the table, uncharged. Blocks of hashes now have 1 kB, which costs 2 bytes a lock for their index, and one who will not

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct DurablePoint {
     pub lsn: Lsn,
-    /// The sum of the groups' last slices at `lsn`, or zero if an older build stored the point. A disk
+    /// The sum of the groups' last slices at `lsn`, or zero if unknown, as in a restore's cut. A disk
     /// can lack slices but never have others, so tails that fall short have a smaller sum.
     pub digest: u64,
 }

@@ -21,7 +21,9 @@ use crate::status::ReplicaStatus;
 use crate::{History, Layout};
 
 /// Bounds the batches that are kept for replicas: about five seconds of the log at full load.
-const KEPT_BYTES: usize = 64 << 20;
+const MOST_KEPT_BYTES: usize = 64 << 20;
+/// Even a small node keeps enough for the second by which a replica may lag (P4).
+const LEAST_KEPT_BYTES: usize = 16 << 20;
 /// Bounds their number too, for a volume of tiny batches.
 const KEPT_BATCHES: usize = 20_000;
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -236,6 +238,7 @@ pub struct Feed {
     /// Durable batches in order, with when each became so.
     kept: VecDeque<(Instant, Shipment)>,
     kept_bytes: usize,
+    limit_bytes: usize,
     head: Lsn,
     subscribers: BTreeMap<u64, Subscriber>,
 }
@@ -246,15 +249,21 @@ impl Feed {
             opened: now,
             kept: VecDeque::new(),
             kept_bytes: 0,
+            limit_bytes: MOST_KEPT_BYTES,
             head: cut,
             subscribers: BTreeMap::new(),
         }
     }
 
+    /// Keeps no more log than the node has cache, since one large commit fills all of it.
+    pub fn beside_cache(self, cache_bytes: usize) -> Self {
+        Self { limit_bytes: cache_bytes.clamp(LEAST_KEPT_BYTES, MOST_KEPT_BYTES), ..self }
+    }
+
     pub fn push(&mut self, now: Instant, durable: Shipment) {
         assert_eq!(durable.header.previous, self.head);
         self.head = durable.header.lsn;
-        while self.kept_bytes > KEPT_BYTES || self.kept.len() > KEPT_BATCHES {
+        while self.kept_bytes > self.limit_bytes || self.kept.len() > KEPT_BATCHES {
             self.kept_bytes -= self.kept.pop_front().expect("something is kept").1.slices.len();
         }
         self.kept_bytes += durable.slices.len();
@@ -467,4 +476,26 @@ fn parcel(kept: &VecDeque<(Instant, Shipment)>, cursor: Lsn) -> Option<(Vec<Ship
         kept.range(first..).map(|(_, batch)| batch).take_while(fits).cloned().collect();
     let upto = batches.last()?.header.lsn;
     Some((batches, upto))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_log::BatchHeader;
+
+    use super::*;
+
+    #[test]
+    fn a_node_with_a_small_cache_keeps_less_log() {
+        let slices = bytes::Bytes::from(vec![0; 1 << 20]);
+        for (cache_mb, kept_mb) in [(1, 16), (32, 32), (2048, 64)] {
+            let now = Instant::default();
+            let mut feed = Feed::new(now, Lsn::ZERO).beside_cache(cache_mb << 20);
+            for at in 0..100 {
+                let header = BatchHeader { lsn: Lsn(at + 1), previous: Lsn(at), groups: 1 };
+                feed.push(now, Shipment { header, slices: slices.clone() });
+            }
+            // The newest batch comes on top of the limit.
+            assert_eq!(feed.kept.len(), kept_mb + 1);
+        }
+    }
 }

@@ -386,6 +386,7 @@ impl World {
             creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
             fan_out,
             repair,
+            cache_bytes: usize::MAX,
             snapshot_log_bytes: (self.plan.archive.and_then(|it| it.little_held_bytes))
                 .unwrap_or(self.plan.snapshot_log_bytes),
         };

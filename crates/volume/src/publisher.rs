@@ -66,7 +66,7 @@ impl Publisher {
     pub fn start(node: &Arc<VolumeNode>, cut: ReadPoint) -> Self {
         let (inputs, received) = mpsc::unbounded_channel();
         let subscribers = Arc::<Mutex<Subscribers>>::default();
-        let feed = Feed::new(node.host.now(), cut.lsn());
+        let feed = Feed::new(node.host.now(), cut.lsn()).beside_cache(node.config.cache_bytes);
         let task = Task {
             node: node.clone(),
             feed,

@@ -274,8 +274,7 @@ impl Db {
 }
 
 pub fn new_engine(cluster: &Cluster, host: &Host, pages: Arc<dyn Pages>) -> Arc<Engine> {
-    let cache_bytes = (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20;
-    let engine = Engine::new(host.clone(), server::engine_config(cache_bytes), pages);
+    let engine = Engine::new(host.clone(), server::engine_config(cache_bytes(cluster)), pages);
     if let Some(megabytes) = cluster.client_memory_mb {
         engine.memory().set_limit((megabytes as usize) << 20);
     }
@@ -298,6 +297,10 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
         required: !address.is_loopback() && !cluster.insecure,
     });
     Ok(config)
+}
+
+fn cache_bytes(cluster: &Cluster) -> usize {
+    (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20
 }
 
 fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config {
@@ -329,6 +332,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
             Some(FanOut::Relays) => volume::FanOut::Relays,
         },
         repair,
+        cache_bytes: cache_bytes(cluster),
         snapshot_log_bytes: (cluster.snapshot_log_mb)
             .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),
     }

@@ -152,6 +152,7 @@ fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
         creation: Creation { groups: 3, group_bytes: 1 << 30, storage_nodes: 6 },
         fan_out: FanOut::Auto,
         repair: Default::default(),
+        cache_bytes: usize::MAX,
         snapshot_log_bytes: u64::MAX,
     };
     let volume = Volume::new(host.clone(), Arc::new(embedded::Client::new(&host, META)), config);
