@@ -98,6 +98,18 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not reach the metadata store, so it can neither take over nor repair" }
 
+      - alert: MetadataFilling
+        expr: ledgerline_metadata_uncompacted == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Nobody compacts etcd, and once it is full there is no failover" }
+
+      - alert: ConnectionsFull
+        expr: ledgerline_connections >= ledgerline_connection_limit
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} refuses new clients, as all its connections are in use" }
+
       - alert: NodeDown
         expr: count by (zone) (up{job="ledgerline"} == 0)
         for: 1m

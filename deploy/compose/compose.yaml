@@ -24,6 +24,9 @@ x-etcd: &etcd
 
 x-etcd-settings: &etcd-settings
   ETCD_DATA_DIR: /var/lib/etcd
+  ETCD_SNAPSHOT_COUNT: "1000"
+  ETCD_AUTO_COMPACTION_MODE: revision
+  ETCD_AUTO_COMPACTION_RETENTION: "100"
   ETCD_INITIAL_CLUSTER: a=https://etcd-a:2380,b=https://etcd-b:2380,c=https://etcd-c:2380
   ETCD_LISTEN_CLIENT_URLS: https://0.0.0.0:2379
   ETCD_LISTEN_PEER_URLS: https://0.0.0.0:2380

@@ -130,6 +130,17 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 1 }] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="MetadataUnreachable"}', value: 2 }] }
 
+  - name: a store that fills and a node without a free connection are reported
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_metadata_uncompacted{instance="db-1"}', values: "1x3 0x6" }
+      - { series: 'ledgerline_connections{instance="db-1"}', values: "99x3 100x6" }
+      - { series: 'ledgerline_connection_limit{instance="db-1"}', values: "100x9" }
+    promql_expr_test:
+      - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataFilling"}', value: 1 }] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="ConnectionsFull"}', value: 1 }] }
+
   - name: lost commits are reported by the node that holds them, and by the writer once that is stopped
     interval: 1m
     input_series:

@@ -6,6 +6,7 @@
 //! ahead of it, to find a member that works. `unity` keeps out a member that has become a cluster of
 //! its own, and `parts` splits a value that is too large for one request.
 
+mod compaction;
 mod parts;
 mod unity;
 
@@ -33,12 +34,6 @@ const HEDGE_AFTER: Duration = Duration::from_millis(100);
 /// Finds connections that died in silence. etcd hangs up on clients that ping more often than 5 s.
 const PING_INTERVAL: Duration = Duration::from_secs(10);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// etcd keeps every old value until told otherwise, and the marks alone would fill its default
-/// 2 GB in half a day. Each time a client has written this much, it drops the revisions from
-/// before the previous time.
-const COMPACT_EVERY_BYTES: usize = 16 << 20;
-/// About what etcd stores for a write besides its value.
-const WRITE_OVERHEAD_BYTES: usize = 256;
 /// The rest of a version holds revisions for 35 years at a thousand writes a second.
 const CHECKSUM_BITS: u32 = 24;
 /// A write carries the value that it replaces only while both fit well within etcd's limit of 1.5 MB
@@ -78,7 +73,7 @@ pub struct Client {
     preferred: AtomicUsize,
     hedge_after: Mutex<Duration>,
     patience: Patience,
-    garbage: Mutex<Garbage>,
+    compactor: compaction::Compactor,
 }
 
 struct Member {
@@ -88,13 +83,6 @@ struct Member {
     trusted: Mutex<Vec<unity::Term>>,
     /// It was last found not to, and the log says so.
     is_stray: AtomicBool,
-}
-
-#[derive(Default)]
-struct Garbage {
-    /// Written since `compact_to` was chosen.
-    bytes: usize,
-    compact_to: Option<i64>,
 }
 
 impl Client {
@@ -126,7 +114,7 @@ impl Client {
             preferred: AtomicUsize::new(0),
             hedge_after: Mutex::new(HEDGE_AFTER),
             patience: Patience::new(config.patient),
-            garbage: Mutex::default(),
+            compactor: compaction::Compactor::default(),
         }
     }
 
@@ -240,7 +228,7 @@ impl Client {
         let header =
             response.header().ok_or_else(|| Unavailable("etcd gave no revision".into()))?;
         let value = value.unwrap_or_default();
-        self.collect_garbage(member, bytes + WRITE_OVERHEAD_BYTES, header.revision());
+        self.compactor.note_write(member, key, bytes, header.revision());
         Ok(Some(version(header.revision(), &value)))
     }
 
@@ -254,19 +242,6 @@ impl Client {
             self.patience.note_wait(began.elapsed());
             outcome.unwrap_or_else(|_| Err(Unavailable("etcd does not answer".into())))
         })
-    }
-
-    fn collect_garbage(&self, mut member: KvClient, bytes: usize, revision: i64) {
-        let mut garbage = self.garbage.lock();
-        garbage.bytes += bytes;
-        let compact_to = *garbage.compact_to.get_or_insert(revision);
-        if garbage.bytes >= COMPACT_EVERY_BYTES {
-            *garbage = Garbage { bytes: 0, compact_to: Some(revision) };
-            // It fails if someone has compacted further; and the next one covers any other failure.
-            tokio::spawn(async move {
-                _ = timeout(CONNECTION_TIMEOUT, member.compact(compact_to, None)).await;
-            });
-        }
     }
 }
 
@@ -301,6 +276,10 @@ fn gist(error: &etcd_client::Error) -> String {
 }
 
 impl Store for Client {
+    fn compaction_error(&self) -> Option<String> {
+        self.compactor.lasting_error()
+    }
+
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
         self.limited(async move {
             let (member, found) = self.read(&self.full_key(key), GetOptions::new()).await?;

@@ -69,4 +69,9 @@ pub trait Store: Send + Sync {
         key: &'a str,
         expected: Version,
     ) -> BoxFuture<'a, Result<Delete, Unavailable>>;
+
+    /// Says why the store keeps the values that this client has replaced, if it does. It will fill.
+    fn compaction_error(&self) -> Option<String> {
+        None
+    }
 }

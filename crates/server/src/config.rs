@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_sql::session::SUPERUSER_RESERVED_CONNECTIONS;
+
 /// How one database node meets its clients.
 #[derive(Clone)]
 pub struct Config {
@@ -13,8 +15,11 @@ pub struct Config {
     /// The superuser logs in with the password above, whichever the volume has. This is for a node
     /// that serves another cluster's archive.
     pub superuser_password_overrides: bool,
-    /// At most this many connections may be logged in. Beyond it, new ones get 53300.
+    /// At most this many connections may be logged in. Beyond it, new ones get 53300. The last few
+    /// are for superusers.
     pub max_connections: usize,
+    /// At most this many sockets are open, with those of clients that are logging in or leaving.
+    pub max_sockets: usize,
     /// How long a client has from being accepted to the end of its authentication.
     pub login_timeout: Duration,
     /// The most event loops to use. Each has a thread.
@@ -45,9 +50,21 @@ impl Config {
             tls: None,
             superuser,
             superuser_password_overrides: false,
-            max_connections: 10_000,
+            max_connections: 10_000 + SUPERUSER_RESERVED_CONNECTIONS,
+            max_sockets: usize::MAX,
             login_timeout: Duration::from_secs(10),
             threads: cores.min(4).max(cores / 2),
         }
+    }
+
+    /// Keeps within `sockets`. Some are left for logins, so that a client too many is told so.
+    pub fn limit_sockets(&mut self, sockets: usize) {
+        self.max_sockets = sockets;
+        self.max_connections = self.max_connections.min(sockets - sockets / 8);
+    }
+
+    /// With this many connections, only a superuser can log in.
+    pub fn connection_limit(&self) -> usize {
+        self.max_connections.saturating_sub(SUPERUSER_RESERVED_CONNECTIONS)
     }
 }

@@ -18,6 +18,7 @@ use ledgerline_value::{Result, SqlError, panics, state};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::balancer::LoopAssignment;
@@ -56,10 +57,12 @@ struct Connection<'a> {
 
 /// Logs a client in, and then gives its connection a task on the assigned loop. The client keeps
 /// `slot` until it has logged in, unless a crowd of other unauthenticated clients pushes it out.
+/// It keeps `socket` until its connection is closed.
 pub async fn serve(
     stream: TcpStream,
     peer: SocketAddr,
     slot: PendingSlot,
+    socket: OwnedSemaphorePermit,
     shared: &Arc<Shared>,
     assignment: &Arc<LoopAssignment>,
 ) {
@@ -75,6 +78,7 @@ pub async fn serve(
         shared.clone(),
         assignment.clone(),
         request_count.clone(),
+        socket,
     );
     let assignment = assignment.clone();
     let slow_pool = shared.loops.slow_pool.clone();
@@ -89,6 +93,7 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
+    _socket: OwnedSemaphorePermit,
 ) {
     let backend = session.backend().clone();
     // Only this task ever locks it. It is shared by the requests and the loop that polls them.

@@ -114,6 +114,11 @@ impl Server {
         self.address
     }
 
+    /// See [`Config::connection_limit`].
+    pub fn connection_limit(&self) -> usize {
+        self.shared.config.connection_limit()
+    }
+
     pub fn stats(&self) -> Stats {
         self.shared.stats()
     }

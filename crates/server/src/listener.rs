@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_host::real::PendingConnections;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 
 use crate::{Shared, connection};
 
@@ -33,6 +34,7 @@ pub fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 
 pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
     let pending = PendingConnections::new(MAX_LOGINS);
+    let sockets = Arc::new(Semaphore::new(shared.config.max_sockets.min(Semaphore::MAX_PERMITS)));
     loop {
         let accepted =
             listener.accept().await.and_then(|(stream, peer)| Ok((stream.into_std()?, peer)));
@@ -44,6 +46,10 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
                 continue;
             }
         };
+        if sockets.available_permits() == 0 {
+            pending.evict();
+        }
+        let socket = sockets.clone().acquire_owned().await.expect("it is never closed");
         let slot = pending.enter(peer.ip());
         let assignment = shared.loops.balancer.assign_for_login();
         let shared = shared.clone();
@@ -56,7 +62,7 @@ pub async fn accept(listener: TcpListener, shared: Arc<Shared>) {
                 TcpStream::from_std(stream)
             };
             if let Ok(stream) = tuned.and_then(watched_by_its_seat) {
-                connection::serve(stream, peer, slot, &shared, &assignment).await;
+                connection::serve(stream, peer, slot, socket, &shared, &assignment).await;
             }
         });
     }

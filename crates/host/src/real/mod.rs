@@ -1,5 +1,6 @@
 //! The machine itself: tokio, TCP and a folder of files.
 
+pub mod descriptors;
 mod disk;
 mod frame;
 mod greeting;

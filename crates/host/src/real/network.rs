@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{PendingConnections, Tls, greeting, runtime, strangers_thread};
+use super::{PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread};
 use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -125,7 +125,7 @@ pub fn bind(address: &str) -> io::Result<TcpListener> {
 
 impl Endpoint {
     async fn accept_all(self: Arc<Self>, listener: TcpListener, inbox: Inbox) {
-        let pending = PendingConnections::new(MAX_HANDSHAKES);
+        let pending = PendingConnections::new(descriptors::for_strangers(MAX_HANDSHAKES));
         let links = Arc::new(Semaphore::new(MAX_ACCEPTED_LINKS));
         loop {
             let (socket, peer) = match listener.accept().await {

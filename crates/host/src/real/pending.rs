@@ -33,13 +33,15 @@ impl PendingConnections {
         Self(Arc::new(Mutex::new(Slots { free: slots, arrivals: 0, by_source: HashMap::new() })))
     }
 
+    /// Drops the connection that a newcomer to a full port would, if there is any.
+    pub fn evict(&self) {
+        self.0.lock().evict();
+    }
+
     pub fn enter(&self, peer: IpAddr) -> PendingSlot {
         let mut slots = self.0.lock();
         if slots.free == 0 {
-            let (&source, held) =
-                slots.by_source.iter().max_by_key(|(_, held)| held.len()).expect("it is full");
-            let oldest = *held.keys().next().expect("no entry is empty");
-            slots.vacate(source, oldest);
+            slots.evict();
         }
         let source = source(peer);
         let arrival = slots.arrivals;
@@ -69,6 +71,13 @@ impl Drop for PendingSlot {
 }
 
 impl Slots {
+    fn evict(&mut self) {
+        if let Some((&source, held)) = self.by_source.iter().max_by_key(|(_, held)| held.len()) {
+            let oldest = *held.keys().next().expect("no entry is empty");
+            self.vacate(source, oldest);
+        }
+    }
+
     fn vacate(&mut self, source: IpAddr, arrival: u64) {
         let Some(held) = self.by_source.get_mut(&source) else { return };
         self.free += usize::from(held.remove(&arrival).is_some());

@@ -10,6 +10,7 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use ledgerline_audit::client::Target;
 use ledgerline_engine::Engine;
+use ledgerline_host::real::descriptors;
 use ledgerline_host::{Host, Metrics};
 use ledgerline_log::port::Pages;
 use ledgerline_meta::Store;
@@ -42,6 +43,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(100);
 /// The watch runs this often while logins are refused, so that they are let in again promptly.
 const WATCH_CLOSELY: Duration = Duration::from_millis(10);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
+/// With fewer, none would be left for logins, or for roles other than the superuser.
+const LEAST_SOCKETS: usize = 16;
 
 pub struct Db {
     pub volume: Volume,
@@ -140,10 +143,17 @@ impl Db {
             login_failure: self.login_failure.lock().clone(),
             oldest_commit: self.commit_ages.lock().oldest(Instant::now()),
             connections: self.server.stats().connections,
+            connection_limit: Some(self.server.connection_limit() as u64),
+            compaction_error: self.compaction_error(),
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
             stages: self.stages.lock().last_second.clone(),
         }
+    }
+
+    /// A replica writes too seldom to learn that the trouble is over.
+    fn compaction_error(&self) -> Option<String> {
+        self.store.compaction_error().filter(|_| self.volume.status().role != Role::Replica)
     }
 
     /// Checks for load balancers, which need no credential, and the console, if there is a token.
@@ -223,6 +233,14 @@ impl Db {
             metrics.sampled(name, help, move || read(&db));
         };
         gauge("connections", "Open SQL connections", |db| db.server.stats().connections as f64);
+        gauge("connection_limit", "Connections at which only a superuser can log in", |db| {
+            db.server.connection_limit() as f64
+        });
+        gauge(
+            "metadata_uncompacted",
+            "1 while etcd keeps old values and will not drop them",
+            |db| db.compaction_error().is_some().into(),
+        );
         gauge("event_loops", "Event loops that the load needs", |db| {
             db.server.stats().loops_in_use as f64
         });
@@ -291,6 +309,17 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
     let mut config =
         server::Config::new(resolved.context(format!("cannot resolve {address}"))?, superuser);
     config.threads = cluster.threads.map_or(config.threads, usize::from);
+    let (sockets, wanted) = (descriptors::for_clients(config.threads), config.max_connections);
+    let open_files = descriptors::limit();
+    anyhow::ensure!(
+        sockets >= LEAST_SOCKETS,
+        "a limit of {open_files} open files leaves too few for clients; raise it (`ulimit -Hn`)"
+    );
+    config.limit_sockets(sockets);
+    if config.max_connections < wanted {
+        let most = config.max_connections;
+        tracing::warn!("a limit of {open_files} open files allows only {most} connections");
+    }
     config.tls = cluster.public_tls()?.map(|tls| server::Tls {
         server: tls.server,
         certificate_pem: tls.certificate_pem,

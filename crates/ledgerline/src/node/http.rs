@@ -10,7 +10,7 @@ use axum::response::Response;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use ledgerline_host::real::{PendingConnections, strangers_thread};
+use ledgerline_host::real::{PendingConnections, descriptors, strangers_thread};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -45,7 +45,7 @@ async fn take_turns(request: Request, next: Next) -> Response {
 }
 
 async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
-    let pending = PendingConnections::new(MAX_CONNECTIONS);
+    let pending = PendingConnections::new(descriptors::for_strangers(MAX_CONNECTIONS));
     loop {
         let Ok((socket, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;

@@ -109,6 +109,8 @@ pub(super) fn status(
     status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
+    status.problems.extend(databases.iter().find_map(|db| diagnose::uncompacted_store(db)));
+    status.problems.extend(databases.iter().filter_map(|db| diagnose::full_connections(db)));
     if status.other_home.is_none() && status.nodes.iter().any(|node| node.pid.is_some()) {
         status.problems.extend(records.iter().flat_map(|it| diagnose::misplaced(cluster, it)));
     }

@@ -446,3 +446,17 @@ fn name_them(status: &Status, nodes: &[&NodeView]) -> String {
     names.extend(singles.into_iter().take(NAMED_NODES));
     names.join(", ") + &if more > 0 { format!(" and {more} more") } else { String::new() }
 }
+
+pub(super) fn uncompacted_store(db: &DbReport) -> Option<Problem> {
+    let error = db.compaction_error.as_ref()?;
+    let what =
+        format!("etcd is not being compacted ({error}). Once it is full, nothing can fail over.");
+    Some(problem(what, "Turn its own compaction on. See MetadataFilling in the runbook."))
+}
+
+pub(super) fn full_connections(db: &DbReport) -> Option<Problem> {
+    let limit = db.connection_limit.filter(|&limit| db.connections >= limit)?;
+    let what =
+        format!("{} refuses new clients: its {limit} connections are in use.", db.volume.name);
+    Some(problem(what, "End some sessions, or use a pool. See ConnectionsFull in the runbook."))
+}

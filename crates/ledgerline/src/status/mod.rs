@@ -72,6 +72,12 @@ pub struct DbReport {
     #[serde(default)]
     pub oldest_commit: Duration,
     pub connections: u64,
+    /// With this many connections, only a superuser can log in.
+    #[serde(default)]
+    pub connection_limit: Option<u64>,
+    /// This says why the metadata store keeps old values, which will fill it.
+    #[serde(default)]
+    pub compaction_error: Option<String>,
     pub repair: Option<Repair>,
     pub traffic: Vec<Second>,
     #[serde(default)]

@@ -214,3 +214,40 @@ async fn a_cluster_whose_nodes_cannot_be_listed_is_not_called_stopped() {
     let said = succeed(&mut ledgerline(&status)).await;
     assert!(said.contains("commits may be going on") && !said.contains("stopped"), "{said}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_with_few_file_descriptors_refuses_a_crowd_and_lets_its_operator_in() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 8 --threads 2").await;
+    query(&cluster.writer().await, "CREATE ROLE app LOGIN PASSWORD 'secret'").await.unwrap();
+    cluster.kill(&["db-1"]).await;
+    let start = cluster.command("start db-1");
+    let mut limited = tokio::process::Command::new("sh");
+    limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh"]).arg(start.as_std().get_program());
+    limited.envs(start.as_std().get_envs().filter_map(|(name, value)| Some((name, value?))));
+    succeed(limited.args(start.as_std().get_args())).await;
+    let writer = cluster.until_healthy().await.writer().clone();
+
+    let mut as_app: tokio_postgres::Config = writer.dsn.as_ref().unwrap().parse().unwrap();
+    as_app.user("app").password("secret");
+    let mut sessions = Vec::new();
+    let refusal = loop {
+        match timeout(PATIENCE, as_app.connect(tokio_postgres::NoTls)).await.expect("it hangs") {
+            Ok(session) => sessions.push(session),
+            Err(error) if error.code() == Some(&SqlState::CANNOT_CONNECT_NOW) => {}
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(refusal.code(), Some(&SqlState::TOO_MANY_CONNECTIONS));
+    let mut silent = Vec::new();
+    for _ in 0..300 {
+        let address = ("127.0.0.1", as_app.get_ports()[0]);
+        silent.push(tokio::net::TcpStream::connect(address).await.unwrap());
+    }
+    let is_told = |it: &Status| it.writable && it.complaints().contains("db-1 refuses new clients");
+    cluster.until_status("the crowd is reported", is_told).await;
+    let end_them =
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename = 'app'";
+    let ended = query(&cluster.session(&writer).await, end_them).await.unwrap();
+    assert_eq!(ended, sessions.len().to_string());
+    cluster.until_healthy().await;
+}

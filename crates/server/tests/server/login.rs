@@ -236,6 +236,18 @@ async fn connections_are_bounded() {
 }
 
 #[tokio::test]
+async fn the_last_connections_are_kept_for_superusers() {
+    let node = Node::writer_with(|config| config.max_connections = 5);
+    let mut admin = node.raw().await;
+    admin.query("CREATE ROLE app LOGIN PASSWORD 'secret'").await;
+    let as_app = format!("{} user=app password=secret", node.dsn());
+    let _app = connect(&as_app).await.unwrap();
+    assert_eq!(code(connect(&as_app).await), "53300");
+    let shown = node.raw().await.query("SHOW superuser_reserved_connections").await;
+    assert_eq!(shown, "T, (3), SHOW, ready I");
+}
+
+#[tokio::test]
 async fn a_client_that_does_not_log_in_is_dropped() {
     let node = Node::writer_with(|config| config.login_timeout = Duration::from_millis(50));
     for start in [&b""[..], b"\0\0\0\x14\0\x03"] {

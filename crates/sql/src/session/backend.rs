@@ -18,6 +18,9 @@ use super::exported::Exports;
 use super::notify;
 use crate::ddl::temporary::Tidying;
 
+/// The last connections are kept for superusers, so that one can log in to end the others.
+pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
+
 /// What all the sessions of one database node share.
 pub struct SharedState {
     pub engine: Arc<Engine>,
@@ -160,10 +163,14 @@ impl SharedState {
     }
 
     /// Gives a session that has proved its role one of the `max_connections`, and shows it to others.
-    pub(super) fn admit(&self, backend: &Arc<Backend>) -> Result<()> {
+    pub(super) fn admit(&self, backend: &Arc<Backend>, is_superuser: bool) -> Result<()> {
         let mut backends = self.backends.lock();
         if backends.len() >= self.max_connections {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        if !is_superuser && backends.len() + SUPERUSER_RESERVED_CONNECTIONS >= self.max_connections
+        {
+            bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
         }
         backends.insert(backend.pid, backend.clone());
         Ok(())

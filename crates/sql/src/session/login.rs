@@ -93,7 +93,7 @@ impl Session {
             bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
         }
         catalog.require(role.oid, &**catalog.database(), Privileges::CONNECT)?;
-        cx.session.node.admit(&cx.session.backend)?;
+        cx.session.node.admit(&cx.session.backend, catalog.is_superuser(role.oid))?;
 
         cx.begin();
         cx.session.has_seen_writer = !cx.is_standby();

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use backend::{Backend, Interrupt, SharedState};
+pub use backend::{Backend, Interrupt, SUPERUSER_RESERVED_CONNECTIONS, SharedState};
 use clearance::Reveals;
 pub(crate) use exported::Export;
 pub(crate) use functions::functions;

@@ -284,6 +284,9 @@ impl Context {
             "role" => settings.role.map_or("none", role_name),
             "session_authorization" => role_name(settings.session_role),
             "max_connections" => return Ok(session.node.max_connections.to_string()),
+            "superuser_reserved_connections" => {
+                return Ok(super::SUPERUSER_RESERVED_CONNECTIONS.to_string());
+            }
             "ledgerline.epoch" => {
                 return Ok(self.txn.epoch().map(|epoch| epoch.0.to_string()).unwrap_or_default());
             }

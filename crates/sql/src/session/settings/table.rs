@@ -126,6 +126,7 @@ definitions! {
     "session_replication_role" = "origin": Only(&["local"]),
     "standard_conforming_strings" = "on": Only(TRUE),
     "statement_timeout" = "0": Milliseconds,
+    "superuser_reserved_connections" = "0": Fixed,
     "synchronize_seqscans" = "on": Bool,
     "synchronous_commit" = "on": Only(TRUE),
     "TimeZone" = "UTC": TimeZone,
