@@ -66,5 +66,23 @@ The first is the writer, a zone and one node, which P1 and P6 cover, and it open
 0.1.0 refused the second by refusing the first as well whenever the store had restarted, which stopped healthy volumes after an election in etcd, and missed a clone. The one fact that differs is known to
 the operator: c1 was not lost. The commands' help now says what a false word costs. If c1's machine has rebooted, it is refused all the same, and a witness that returns reports the loss.
 
+## The model check
+`protocol/tests/model/rivals.rs` runs two whole `Leader`s, each on its own copy of the store, since most faults of this entry lay in how the rules were joined. In one step a leader reaches a chosen
+set of nodes for eight seconds, and its clock stands still otherwise. Two disks come back at any step, and the shipped `first_mark` judges them. There is one group, and the search is exhaustive only over
+two or three steps of each leader, and at most five sets.
+
+| Scope | States | Rules left out, each of which loses a commit |
+|---|---|---|
+| Two old disks: a writer that still runs; a new claimant | 74,435; 66,092 | Restarts are not doubted |
+| A copy of the folder has served the successor | 13,760 | Folders share no memo |
+| The writer has just recorded new voters | 1,729 | Restarts are not doubted; by hand, the new voters suffice |
+| An empty folder has stood in: a writer; a new claimant | 24,916; 16,803 | Folders share no memo; by hand, the new disk need not answer |
+
+**One loss is left.** A disk "answers" for a second by the leader's clock. A successor that is suspended with its clock, just after it has heard the empty folder, still takes the returned disk for lost.
+The likely mend is that the new disk must store the generation, as a witness does. It has not been tried.
+
+Our first story of a stale report had one old disk, and needed seven nodes. In one group it takes two, as the fourth report extends the cut.
+Another 24,000 random walks, on six and nine nodes, found nothing. They missed the returning disk too, so they were not kept.
+
 ## Tests
-`sim/tests/scenarios/lapses.rs`, and the two scenarios of a false word in `generations.rs`.
+`sim/tests/scenarios/restarts.rs` has the ordinary faults. Eight of its nine scenarios need no operator, as before these rules, and the ninth demands the new wait. The losses are in `lapses.rs`, and the two scenarios of a false word in `generations.rs`.

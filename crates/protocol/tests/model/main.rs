@@ -5,9 +5,13 @@
 //! one that takes no more steps. Every *decision* is made by the shipped code; see `decisions`.
 
 mod decisions;
+#[path = "../rules/fleet.rs"]
+mod fleet;
 mod generations;
 mod padding;
 mod restarts;
+mod rivals;
+mod storage_node;
 mod world;
 
 use stateright::{Checker, Model};

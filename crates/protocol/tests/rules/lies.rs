@@ -12,27 +12,14 @@ use ledgerline_protocol::metadata::{Mark, VolumeState};
 use ledgerline_protocol::relay::FanOut;
 use ledgerline_protocol::{BootNumber, History, JournalPosition, NodeId};
 
+use crate::fleet::new_volume;
 use crate::{at, layout, lsn, registrations};
 
 pub fn state() -> VolumeState {
     let mut history = History::default();
     history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
     let (leader, marks) = (Default::default(), BTreeMap::new());
-    VolumeState {
-        epoch: Epoch(2),
-        leader,
-        history,
-        layout: layout(6, 2),
-        marks,
-        durable: Default::default(),
-        cluster: None,
-        inherited_layout: None,
-        rebuilt_from: None,
-        generation: Default::default(),
-        former_voters: Default::default(),
-        store_mark: None,
-        sealed: false,
-    }
+    VolumeState { epoch: Epoch(2), leader, history, marks, ..new_volume(layout(6, 2)) }
 }
 
 /// These nodes echo the leader's latest round, in their first boots.

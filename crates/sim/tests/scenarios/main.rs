@@ -25,6 +25,7 @@ mod overload;
 mod planted;
 mod rebuilding;
 mod recovery;
+mod restarts;
 mod restore;
 mod rivals;
 mod rollback;
