@@ -73,7 +73,7 @@ two or three steps of each leader, and at most five sets.
 
 | Scope | States | Rules left out, each of which loses a commit |
 |---|---|---|
-| Two old disks: a writer that still runs; a new claimant | 74,435; 66,092 | Restarts are not doubted |
+| Two old disks: a writer that still runs; a new claimant | 74,435; 66,092 | Restarts are not doubted; by hand, reporters need not echo |
 | A copy of the folder has served the successor | 13,760 | Folders share no memo |
 | The writer has just recorded new voters | 1,729 | Restarts are not doubted; by hand, the new voters suffice |
 | An empty folder has stood in: a writer; a new claimant | 24,916; 16,803 | Folders share no memo; by hand, the new disk need not answer |
