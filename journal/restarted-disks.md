@@ -51,7 +51,7 @@ A mark counts only if that memo names its boot. A start on another disk, and a c
 A running process reads it before each answer to the leader, and starts again as after a reboot if it is cleared. That is one more system call for each fsync. A missing memo counts as cleared, since our first version, which believed it, forgot a revocation after a week. The memo is one user's, in one `/dev/shm`. Marks of 0.1.0 have no such memo, so the upgrade counts as a power cut.
 
 The model check then found the converse. A node starts once on an empty folder, its disk returns, and the writer checks it. A successor on a copy of the store from that moment still takes the disk for lost,
-though it is proven again. So a replaced disk stands in only while the disk that replaced it answers. If that one is dead too, it takes `declare-lost`.
+though it is proven again. So a replaced disk stands in only if the disk that replaced it answers. If that one is dead too, it takes `declare-lost`.
 
 ## The contract of `declare-lost` and `adopt`
 Take six nodes, and a copy of the store from after commit 9. In both histories b2 and zone c are then cut off for a while.
@@ -78,8 +78,12 @@ two or three steps of each leader, and at most five sets.
 | The writer has just recorded new voters | 1,729 | Restarts are not doubted; by hand, the new voters suffice |
 | An empty folder has stood in: a writer; a new claimant | 24,916; 16,803 | Folders share no memo; by hand, the new disk need not answer |
 
-**One loss is left.** A disk "answers" for a second by the leader's clock. A successor that is suspended with its clock, just after it has heard the empty folder, still takes the returned disk for lost.
-The likely mend is that the new disk must store the generation, as a witness does. It has not been tried.
+The check found one more loss. A disk "answers" for a second by the leader's clock, so a successor that was suspended with its clock, just after it had heard the empty folder, still took the returned disk for lost.
+The new disk must now store the generation, as a witness does. That comes after the fence, so the old writer can no longer find four voters to end its doubt of the returned disk.
+
+That mend alone changed nothing, and the same counterexample led to two more faults. A replaced disk left the layout with its last seat, and a witness that was not in the layout counted as lost with no
+evidence at all. Former voters now stay until the change is witnessed. And the leader moved its count of witnesses out of itself while it judged them, so every change looked settled and its own.
+A rebooted disk therefore always counted as proven, even for an inherited change. The earlier model had called the rule directly, and so could not see that.
 
 Our first story of a stale report had one old disk, and needed seven nodes. In one group it takes two, as the fourth report extends the cut.
 Another 24,000 random walks, on six and nine nodes, found nothing. They missed the returning disk too, so they were not kept.

@@ -12,6 +12,7 @@ use crate::membership::Changes;
 use crate::metadata::Registration;
 use crate::placement::{self, Placer};
 use crate::roster::{Condition, Roster};
+use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
 /// How long a group that cannot commit waits for its voters, and any group for a silent learner.
@@ -47,13 +48,15 @@ impl Repair {
         Self { policy, last_arrival: now }
     }
 
-    /// Brings `next`'s list of nodes into line with the registrations.
+    /// Brings `next`'s list of nodes into line with the registrations. The `former` voters stay, as a
+    /// change that is not yet witnessed must still tell a lost one from a silent one (R13).
     pub fn enrol(
         &mut self,
         now: Instant,
         next: &mut Layout,
         roster: &Roster,
         registrations: &BTreeMap<String, Registration>,
+        former: &Voters,
     ) {
         let zones: BTreeSet<String> = next.nodes.values().map(|node| node.zone.clone()).collect();
         for (name, entry) in registrations.iter().filter(|(_, entry)| zones.contains(&entry.zone)) {
@@ -73,6 +76,7 @@ impl Repair {
             .flatten()
             .flat_map(Member::segments)
             .map(|segment| segment.node)
+            .chain(former.iter().flatten().copied())
             .collect();
         next.nodes.retain(|id, node| {
             placed.contains(id)

@@ -126,7 +126,13 @@ impl Leader {
 
     fn next_layout(&mut self, now: Instant) -> Layout {
         let mut next = self.state.layout.clone();
-        self.repair.enrol(now, &mut next, &self.roster, &self.registrations);
+        self.repair.enrol(
+            now,
+            &mut next,
+            &self.roster,
+            &self.registrations,
+            self.witnesses.former(),
+        );
         let may_change_voters = self.may_change_voters(now);
         if !may_change_voters {
             self.changes.abandon(&mut self.quorum);

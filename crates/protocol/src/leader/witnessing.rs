@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 use ledgerline_host::Instant;
 
 use super::{Leader, Phase};
-use crate::doubt::Trust;
-use crate::layout::{Member, Members};
+use crate::doubt::{OLD_DISKS, Trust};
+use crate::layout::{Member, Members, READ_QUORUM};
 use crate::metadata::VolumeState;
 use crate::roster::{Condition, Contact};
-use crate::status::{Blockage, Reason};
+use crate::status::{Blockage, Doubt, Reason};
 use crate::trust::fence::Need;
 use crate::trust::generation::{Testimony, missing_witnesses, voters};
 use crate::trust::votes::{self, Shortfall, Tally};
@@ -85,13 +85,11 @@ impl Leader {
                 self.due.marks = now;
             }
         }
-        if !self.witnesses.is_settled() {
-            let mut witnesses = std::mem::take(&mut self.witnesses);
-            witnesses.advance(|node, boot| self.testimony(now, node, boot));
-            self.witnesses = witnesses;
-            if self.witnesses.is_settled() {
-                self.quorum.set_layout(&self.state.layout);
-            }
+        if !self.witnesses.is_settled()
+            && self.witnesses.missing(|node, boot| self.testimony(now, node, boot)).is_none()
+        {
+            self.witnesses.settle();
+            self.quorum.set_layout(&self.state.layout);
         }
     }
 
@@ -139,13 +137,19 @@ impl Leader {
         }
     }
 
+    /// A replaced disk must still be away once the others are fenced, or a rival could check it again.
+    /// Its replacement shows that by storing the generation. Before a change, its answers foretell it.
     fn is_lost_witness(&self, now: Instant, node: NodeId) -> bool {
+        let stands_in = |new| match self.witnesses.is_settled() {
+            true => self.roster.answers(now, new),
+            false => self.witnesses.stored_by(new).is_some(),
+        };
         let is_replaced = || {
             let entry = self.registrations.get(&self.state.layout.nodes[&node].name);
-            entry.is_some_and(|it| it.has_lost(node, |new| self.roster.answers(now, new)))
+            entry.is_some_and(|it| it.has_lost(node, stands_in))
         };
         self.roster.condition(now, node) == Condition::Gone
-            && self.roster.get(node).is_none_or(|it| it.condemned || is_replaced())
+            && self.roster.get(node).is_some_and(|it| it.condemned || is_replaced())
     }
 
     fn is_change_inherited(&self) -> bool {
@@ -169,6 +173,31 @@ impl Leader {
             self.absent_witnesses(now).filter(|it| !it.is_empty() && !groups.is_empty())?;
         let names = absent.iter().filter_map(|node| Some(layout.nodes.get(node)?.name.clone()));
         let nodes = Vec::from_iter(BTreeSet::from_iter(names));
-        Some(Blockage { reason: Reason::FormerVotersMissing, groups, nodes, doubt: None })
+        let doubt = self.doubt_of_witnesses(now);
+        let reason =
+            if doubt.is_some() { Reason::DoubtfulDisks } else { Reason::FormerVotersMissing };
+        Some(Blockage { reason, groups, nodes, doubt })
+    }
+
+    /// Names the doubtful witnesses, if an operator's word for them would settle the change.
+    fn doubt_of_witnesses(&self, now: Instant) -> Option<Doubt> {
+        let believed = |node, boot| match self.testimony(now, node, boot) {
+            Testimony::Doubtful => Testimony::Proven,
+            other => other,
+        };
+        if self.witnesses.is_settled() || self.witnesses.missing(believed).is_some() {
+            return None;
+        }
+        let doubtful = self.state.layout.nodes.iter().filter(|&(&id, _)| {
+            self.testimony(now, id, self.witnesses.stored_by(id)) == Testimony::Doubtful
+        });
+        let doubtful = BTreeSet::from_iter(doubtful.map(|(_, node)| node.name.clone()));
+        Some(Doubt {
+            replies: READ_QUORUM,
+            needed: READ_QUORUM + OLD_DISKS,
+            doubtful: Vec::from_iter(doubtful),
+            old: Vec::new(),
+            copied: false,
+        })
     }
 }

@@ -121,19 +121,22 @@ impl Witnesses {
         }
     }
 
+    /// The node's boot that has shown the generation, if any has.
+    pub fn stored_by(&self, node: NodeId) -> Option<BootNumber> {
+        self.stored.get(&node).copied()
+    }
+
     /// `judge` is given each former voter, and its boot that has shown the generation, if any has.
     pub fn missing(
         &self,
         judge: impl Fn(NodeId, Option<BootNumber>) -> Testimony,
     ) -> Option<BTreeSet<NodeId>> {
-        missing_witnesses(&self.former, |node| judge(node, self.stored.get(&node).copied()))
+        missing_witnesses(&self.former, |node| judge(node, self.stored_by(node)))
     }
 
-    /// Settles the change if it has its witnesses. `judge` is as for [`Self::missing`].
-    pub fn advance(&mut self, judge: impl Fn(NodeId, Option<BootNumber>) -> Testimony) {
-        if !self.is_settled() && self.missing(judge).is_none() {
-            *self = Self::new(self.generation, Voters::new());
-        }
+    /// The caller has found no witness [missing](Self::missing).
+    pub fn settle(&mut self) {
+        *self = Self::new(self.generation, Voters::new());
     }
 
     /// The generation and former voters that `claim` is to record with `next`, in place of `recorded`.

@@ -209,12 +209,15 @@ impl World {
             witnesses.handle_reply(NodeId(it as u64), BootNumber(0), value.generation)
         });
         let is_inherited = value.generation.claim != leader as u32 + 1;
-        witnesses.advance(|id, boot| match nodes[id.0 as usize] {
+        let missing = witnesses.missing(|id, boot| match nodes[id.0 as usize] {
             Node { is_gone: true, .. } => Testimony::Gone,
             _ if boot.is_none() => Testimony::Silent,
             Node { is_old: true, .. } if is_inherited => Testimony::Doubtful,
             _ => Testimony::Proven,
         });
+        if missing.is_none() {
+            witnesses.settle();
+        }
         let heard =
             |group: &[NodeId; COPIES]| group.iter().filter(|it| side >> it.0 & 1 == 1).count();
         let is_settled = match scope.mutant {

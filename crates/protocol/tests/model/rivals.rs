@@ -428,9 +428,8 @@ fn a_disk_that_an_empty_folder_has_replaced_confirms_no_old_metadata() {
     }
 }
 
-/// A known issue. The successor hears the empty folder alone, and by its clock that still answers in its next turn.
+/// The successor hears the empty folder alone, and by its clock that still answers in its next turn.
 #[test]
-#[should_panic(expected = "counterexample")]
 fn a_disk_that_returns_while_a_successors_clock_stands_still_is_not_taken_for_lost() {
     check(Scope { sides: [REPLACED.sides[FIRST], &[1 << STAND_IN, 0b111111000]], ..REPLACED }, &[]);
 }

@@ -341,3 +341,25 @@ fn a_failover_ends_on_a_very_slow_store() {
         assert!(opens, "no recovery ends");
     });
 }
+
+/// The new voters would do for a cut. But a rival on the former ones could be known to the silent nodes and
+/// to the rebooted disk alone.
+#[test]
+fn a_rebooted_disk_is_not_the_third_witness_of_a_predecessors_change() {
+    play(nine_nodes, async |stage| {
+        let acknowledged = stage.commit().await;
+        stage.wait(2 * SECOND).await;
+        let writer = stage.writer().unwrap();
+        stage.power_off(&stage.nodes(ZONE_AND_NODE));
+        let is_unwitnessed = || !stage.recorded().unwrap().former_voters.is_empty();
+        while !is_unwitnessed() {
+            stage.wait(MILLISECOND / 10).await;
+        }
+        stage.power_off(&[writer, stage.named("a1")]);
+        stage.boot(&stage.named("a1"));
+        stage.always("the change waits for its witnesses", 30 * SECOND, is_unwitnessed).await;
+        stage.vouch(&stage.nodes("a1")).await;
+        stage.commit().await;
+        assert!(stage.is_kept(acknowledged));
+    });
+}
