@@ -29,7 +29,7 @@ Only the last was built. The others were rejected by argument, so they have no n
 ## How it works
 - `plan/call_order/` takes a join apart, through its subqueries, into tables, conditions and volatile steps. The ordinary planner joins the tables that are tied to a step's input, with all
   their conditions. A table that only the result finds, or that nothing ties, is joined afterwards, and is first only asked whether it has a row.
-- `plan/row_identity.rs` gives the rows an identity: a table's key, a group's keys, or a number. If no other table can repeat them, nothing is remembered.
+- `plan/row_identity.rs` decides which joined rows share a call, [by one proof](#one-proof-in-place-of-the-cases). The three readings below are of the design that it replaced.
 - A call is unfenced unless `lower_once` marks it, and rewriting an expression drops the mark. The ordinary planning of joins marks nothing, nor does an operator that
   keeps a guard above a call. So a shape that was overlooked gets an error.
 - A `WITH` query and a subquery with a `LIMIT` keep their own conditions. Otherwise an outer filter would decide which of a claimed batch is paid.
@@ -69,7 +69,7 @@ These are single runs of the `quick` profile on a machine with a load of over 10
 | `f` tests each joined order, and each result is remembered in vain | 320 ms | 707 ms |
 | The same for one user | 1.2 ms | 1.2 ms |
 
-The main job gains a flag at each call and a counter at each write. The fourth row could be won back by proving that a join on a unique key repeats nothing. That was not built.
+The main job gains a flag at each call and a counter at each write. A join on a primary key, as in the fourth row, is no longer remembered. That was not timed again.
 
 ## Wrong guesses
 - Numbering the rows of anything that is no table seemed free. It keeps conditions out of a `UNION ALL`, and so off its indexes.
@@ -132,9 +132,23 @@ Both are now refused, by one check after the search: if a constant is read, the 
 Two statements in the manual were too strong, and were corrected. A condition does not read through a `UNION ALL`: `(SELECT b.id FROM bill b JOIN line … UNION ALL …) q WHERE pay(id)` calls for each row of `q`.
 PostgreSQL calls for each bill, but its manual allows both. And the limit on outer joins is reached by 13 that each read the two before.
 
-The faults of all four readings gather in one place: deciding which joined rows are the same row. PostgreSQL has no such notion, so there is no oracle, and a constant now has three special cases.
-A simpler design would keep the ordering of guards, and remember a result only by the keys of plain tables that the call reads through inner joins.
-It would refuse the write wherever rows can repeat and the call reads a subquery's computed output or a nullable side. That was not built, so how much more it refuses is unknown.
+## One proof in place of the cases
+The faults of all four readings gather in one place: deciding which joined rows are the same row. PostgreSQL has no such notion, so there is no oracle, and a constant had three special cases.
+Each mend chose one answer to a question that has two: is a missing partner, or a subquery's constant, one row or many?
+
+The planner no longer chooses. A call is surely for the rows that it reads, and perhaps for those that a nullable side was sought for or that hold a constant.
+It may write only if the first fix the second, through primary keys and groups' keys, so that both answers give the same calls. The same proof shows when nothing need be remembered.
+Conditional keys, the columns of presence, the limit of 64 searches and the cases for constants went. Other unique indexes prove nothing, since an old snapshot can show two rows with one such key.
+
+| Measure | Before | After |
+|---|---|---|
+| Refused of 10,000 generated statements (`LEDGERLINE_CALL_SEEDS=100`), none with a wrong call | 1,372 | 1,372 |
+| Written statements that had their calls and are now refused | | 18 |
+
+The generator's calls never read a nullable side or a constant, so its share understates the cost. The likeliest loss is `LEFT JOIN customer c …, LATERAL (SELECT coalesce(c.id, open_account()))`.
+
+The code was expected to shrink, and grew by some 55 lines, for the proof. Remembering only by plain tables would be shorter, but a volatile output that only reads must keep one value
+for its row however that is joined, so every source needs a key even where a write is refused. The two slow statements of the second reading come from the order of the join, and were not mended.
 
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.

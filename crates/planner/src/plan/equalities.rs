@@ -34,6 +34,18 @@ pub(super) fn implied_values(terms: &[Expr], joined: &ColumnSet) -> Vec<Expr> {
     implied
 }
 
+/// Returns the columns whose values leave only one value of `key` that passes `terms`, if any do.
+pub(super) fn fixed_by(key: &[ColId], terms: &[Expr]) -> Option<ColumnSet> {
+    let is_integer = |it: &Expr| matches!(it.ty, Type::Int2 | Type::Int4 | Type::Int8);
+    key.iter().try_fold(ColumnSet::default(), |all, id| {
+        let (_, _, value) = equalities(terms).find(|(_, column, value)| {
+            let is_exact = column.ty == value.ty || is_integer(column) && is_integer(value);
+            column.as_column() == Some(*id) && is_exact && !value.is_volatile()
+        })?;
+        Some(all.and_read_by([value]))
+    })
+}
+
 /// Gives each term that is an equality, with its operands in both orders.
 fn equalities(terms: &[Expr]) -> impl Iterator<Item = (&Expr, &Expr, &Expr)> {
     let both_ways = terms.iter().filter_map(|term| match (&term.kind, &term.args[..]) {

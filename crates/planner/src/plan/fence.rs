@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicUsize;
 use ledgerline_value::{Result, Type};
 
 use super::call_order::{Action, Item, Step, Work};
-use super::{Call, CallKey, Callee, Need, Op, PlanNode, Planner, owes_calls};
+use super::{Call, Callee, Need, Op, PlanNode, Planner, owes_calls};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Branch, Cte, JoinKind, Logical, WhenBusy};
 
@@ -108,14 +108,6 @@ impl Planner<'_> {
         let Some(mut actions) = self.order_calls(query, &need.filters) else {
             return self.with_fence(false, |planner| planner.plan_operator(query, need));
         };
-        for at in 0..actions.len() {
-            let (earlier, [Action::Step(step), later @ ..]) = actions.split_at_mut(at) else {
-                continue;
-            };
-            if !matches!(&step.work, Work::Value(_, it) if !it.is_volatile() && !it.has_calls()) {
-                step.keys = self.row_keys(earlier, step, later);
-            }
-        }
         let mut needed = needed_after(&mut actions, &need.columns);
         // The first item needs no join, whether or not it has calls.
         let (mut gate, mut required) = (Vec::new(), Vec::new());
@@ -219,14 +211,9 @@ impl Planner<'_> {
                 (Callee::Rows { node, params, guard, on, is_left }, read, added, rows)
             }
         };
-        // The arguments count too, since an outer join may have made some of them null.
+        // The arguments count too, so that no row gets the result for another's values.
         let arguments = (0..input.layout.len()).filter(|&at| read.contains(input.layout[at]));
-        let arguments = arguments.map(|column| CallKey { column, unless: Vec::new() });
-        let placed = |CallKey { column, unless }| CallKey {
-            column: input.slot(column),
-            unless: input.slots(&unless),
-        };
-        let keys = keys.map(|keys| keys.into_iter().map(placed).chain(arguments).collect());
+        let keys = keys.map(|keys| input.slots(&keys).into_iter().chain(arguments).collect());
         let lasting = is_lasting.then(|| self.fresh_id());
         let call = |input: Box<PlanNode>| Box::new(Call { input: *input, callee, keys, lasting });
         let mut node = input.wrap(|input| Op::Call(call(input)));
@@ -278,9 +265,7 @@ fn needed_after(actions: &mut Vec<Action>, wanted: &ColumnSet) -> Vec<ColumnSet>
             Action::Filter(terms) => ColumnSet::read_by(terms),
             Action::Join(item) => item.query.free().and_read_by(&item.on),
             Action::Step(Step { work, keys, .. }) => {
-                let keys =
-                    keys.iter().flatten().flat_map(|it| it.unless.iter().chain([&it.column]));
-                let keys: ColumnSet = keys.copied().collect();
+                let keys: ColumnSet = keys.iter().flatten().copied().collect();
                 match work {
                     Work::Value(id, value) if !needed.contains(*id) && !value.must_run() => {
                         return false;

@@ -238,17 +238,9 @@ pub struct Call {
     pub input: PlanNode,
     pub callee: Callee,
     /// Input rows that are equal in these share one call. With `None` each has its own.
-    pub keys: Option<Vec<CallKey>>,
+    pub keys: Option<Vec<usize>>,
     /// Set if all its runs share those calls. The statement keeps the results under this id.
     pub lasting: Option<usize>,
-}
-
-/// A column that tells calls apart. Once planned, a column is a position.
-#[derive(Clone)]
-pub struct CallKey<Column = usize> {
-    pub column: Column,
-    /// It counts only where all these are null, which is where outer joins have found no partner.
-    pub unless: Vec<Column>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a plan has few, and each is in a box")]

@@ -98,8 +98,5 @@ fn a_call_that_may_write_comes_after_a_join_that_starts_from_a_list_of_keys() {
     let sql = "SELECT paid FROM orders o
                JOIN (SELECT pay() AS paid, id FROM unnest($1::int[]) id) k ON o.id = k.id
                WHERE o.shop = $2 AND o.till = $3";
-    assert_eq!(
-        operators(sql)[..3],
-        ["Memoized Call", "Nested Loop, then Hash Join", "Function Scan"]
-    );
+    assert_eq!(operators(sql)[..3], ["Call", "Nested Loop, then Hash Join", "Function Scan"]);
 }

@@ -22,6 +22,7 @@ async fn assert_calls(cases: &[(&str, &str)]) {
     let node = Node::writer();
     let client = node.client().await;
     client.batch_execute(SCHEMA).await.unwrap();
+    let mut wrong = Vec::new();
     for (sql, expected) in cases {
         let sql = sql.replace("UNSETTLED", UNSETTLED);
         let calls = "SELECT coalesce(string_agg(id::text, ' ' ORDER BY id), '') FROM calls";
@@ -29,9 +30,14 @@ async fn assert_calls(cases: &[(&str, &str)]) {
             Ok(()) => client.query_one(calls, &[]).await.unwrap().get(0),
             Err(error) => error.code().unwrap().code().to_owned(),
         };
-        assert_eq!(outcome, *expected, "{sql}");
-        client.batch_execute("ROLLBACK").await.unwrap();
+        if outcome != *expected {
+            wrong.push(format!("{sql} gave {outcome:?}, not {expected:?}"));
+        }
+        // A refused statement must leave nothing, even for a client that commits.
+        client.batch_execute(if outcome == REFUSED { "COMMIT" } else { "ROLLBACK" }).await.unwrap();
+        assert_eq!(client.query_one(calls, &[]).await.unwrap().get::<_, &str>(0), "", "{sql}");
     }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[tokio::test]
@@ -89,8 +95,7 @@ async fn a_join_does_not_repeat_a_call() {
         ("SELECT FROM line l WHERE EXISTS (SELECT FROM (SELECT id, pay(id) FROM bill) q WHERE id = l.bill)", "1 2 3"),
         (
             "SELECT FROM bill b FULL JOIN line l ON l.bill = b.id AND looks_due(l.id) IS NOT NULL
-                WHERE pay(b.id) > 0",
-            "1 2 3",
+                WHERE pay(b.id) > 0",REFUSED,
         ),
         ("SELECT FROM line l LEFT JOIN pay(2) p ON p = l.bill", "2"),
         ("SELECT FROM bill b, pay(b.id) p, line l, pay(-p) WHERE l.bill = b.id", "-3 -2 -1 1 2 3"),
@@ -104,39 +109,55 @@ async fn rows_that_lack_a_partner_do_not_share_a_call() {
     let (left, call) = ("bill b LEFT JOIN settled s ON s.id = b.id", "pay(coalesce(s.id, 0))");
     let lines = "JOIN line l ON l.bill = b.id";
     assert_calls(&[
-        (&format!("SELECT FROM {left}, LATERAL (SELECT coalesce(s.id, pay(0))) q"), "0 0"),
-        (&format!("SELECT FROM {left} {lines} WHERE {call} >= 0"), "0 0 1"),
-        (&format!("SELECT FROM settled s FULL JOIN bill b USING (id) {lines}, {call}"), "0 0 1"),
+        (&format!("SELECT FROM {left}, LATERAL (SELECT coalesce(s.id, pay(0))) q"), REFUSED),
+        (&format!("SELECT FROM {left} {lines} WHERE {call} >= 0"), REFUSED),
+        (&format!("SELECT FROM settled s FULL JOIN bill b USING (id) {lines}, {call}"), REFUSED),
         (
             &format!(
                 "SELECT FROM {left} {lines} LEFT JOIN receipt r ON r.id = s.id,
                 pay(coalesce(r.id, 0))"
             ),
-            "0 0 1",
+            REFUSED,
         ),
         (
             &format!(
                 "SELECT FROM bill b CROSS JOIN pay(-b.id) p {lines}
                 LEFT JOIN settled s ON s.id = -p, {call}"
             ),
-            "-3 -2 -1 0 0 1",
+            REFUSED,
         ),
-        (&format!("SELECT FROM bill b LEFT JOIN settled s ON s.id = 9, {call}"), "0 0 0"),
+        (&format!("SELECT FROM bill b LEFT JOIN settled s ON s.id = 9, {call}"), REFUSED),
         (
             &format!(
                 "SELECT FROM bill b LEFT JOIN (SELECT id, looks_due(id) FROM settled) s USING (id)
                 {lines}, {call}"
             ),
-            "0 0 1",
+            REFUSED,
         ),
-        // Those that have the same partner still do.
         (
             &format!(
                 "SELECT FROM line l LEFT JOIN settled s ON s.id = l.bill AND l.id < 7,
             {call} WHERE l.bill = 1"
             ),
-            "0 0 0 1",
+            REFUSED,
         ),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_call_may_read_a_nullable_side_with_the_rows_that_sought_it() {
+    let lines = "JOIN line l ON l.bill = b.id";
+    let (left, call) =
+        ("bill b LEFT JOIN settled s ON s.id = b.id", "pay(coalesce(s.id, b.payee))");
+    assert_calls(&[
+        (&format!("SELECT FROM {left}, {call}"), "1 7 7"),
+        (&format!("SELECT FROM {left} {lines} WHERE {call} > 0"), "1 7 7"),
+        (
+            &format!("SELECT FROM {left} {lines}, pay(coalesce(s.id, -l.id)) WHERE l.id < 4"),
+            "-2 -1 1",
+        ),
+        ("SELECT FROM (SELECT id, generate_series(1, 2) FROM settled) q WHERE pay(id) > 0", "1 1"),
     ])
     .await;
 }
@@ -177,16 +198,16 @@ async fn a_call_in_a_lateral_subquery_is_made_for_each_outer_row() {
 }
 
 #[tokio::test]
-async fn each_row_of_a_subquery_has_its_own_constant() {
+async fn a_call_that_reads_only_a_constant_of_a_subquery_may_not_write() {
     let fees = "(SELECT 5 fee, looks_due(id) FROM bill) q";
     assert_calls(&[
-        (&format!("SELECT FROM {fees}, pay(fee)"), "5 5 5"),
-        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), "5 5 5"),
+        (&format!("SELECT FROM {fees}, pay(fee)"), REFUSED),
+        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), REFUSED),
         (
             &format!(
                 "SELECT FROM {fees} LEFT JOIN settled s ON s.id = fee, pay(coalesce(s.id, 0))"
             ),
-            "0 0 0",
+            REFUSED,
         ),
     ])
     .await;
@@ -197,8 +218,8 @@ async fn a_constant_beside_a_column_does_not_repeat_a_call() {
     let join = "FROM bill b JOIN line l ON l.bill = b.id";
     let call = "WHERE pay(id + fee) > 0";
     assert_calls(&[
-        (&format!("SELECT FROM (SELECT b.id, 5 fee {join}) q {call}"), "6 7 8"),
-        (&format!("SELECT FROM (SELECT b.id, 5 fee, looks_due(b.id) {join}) q {call}"), "6 7 8"),
+        (&format!("SELECT FROM (SELECT b.id, 5 fee {join}) q {call}"), REFUSED),
+        (&format!("SELECT FROM (SELECT b.id, 5 fee, looks_due(b.id) {join}) q {call}"), REFUSED),
         (
             &format!("SELECT FROM (SELECT b.id, 5 fee {join} AND l.id < 5) q, pay(id + fee)"),
             "6 7 7 8",
@@ -207,7 +228,7 @@ async fn a_constant_beside_a_column_does_not_repeat_a_call() {
         (
             "SELECT FROM settled LEFT JOIN (bill b JOIN line l ON l.bill = b.id) ON true
                 WHERE pay((to_json(b) ->> 'id')::int) > 0",
-            "1 2 3",
+            REFUSED,
         ),
     ])
     .await;
@@ -238,7 +259,7 @@ async fn rows_of_a_lateral_subquery_do_not_share_a_call_through_a_constant() {
                 LATERAL (SELECT 6 tax, looks_due(fee) FROM settled) q WHERE pay(tax) > 0",
             REFUSED,
         ),
-        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), "5 5 5 5"),
+        (&format!("SELECT FROM {fees} WHERE pay(fee) > 0"), REFUSED),
         (&format!("SELECT FROM {fees}, pay(b.id + fee)"), "6 7 7 8"),
         (
             "SELECT FROM bill b, LATERAL (SELECT 5 fee, looks_due(b.id)) q WHERE pay(b.id + fee) > 0",
@@ -249,14 +270,14 @@ async fn rows_of_a_lateral_subquery_do_not_share_a_call_through_a_constant() {
 }
 
 #[tokio::test]
-async fn a_call_behind_too_many_outer_joins_may_only_read() {
+async fn a_call_behind_outer_joins_may_write_if_its_rows_fix_them_all() {
     let chain = |length: usize, call: &str| {
         let join = |n| format!("LEFT JOIN receipt r{n} ON r{n}.id = r{}.id ", n - 1);
         let joins: String = (1..=length).map(join).collect();
         format!("FROM bill r0 {joins} JOIN line l ON l.bill = r0.id WHERE {call}(r{length}.id)")
     };
     assert_calls(&[
-        (&format!("SELECT {} > 0", chain(63, "pay")), "1 2 3"),
+        (&format!("SELECT {} > 0", chain(64, "pay").replace("pay(", "pay(r0.id + ")), "2 4 6"),
         (&format!("SELECT {} > 0", chain(64, "pay")), REFUSED),
         (&format!("INSERT INTO calls SELECT l.id {}", chain(64, "looks_due")), "1 4 7 10 13"),
     ])
@@ -264,11 +285,11 @@ async fn a_call_behind_too_many_outer_joins_may_only_read() {
 }
 
 #[tokio::test]
-async fn a_row_that_is_found_through_a_missing_partner_has_one_call() {
+async fn a_call_for_a_row_that_is_found_through_a_missing_partner_may_not_write() {
     assert_calls(&[(
         "SELECT FROM bill b LEFT JOIN settled s ON s.id = b.id
             LEFT JOIN receipt r ON r.id = coalesce(s.id, 7) WHERE r.id > 0 AND pay(r.id) > 0",
-        "1 7",
+        REFUSED,
     )])
     .await;
 }

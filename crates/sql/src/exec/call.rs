@@ -57,10 +57,7 @@ impl<'p> Calling<'p> {
             let (keys, ends, rows) = Default::default();
             Box::new(Kept { keys, ends, rows, bytes: 0, budget: Budget::new(run.cx) })
         });
-        let key = keys.iter().map(|key| match key.unless.iter().all(|&at| row[at].is_null()) {
-            true => &row[key.column],
-            false => &Value::Null,
-        });
+        let key = keys.iter().map(|&at| &row[at]);
         if let Some(number) = kept.keys.find(key.clone()) {
             let start = number.checked_sub(1).map_or(0, |before| kept.ends[before]);
             return Ok(Results::Kept(start..kept.ends[number]));

@@ -7,8 +7,9 @@
 
 mod take_apart;
 
-use super::recheck::presence;
-use super::{CallKey, MAX_COPIED_NODES, Planner};
+pub(super) use take_apart::{output_rows, sought_for};
+
+use super::{MAX_COPIED_NODES, Planner};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{JoinKind, Logical};
 
@@ -21,28 +22,13 @@ pub(super) struct Item {
     pub kind: JoinKind,
     pub query: Logical,
     pub on: Vec<Expr>,
-    pub nullable: Option<Nullable>,
     made: ColumnSet,
     /// The other items' columns that it or `on` reads.
     reads: ColumnSet,
 }
 
-/// A side for which an outer join may give nulls.
-#[derive(Clone)]
-pub(super) struct Nullable {
-    /// It is null only where the side is missing.
-    pub presence: ColId,
-    /// The columns of the rows that each have their own nulls.
-    pub sought_for: ColumnSet,
-}
-
-impl Nullable {
-    pub fn new(side: &Logical, other: &Logical, on: &[Expr]) -> Option<Nullable> {
-        let (read, other) = (side.free().and_read_by(on).without(&side.made()), other.made());
-        let sought_for = if read.intersects(&other) { read } else { other };
-        Some(Nullable { presence: presence(side)?.as_column()?, sought_for })
-    }
-}
+/// Some columns, and the columns of the rows that they may be made for.
+pub(super) type Origin = (ColumnSet, ColumnSet);
 
 #[allow(clippy::large_enum_variant, reason = "a join has few steps, and only while it is planned")]
 pub(super) enum Work {
@@ -60,10 +46,8 @@ pub(super) struct Step {
     pub once_for: ColumnSet,
     /// The same for items that it does not read, and so does not depend on.
     pub also_for: ColumnSet,
-    /// For a subquery's output, the columns of its own rows, unless it has only one for each outer row.
-    pub own_rows: ColumnSet,
     /// The columns that tell those rows apart, if one of them may come several times.
-    pub keys: Option<Vec<CallKey<ColId>>>,
+    pub keys: Option<Vec<ColId>>,
     pub is_fenced: bool,
     /// Whether its results are kept from one run of its subquery to the next.
     pub is_lasting: bool,
@@ -89,6 +73,8 @@ struct Pending {
     steps: Vec<Step>,
     /// What each subquery, view or `WITH` query makes, and that with what it reads.
     subqueries: Vec<(ColumnSet, ColumnSet)>,
+    /// One for each output of a subquery, and for each nullable side.
+    origins: Vec<Origin>,
     /// What the whole join makes, and the parts of that which have been joined or required.
     all: ColumnSet,
     joined: ColumnSet,
@@ -99,7 +85,7 @@ struct Pending {
 impl Item {
     fn new(kind: JoinKind, query: Logical, on: Vec<Expr>) -> Item {
         let (made, reads) = (query.made(), ColumnSet::default());
-        let mut item = Item { kind, query, on, nullable: None, made, reads };
+        let mut item = Item { kind, query, on, made, reads };
         item.find_reads();
         item
     }
@@ -114,6 +100,23 @@ impl Item {
 }
 
 impl Action {
+    /// The conditions that every row has passed after it.
+    pub fn conditions(&self) -> &[Expr] {
+        match self {
+            Action::Filter(terms) => terms,
+            Action::Join(item) if item.kind == JoinKind::Inner => &item.on,
+            _ => &[],
+        }
+    }
+
+    fn may_multiply_rows(&self) -> bool {
+        let (Action::Join(item) | Action::Step(Step { work: Work::Rows { item, .. }, .. })) = self
+        else {
+            return false;
+        };
+        matches!(item.kind, JoinKind::Inner | JoinKind::Left) && !item.query.is_one_row()
+    }
+
     pub fn made(&self) -> ColumnSet {
         match self {
             Action::Start(query) => query.made(),
@@ -126,8 +129,8 @@ impl Action {
 
 impl Step {
     fn new(work: Work, once_for: ColumnSet, also_for: ColumnSet) -> Step {
-        let (own_rows, keys, is_fenced, is_lasting, is_test) = Default::default();
-        Step { work, once_for, also_for, own_rows, keys, is_fenced, is_lasting, is_test }
+        let (keys, is_fenced, is_lasting, is_test) = Default::default();
+        Step { work, once_for, also_for, keys, is_fenced, is_lasting, is_test }
     }
 
     /// The columns of all the items for whose rows it is done.
@@ -187,6 +190,15 @@ impl Planner<'_> {
         }
         let rest = std::mem::take(&mut pending.items);
         pending.join(rest);
+        for at in 0..pending.actions.len() {
+            if let (earlier, [Action::Step(step), later @ ..]) = pending.actions.split_at_mut(at)
+                && !matches!(&step.work, Work::Value(_, it) if !it.is_volatile() && !it.has_calls())
+            {
+                let later = later.iter().filter(|it| it.may_multiply_rows());
+                let later = later.fold(ColumnSet::default(), |all, it| all.union(&it.made()));
+                self.identify_rows(earlier, step, &later, &pending.origins);
+            }
+        }
         Some(pending.actions)
     }
 }
@@ -323,9 +335,7 @@ impl Pending {
         let mut near = connected(self.joined.union(self.steps[at].reads()), &links);
         // Some of those for whose rows a step is done may be tied to it by nothing else. One that is
         // not fenced goes without them, since their conditions may be yet to come.
-        let nullable = free.iter().filter(|it| it.made.intersects(self.steps[at].reads()));
-        let sought = nullable.filter_map(|it| Some(&it.nullable.as_ref()?.sought_for));
-        let also_for = sought.fold(self.steps[at].also_for.clone(), |all, it| all.union(it));
+        let also_for = with_sources(&self.steps[at].rows(), &self.origins);
         for item in free.iter().filter(|it| must_have_rows && it.made.intersects(&also_for)) {
             near = connected(near.union(&item.made), &links);
         }
@@ -390,7 +400,7 @@ impl Pending {
 }
 
 /// These columns, with the sources of everything that makes one of them, and their sources in turn.
-fn with_sources(columns: &ColumnSet, makers: &[(ColumnSet, ColumnSet)]) -> ColumnSet {
+pub(super) fn with_sources(columns: &ColumnSet, makers: &[Origin]) -> ColumnSet {
     let mut found = columns.clone();
     loop {
         let used = makers.iter().filter(|(made, _)| made.intersects(&found));

@@ -2,10 +2,9 @@
 
 use ledgerline_value::stack::with_stack;
 
-use super::{Item, Nullable, Pending, Step, Work, with_sources};
+use super::{Item, Pending, Step, Work, with_sources};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{JoinKind, Logical};
-use crate::plan::row_identity::is_constant;
 use crate::plan::{Planner, fence};
 
 impl Planner<'_> {
@@ -35,11 +34,10 @@ impl Planner<'_> {
             }
             Logical::Join { kind, left, right, on, .. } if opens && *kind != JoinKind::Full => {
                 self.take_apart(left, lateral, pending);
-                let nullable = Nullable::new(right, left, on).filter(|_| *kind == JoinKind::Left);
-                let nullable = nullable
-                    .map(|it| Nullable { sought_for: pending.sources_of(&it.sought_for), ..it });
-                let item = Item::new(*kind, Logical::clone(right), on.clone());
-                pending.add_item(Item { nullable, ..item }, lateral);
+                if *kind == JoinKind::Left {
+                    pending.origins.push((right.made(), sought_for(left, right, on)));
+                }
+                pending.add_item(Item::new(*kind, Logical::clone(right), on.clone()), lateral);
             }
             Logical::Filter { input, terms } if opens => {
                 self.take_apart(input, lateral, pending);
@@ -57,22 +55,17 @@ impl Planner<'_> {
                 let earlier = pending.steps.len();
                 self.take_apart(input, lateral, pending);
                 let beneath = pending.steps[earlier..].iter().map(Step::made);
-                let rows = beneath.fold(input.made().union(&query.free()), |a, b| a.union(&b));
-                let own_rows = match input.is_one_row() {
-                    true => ColumnSet::default(),
-                    false => rows.without(&query.free()),
-                };
+                let rows = beneath.fold(input.made(), |a, b| a.union(&b));
                 for (id, value) in exprs {
-                    let varies = value.is_volatile() || value.has_calls();
-                    let once_for = if varies { rows.clone() } else { value.columns() };
-                    let also_for = match varies {
-                        true => pending.rows_of(lateral),
-                        // Each row has its own copy of a constant.
-                        false if once_for.is_empty() => rows.clone(),
-                        false => ColumnSet::default(),
-                    };
+                    let (mut once_for, perhaps_for) = output_rows(value, &rows);
+                    let mut also_for = ColumnSet::default();
+                    if value.is_volatile() || value.has_calls() {
+                        (once_for, also_for) =
+                            (once_for.union(&query.free()), pending.rows_of(lateral));
+                    }
                     let step = Step::new(Work::Value(*id, value.clone()), once_for, also_for);
-                    pending.steps.push(Step { is_lasting, own_rows: own_rows.clone(), ..step });
+                    pending.origins.push((step.made(), step.rows().union(&perhaps_for)));
+                    pending.steps.push(Step { is_lasting, ..step });
                 }
             }
             _ if query.is_unit() => {}
@@ -99,8 +92,7 @@ impl Planner<'_> {
             let (id, made, read) = (ColId(self.fresh_id()), query.made(), term.columns());
             let once_for = if read.intersects(&made) { read } else { made.union(&query.free()) };
             let once_for = once_for.and_read_by([term]);
-            let also_for = pending.rows_of(lateral).union(&pending.sources_of(&once_for));
-            let step = Step::new(Work::Value(id, term.clone()), once_for, also_for);
+            let step = Step::new(Work::Value(id, term.clone()), once_for, pending.rows_of(lateral));
             pending.steps.push(Step { is_test: true, ..step });
             pending.terms.push(term.stored_in(id));
         }
@@ -126,20 +118,6 @@ impl Pending {
         }
     }
 
-    /// These columns, and those of the rows from which steps make them.
-    fn sources_of(&self, read: &ColumnSet) -> ColumnSet {
-        let (constants, others): (Vec<_>, Vec<_>) = (self.steps.iter())
-            .partition(|it| matches!(&it.work, Work::Value(_, value) if is_constant(value)));
-        let others = Vec::from_iter(others.iter().map(|it| (it.made(), it.rows())));
-        let mut found = with_sources(read, &others);
-        for step in constants {
-            if step.made().intersects(&found) && !step.rows().intersects(&found) {
-                found = with_sources(&found.union(&step.rows()), &others);
-            }
-        }
-        found
-    }
-
     /// The columns of the rows for which a lateral item that reads these runs. To it a subquery is one
     /// table, however many that joins (PostgreSQL's manual, 7.2.1.5).
     fn rows_of(&self, lateral: &ColumnSet) -> ColumnSet {
@@ -148,6 +126,23 @@ impl Pending {
         let subqueries = self.subqueries.iter().cloned();
         with_sources(lateral, &Vec::from_iter(items.chain(steps).chain(subqueries)))
     }
+}
+
+/// The rows that a subquery's output is surely made for, and those that it is perhaps made for. One
+/// that reads nothing of the subquery's `rows` could be a single value, or a copy in each of them.
+pub fn output_rows(value: &Expr, rows: &ColumnSet) -> (ColumnSet, ColumnSet) {
+    let read = value.columns();
+    let surely = if value.is_volatile() || value.has_calls() { read.union(rows) } else { read };
+    let perhaps = if surely.intersects(rows) { ColumnSet::default() } else { rows.clone() };
+    (surely, perhaps)
+}
+
+/// The columns of the rows that decide whether a left join finds a partner, and that each have their
+/// own nulls if it does not.
+pub fn sought_for(left: &Logical, right: &Logical, on: &[Expr]) -> ColumnSet {
+    let (read, left) = (right.free().and_read_by(on).without(&right.made()), left.made());
+    let is_decided = read.intersects(&left) && !on.iter().any(Expr::is_volatile);
+    if is_decided { read } else { read.union(&left) }
 }
 
 /// Whether a part of `FROM` is a whole subquery, view or function, and not a table or a mere join.
