@@ -150,6 +150,21 @@ The generator's calls never read a nullable side or a constant, so its share und
 The code was expected to shrink, and grew by some 55 lines, for the proof. Remembering only by plain tables would be shorter, but a volatile output that only reads must keep one value
 for its row however that is joined, so every source needs a key even where a write is refused. The two slow statements of the second reading come from the order of the join, and were not mended.
 
+## A reading of the proof
+Two more generators aimed at what the proof refuses: nullable sides, constants, and 24 kinds of subquery, under PostgreSQL and both designs.
+
+| Statements | Cases | Proof |
+|---|---|---|
+| Refused, of 2,695 with joins of every kind | 2 | 766 |
+| Refused, of 4,530 with inner and left joins | 21 | 1,079 |
+| Of the latter, with another count of calls than a model of the manual's | 75 | 43 |
+
+Where both designs wrote in the first set, they made the same calls. A function that only drew from a sequence never had fewer values than under both PostgreSQL and the cases.
+The cases still guessed: `(SELECT … FROM k, generate_series(1, 2)) q LEFT JOIN b ON b.id = q.v, pay(b.v)` made two calls where PostgreSQL makes three. So the proof stays, at that cost in refusals.
+
+Those of the 43 that were looked into had one shape, in both designs: `a, LATERAL (SELECT id, look_up(a.id) FROM b) q, pay(q.id)` called once for each row of `b`, since a subquery
+of one table was taken for that table. It is mended. A condition still reads through such a subquery.
+
 ## The other differences
 Eleven more known issues were listed as wrong answers. In each, PostgreSQL's manual allows Ledgerline's answer, or the difference is only an error that can be retried.
 So the promise is now "an answer that PostgreSQL's manual allows, or `0A000`", they are [listed as differences](../docs/sql-differences.md), and their tests assert what Ledgerline does.

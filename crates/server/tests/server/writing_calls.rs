@@ -95,7 +95,8 @@ async fn a_join_does_not_repeat_a_call() {
         ("SELECT FROM line l WHERE EXISTS (SELECT FROM (SELECT id, pay(id) FROM bill) q WHERE id = l.bill)", "1 2 3"),
         (
             "SELECT FROM bill b FULL JOIN line l ON l.bill = b.id AND looks_due(l.id) IS NOT NULL
-                WHERE pay(b.id) > 0",REFUSED,
+                WHERE pay(b.id) > 0",
+            REFUSED,
         ),
         ("SELECT FROM line l LEFT JOIN pay(2) p ON p = l.bill", "2"),
         ("SELECT FROM bill b, pay(b.id) p, line l, pay(-p) WHERE l.bill = b.id", "-3 -2 -1 1 2 3"),
@@ -158,6 +159,34 @@ async fn a_call_may_read_a_nullable_side_with_the_rows_that_sought_it() {
             "-2 -1 1",
         ),
         ("SELECT FROM (SELECT id, generate_series(1, 2) FROM settled) q WHERE pay(id) > 0", "1 1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_subquery_that_is_lateral_only_in_its_outputs_has_rows_for_each_outer_row() {
+    let from = |output| format!("FROM bill b, LATERAL (SELECT id, {output} FROM settled) q");
+    assert_calls(&[
+        (&format!("SELECT {}, pay(q.id)", from("looks_due(b.id)")), "1 1 1"),
+        (&format!("SELECT {}, pay(q.id) WHERE q.id <= b.id", from("looks_due(b.id)")), "1 1 1"),
+        (&format!("SELECT {}, pay(q.id) WHERE q.id <= b.id", from("b.payee + 1")), "1 1 1"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn rows_for_which_a_call_may_not_write_still_draw_their_own_values() {
+    let draws = |from| {
+        format!(
+            "CREATE SEQUENCE numbers;
+            CREATE FUNCTION draw(int) RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$;
+            INSERT INTO calls SELECT drawn FROM {from}, draw(q.id) drawn"
+        )
+    };
+    assert_calls(&[
+        (&draws("bill b LEFT JOIN settled q ON q.id = b.id"), "1 2 3"),
+        (&draws("bill b FULL JOIN settled q ON q.id = b.id"), "1 2 3"),
+        (&draws("(SELECT 5 id, looks_due(id) FROM bill) q"), "1 2 3"),
     ])
     .await;
 }

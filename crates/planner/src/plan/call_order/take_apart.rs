@@ -149,7 +149,10 @@ pub fn sought_for(left: &Logical, right: &Logical, on: &[Expr]) -> ColumnSet {
 fn ends_subquery(mut query: &Logical) -> bool {
     loop {
         query = match query {
-            Logical::Compute { input, .. } => input,
+            // Outputs that read an earlier item make it a lateral subquery, even of one table.
+            Logical::Compute { input, .. } if query.free().without(&input.free()).is_empty() => {
+                input
+            }
             Logical::Join { is_subquery, .. } => return *is_subquery,
             other => return !matches!(other, Logical::Scan(_)),
         }
