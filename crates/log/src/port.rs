@@ -181,7 +181,7 @@ pub trait Compute: Send + Sync {
     fn lead(&self, log: Arc<dyn Log>, first: Lsn);
     /// Every batch up to `point` is on four of six copies.
     fn durable(&self, point: ReadPoint);
-    /// No successor had opened one [`LEASE`] before `until`. If clocks run, none can before `until` (R11).
+    /// No successor had opened one [`LEASE`] before `until` (R11).
     fn leased(&self, until: Instant);
     /// Refuses new commits from now on. Resolves once all ordered ones are durable.
     fn drain(&self) -> BoxFuture<'static, ()>;

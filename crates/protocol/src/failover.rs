@@ -19,7 +19,7 @@ use crate::trust::generation::{self, Testimony, Voters, missing_witnesses};
 use crate::{History, Layout, NodeId};
 
 /// Silence that we put up with from a leader whose process seems to be there: enough for a busy
-/// machine, and, with the lease, within the three seconds promised for a pause.
+/// machine, and within the three seconds promised for a pause.
 const SILENCE: Duration = Duration::from_millis(1200);
 /// The silence that we put up with when the leader's port is closed, or it says that it holds
 /// nothing: a few heartbeats.
@@ -120,6 +120,8 @@ pub struct Suspicion {
     /// When the leader last showed that it is one, or we first learnt of it.
     heard: Instant,
     absent: bool,
+    /// Its port has been closed since it was last heard.
+    refused: bool,
     stuck_since: Option<Instant>,
     stuck_after: Duration,
     /// A recovery of ours was cut short by a later claim, and no epoch has opened since.
@@ -136,6 +138,8 @@ pub struct Suspicion {
     survey_backoff: Backoff,
     /// For each node: when we asked, and how long it had not heard the leader.
     answers: BTreeMap<NodeId, (Instant, Duration)>,
+    /// When we last asked each node that said that the leader had closed its connection.
+    hang_ups: BTreeMap<NodeId, Instant>,
     guilty_since: Option<Instant>,
     is_only_for_repair: bool,
     /// Those that the leader's last change of voters is waiting for, by the metadata store (R13).
@@ -149,6 +153,7 @@ impl Suspicion {
         Self {
             heard: now,
             absent: false,
+            refused: false,
             stuck_since: None,
             stuck_after: STUCK,
             ousted: false,
@@ -160,6 +165,7 @@ impl Suspicion {
             next_survey: now,
             survey_backoff: FRUITLESS_SURVEYS,
             answers: BTreeMap::new(),
+            hang_ups: BTreeMap::new(),
             guilty_since: None,
             is_only_for_repair: false,
             former_voters: Voters::new(),
@@ -171,7 +177,7 @@ impl Suspicion {
     /// The leader has answered a probe, or said that it is recovering.
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
         self.heard = now;
-        self.absent = false;
+        (self.absent, self.refused) = (false, false);
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
         if making_progress {
             self.surveyed = None;
@@ -198,7 +204,19 @@ impl Suspicion {
         self.store_trouble = Some(now);
     }
 
-    /// Notes that the leader's port is closed, or the process there holds no epoch.
+    /// Notes that the leader's port is closed. A firewall can make it seem so to us alone.
+    pub fn handle_refused(&mut self) {
+        (self.absent, self.refused) = (true, true);
+    }
+
+    /// Notes that the leader has closed its connection to `node`. A process that is merely slow closes
+    /// neither that nor its port, so the two together need no wait.
+    pub fn handle_hang_up(&mut self, node: NodeId, asked: Instant) {
+        let latest = self.hang_ups.entry(node).or_insert(asked);
+        *latest = asked.max(*latest);
+    }
+
+    /// Notes that the process at the leader's address holds no epoch.
     pub fn handle_absent(&mut self) {
         self.absent = true;
     }
@@ -324,7 +342,7 @@ impl Suspicion {
     /// the leader. A leader that has begun any such copy is left to finish it: two nodes that each
     /// reach a spare of their own would otherwise interrupt each other for ever.
     fn only_we_could_repair(&self, now: Instant, layout: &Layout) -> bool {
-        let is_deaf = |node| self.answer(now, node).is_some_and(|it| it >= self.patience());
+        let is_deaf = |node| self.is_deaf(now, node);
         let short = || {
             layout.groups.iter().filter(|members| {
                 let (answering, deaf) = self.tally(now, members);
@@ -366,7 +384,7 @@ impl Suspicion {
     }
 
     fn is_silent(&self, now: Instant) -> bool {
-        now.since(self.heard) > self.patience()
+        self.refused || now.since(self.heard) > self.patience()
     }
 
     /// Whether the leader has long been unable to commit, by its own word.
@@ -382,14 +400,21 @@ impl Suspicion {
             .map(|&(_, silent)| silent)
     }
 
+    /// Whether the node answers us, and does not hear the leader.
+    fn is_deaf(&self, now: Instant, node: NodeId) -> bool {
+        let has_hung_up = || self.hang_ups.get(&node) == self.answers.get(&node).map(|it| &it.0);
+        self.answer(now, node)
+            .is_some_and(|it| it >= self.patience() || self.refused && has_hung_up())
+    }
+
     /// How many of a group's voters answer us, and how many of those do not hear the leader.
     fn tally(&self, now: Instant, members: &Members) -> (usize, usize) {
         self.tally_nodes(now, members.map(|member| member.voter.node))
     }
 
     fn tally_nodes(&self, now: Instant, nodes: [NodeId; COPIES]) -> (usize, usize) {
-        let answers = || nodes.iter().filter_map(|&node| self.answer(now, node));
-        (answers().count(), answers().filter(|&silent_for| silent_for >= self.patience()).count())
+        let answering = nodes.iter().filter(|&&node| self.answer(now, node).is_some());
+        (answering.count(), nodes.iter().filter(|&&node| self.is_deaf(now, node)).count())
     }
 }
 

@@ -132,7 +132,7 @@ pub enum Notice {
         map: MapVersion,
     },
     Map(Box<Map>),
-    /// The leader of `epoch` has stopped and given its lease up, and asks this replica to follow it.
+    /// The leader of `epoch` has stopped, and asks this replica to follow it.
     TakeOver {
         epoch: Epoch,
     },

@@ -154,16 +154,16 @@ struct Due {
 
 impl Leader {
     /// Begins to recover the volume. `state` is what the claim wrote. See [`Recovery::new`] for
-    /// `no_lease`.
+    /// `is_orderly`.
     pub fn new(
         now: Instant,
         state: VolumeState,
         registrations: BTreeMap<String, Registration>,
         fan_out: FanOut,
         policy: RepairPolicy,
-        no_lease: bool,
+        is_orderly: bool,
     ) -> Self {
-        let mut recovery = Recovery::new(now, no_lease || state.history.cuts().is_empty());
+        let mut recovery = Recovery::new(now, is_orderly || state.history.cuts().is_empty());
         recovery.set_recorded(state.durable);
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
@@ -278,7 +278,7 @@ impl Leader {
     }
 
     /// Sets the time that goes into the archive's manifests, and that may show a sleep (R9). It must
-    /// have been read before the `now` of the next tick, so that the lease covers it.
+    /// have been read before the `now` of the next tick, so that no manifest is dated too late.
     pub fn set_wall_clock(&mut self, wall_micros: i64) {
         let last = std::mem::replace(&mut self.wall_micros, wall_micros);
         if let (true, Ok(step)) = (last != 0, wall_micros.saturating_sub(last).try_into()) {
@@ -547,7 +547,7 @@ impl Leader {
             self.recent.clear();
             self.due.review = now;
         }
-        if let Some(cut) = recovery.poll_open(now).cloned() {
+        if let Some(cut) = recovery.poll_open().cloned() {
             self.phase = Phase::Open(Shipping::new(cut.clone(), self.roster.smallest_journal()));
             self.actions.push_back(Action::Open { cut });
             (self.due.heartbeat, self.working_until) = (now, now);

@@ -6,13 +6,12 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 pub use ledgerline_log::port::LEASE;
 
-/// The lease, with room for two clocks whose rates differ by a fifth.
-pub const SUCCESSOR_WAIT: Duration = Duration::from_millis(600);
-
 #[derive(Clone, Debug, Default)]
 pub struct Rounds {
     latest: u64,
     confirmed: u64,
+    /// When the round that gave the last lease was begun.
+    confirmed_at: Instant,
     /// The highest round that any node has echoed.
     echoed: u64,
     /// How long the first echo of that round took, or [`LEASE`] if that is less.
@@ -39,6 +38,10 @@ impl Rounds {
         self.confirmed
     }
 
+    pub fn confirmed_at(&self) -> Instant {
+        self.confirmed_at
+    }
+
     /// Times the first echo of each round.
     pub fn handle_echo(&mut self, now: Instant, round: u64) {
         if round <= self.echoed || round > self.latest {
@@ -60,7 +63,7 @@ impl Rounds {
         self.confirmed = self.confirmed.max(round.min(self.latest));
         let mut end = None;
         while let Some((_, at)) = self.begun.pop_front_if(|(begun, _)| *begun <= self.confirmed) {
-            end = Some(at + LEASE);
+            (self.confirmed_at, end) = (at, Some(at + LEASE));
         }
         end
     }

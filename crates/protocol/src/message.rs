@@ -167,6 +167,9 @@ pub enum ReplyBody {
         /// What the leader said in an [`RequestBody::Stalled`] just now, or else zero.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         stalled_for: Duration,
+        /// The connection on which this epoch's leader last spoke has been closed.
+        #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+        has_hung_up: bool,
     },
     Description(Box<Description>),
     /// Encoded replies of other nodes, none of them itself `Relayed`.

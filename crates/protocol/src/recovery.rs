@@ -12,7 +12,6 @@ use ledgerline_log::{GroupId, Lsn};
 use crate::archiving::veto::Veto;
 use crate::cut::{Finding, Reports, Tear, extend_cut, find_cut};
 use crate::layout::{Members, WRITE_QUORUM};
-use crate::lease::SUCCESSOR_WAIT;
 use crate::message::Report;
 use crate::quorum::Quorum;
 use crate::rebuild::Evidence;
@@ -53,8 +52,8 @@ enum Step {
     },
     /// The cut has gone to the metadata store, and can no longer be taken back.
     Recording { cut: Tails },
-    /// The old writer may still be answering reads (R11).
-    WaitingOutLease { cut: Tails },
+    /// The volume may open at once, since no round that the old writer begins now can be confirmed (R11).
+    Recorded { cut: Tails },
 }
 
 /// One epoch's attempt to take the volume over.
@@ -63,9 +62,6 @@ pub struct Recovery {
     step: Step,
     attempt: u32,
     stall: Stall,
-    /// When every older lease is surely over. Known once three of every group are fenced, as no
-    /// lease can be renewed after that.
-    leases_end: Option<Instant>,
     /// What the claimant has applied as a replica. It was durable, so only old disks can lack it (R9).
     applied: Tails,
     /// The highest durable point that any node has named, even one whose report came too late.
@@ -83,19 +79,17 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Begins a recovery. `no_lease` is for a new volume, and for a writer that handed over and
-    /// gave its lease up.
-    pub fn new(now: Instant, no_lease: bool) -> Self {
+    /// Begins a recovery. `is_orderly` is for a new volume, and for a writer that has just handed over.
+    pub fn new(now: Instant, is_orderly: bool) -> Self {
         Self {
             step: Step::fencing(),
             attempt: 0,
             stall: Stall::default(),
-            leases_end: no_lease.then_some(now),
             applied: Tails::default(),
             told_durable: Lsn::ZERO,
             recorded: DurablePoint::default(),
             accepted_tear: None,
-            veto: Veto::default(),
+            veto: Veto::new(is_orderly.then_some(now)),
             is_torn: false,
             evidence: None,
         }
@@ -173,7 +167,7 @@ impl Recovery {
     pub fn cut(&self) -> Option<&Tails> {
         match &self.step {
             Step::Fencing { .. } => None,
-            Step::Copying { cut, .. } | Step::Recording { cut } | Step::WaitingOutLease { cut } => {
+            Step::Copying { cut, .. } | Step::Recording { cut } | Step::Recorded { cut } => {
                 Some(cut)
             }
         }
@@ -206,14 +200,14 @@ impl Recovery {
                     *enough_since = None;
                     return;
                 }
-                let leases_end = *self.leases_end.get_or_insert(now + SUCCESSOR_WAIT);
+                self.veto.handle_fenced(now);
                 let waited = now.since(*enough_since.get_or_insert(now));
                 if tallies().any(|tally| waited < tally.grace()) {
                     return;
                 }
                 let Finding { cut, torn_at } =
                     find_cut(facts.layout, facts.history, self.recorded, reports);
-                if self.veto.objects(now, (&cut, reports), leases_end, facts) {
+                if self.veto.objects(now, (&cut, reports), facts) {
                     return;
                 }
                 // A disk that came back with the missing slices would disagree with its group for good.
@@ -259,7 +253,7 @@ impl Recovery {
                     self.fence_afresh();
                 }
             }
-            Step::Recording { .. } | Step::WaitingOutLease { .. } => {}
+            Step::Recording { .. } | Step::Recorded { .. } => {}
         }
     }
 
@@ -302,15 +296,13 @@ impl Recovery {
         let Step::Recording { cut } = &mut self.step else {
             unreachable!("only a proposed cut is recorded")
         };
-        self.step = Step::WaitingOutLease { cut: std::mem::take(cut) };
+        self.step = Step::Recorded { cut: std::mem::take(cut) };
     }
 
     /// The cut, once the volume may open on it.
-    pub fn poll_open(&self, now: Instant) -> Option<&Tails> {
+    pub fn poll_open(&self) -> Option<&Tails> {
         match &self.step {
-            Step::WaitingOutLease { cut } if self.leases_end.is_some_and(|end| now >= end) => {
-                Some(cut)
-            }
+            Step::Recorded { cut } => Some(cut),
             _ => None,
         }
     }
@@ -320,7 +312,7 @@ impl Recovery {
             Step::Fencing { .. } => "fencing",
             Step::Copying { .. } => "copying",
             Step::Recording { .. } => "recording the cut",
-            Step::WaitingOutLease { .. } => "waiting out the old writer's lease",
+            Step::Recorded { .. } => "opening",
         }
     }
 

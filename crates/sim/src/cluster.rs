@@ -409,8 +409,7 @@ impl World {
             }
         };
         // Start the volume, with a wrapper that lets the referee watch its calls.
-        let watched =
-            WatchedCompute::new(self.clone(), node.0.machine.clone(), process.clone(), compute);
+        let watched = WatchedCompute::new(self.clone(), node.0.machine.clone(), compute);
         volume.start(Arc::new(watched)).expect("the address is free");
         node.0.state.lock().database = Some(Database { host, volume, above });
     }

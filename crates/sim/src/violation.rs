@@ -27,7 +27,7 @@ pub enum Check {
     /// P4: no read is staler than promised.
     Freshness,
     /// R11: a lease is over before its successor opens.
-    OneLease,
+    OneWriter,
     /// R2: nothing that a reply has shown or acknowledged is ever lost.
     RepliesStayTrue,
     /// P3, P4: a snapshot shows whole transactions, and a prefix of their order.

@@ -28,7 +28,7 @@ pub struct Claim {
     pub state: VolumeState,
     pub version: Version,
     pub registrations: Registrations,
-    /// The epoch just before this one gave its lease up.
+    /// The epoch just before this one ended in a hand-over.
     pub handed_over: bool,
 }
 

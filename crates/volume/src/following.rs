@@ -60,6 +60,7 @@ enum Input {
         silent_for: Duration,
         seen: Revision,
         stalled_for: Duration,
+        has_hung_up: bool,
     },
     Claimed(Option<Box<Claim>>),
 }
@@ -67,7 +68,7 @@ enum Input {
 /// The epoch's leader, as far as we know.
 struct KnownLeader {
     claim: ClaimId,
-    /// It has stopped, and given its lease up (R11).
+    /// It has finished its commits, and stopped.
     has_released: bool,
     link: Link,
     place: Option<ReplicaLocation>,
@@ -202,12 +203,15 @@ impl Follower<'_> {
                     }
                 }
             }
-            Input::Hearing { about, node, asked, silent_for, seen, stalled_for } => {
+            Input::Hearing { about, node, asked, silent_for, seen, stalled_for, has_hung_up } => {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.claim == about) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
                     if seen.epoch == about.epoch {
                         leader.suspicion.handle_stall_notice(asked, stalled_for);
+                        if has_hung_up {
+                            leader.suspicion.handle_hang_up(node, asked);
+                        }
                     }
                     self.has_new_evidence = true;
                 }
@@ -412,7 +416,7 @@ impl Follower<'_> {
         };
         leader.link.send(codec::encode(&Call::Probe(probe)));
         if leader.link.is_refused() {
-            leader.suspicion.handle_absent();
+            leader.suspicion.handle_refused();
         }
     }
 
@@ -450,7 +454,7 @@ impl Follower<'_> {
                 let collect = async {
                     while let Some((
                         node,
-                        ReplyBody::Hearing { silent_for, seen, stalled_for, .. },
+                        ReplyBody::Hearing { silent_for, seen, stalled_for, has_hung_up, .. },
                     )) = question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
@@ -460,6 +464,7 @@ impl Follower<'_> {
                             silent_for,
                             seen,
                             stalled_for,
+                            has_hung_up,
                         });
                     }
                 };

@@ -33,7 +33,7 @@ use crate::status::{DbReport, Observer};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
 const RETIRE_STEP_LIMIT: Duration = Duration::from_secs(3);
-/// A successor that takes longer has gained nothing from being spared the lease.
+/// A successor that takes longer finds this node gone, and needs no word from it.
 const RELEASE_LIMIT: Duration = Duration::from_millis(500);
 const RETURN_LIMIT: Duration = Duration::from_secs(1);
 /// With the two steps before it, this fits in the 15 s that the systemd unit allows for a stop.
@@ -187,7 +187,7 @@ impl Db {
     /// Hands over if this is the writer, and then closes. Clients get the replies they have earned.
     pub async fn retire(&self) {
         if let Ok(Ok(_)) = timeout(RETIRE_STEP_LIMIT, self.volume.hand_over(None)).await {
-            // The successor may not have heard yet that the lease is given up, and nobody else can
+            // The successor may not have heard yet that it may fence, and nobody else can
             // tell it. It surely has once it feeds this node.
             let followed = async {
                 while self.volume.status().lag.is_none() {

@@ -43,8 +43,9 @@ pub struct Moment<'a> {
     pub wall_micros: i64,
     pub epoch: Epoch,
     pub durable: &'a Tails,
-    /// All of `durable` may be acknowledged, and no successor can have acknowledged more yet (R11).
-    pub may_archive: bool,
+    /// While there is a lease: when its confirmation was asked for. No successor had opened by then,
+    /// so `durable` has all that had been acknowledged (R11).
+    pub confirmed_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -148,15 +149,18 @@ impl Archiving {
         }
         let period = if is_idle { IDLE_ROUND } else { ROUND };
         let is_due = self.round_began.is_none_or(|began| now.since(began) >= period);
-        if matches!(self.step, Step::Resting) && is_due && moment.may_archive {
-            self.begin_round(moment, facts.history);
+        if matches!(self.step, Step::Resting)
+            && is_due
+            && let Some(confirmed_at) = moment.confirmed_at
+        {
+            self.begin_round(moment, confirmed_at, facts.history);
         }
         self.calls.pass_over_late(now, self.lag(now), |node| facts.roster.answers(now, node));
         self.delegate(now, facts);
         self.calls.poll_due(now)
     }
 
-    fn begin_round(&mut self, moment: &Moment<'_>, history: &History) {
+    fn begin_round(&mut self, moment: &Moment<'_>, confirmed_at: Instant, history: &History) {
         let Tails { lsn, groups: tails } = moment.durable.clone();
         let round = self.calls.begin_round();
         let waiting = (0..tails.len() as u32).map(GroupId).collect();
@@ -164,7 +168,7 @@ impl Archiving {
             id: ManifestId { lsn, epoch: moment.epoch, round },
             previous: self.previous,
             history: history.clone(),
-            time: moment.wall_micros,
+            time: moment.wall_micros - moment.now.since(confirmed_at).as_micros() as i64,
             tails,
             parts: Vec::new(),
             skipped: Vec::new(),

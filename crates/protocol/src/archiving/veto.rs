@@ -5,7 +5,7 @@
 //! The archive has only durable log (R18), so sound disks always yield a cut that holds that end.
 //!
 //! The store may be away, and recovery does not depend on it. So the wait for an answer is bounded,
-//! and it costs time only when the disks cannot show by themselves that none was put back.
+//! and it is long only when the disks cannot show by themselves that none was put back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,15 +18,14 @@ use serde::{Deserialize, Serialize};
 use super::{ArchiveOrder, ArchiveOutcome, ArchiveTask, Manifest};
 use crate::cut::Reports;
 use crate::layout::{Members, READ_QUORUM};
-use crate::lease::SUCCESSOR_WAIT;
 use crate::recovery::Facts;
 use crate::status::Reason;
 use crate::{History, NodeId};
 
 /// The archive is given this long after restarts, as after a power cut.
 const PATIENCE_AFTER_RESTARTS: Duration = Duration::from_secs(10);
-/// Otherwise it is given the wait for the old writer's lease, less this time to record the cut.
-const TIME_TO_RECORD: Duration = Duration::from_millis(200);
+/// Otherwise it is given this long from when the old writer is fenced.
+const PATIENCE: Duration = Duration::from_millis(250);
 /// Until there is an answer, another node is asked this often, as one may have no route to the store.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(150);
 /// Bounds the requests to a store that is slow.
@@ -62,6 +61,8 @@ pub struct Veto {
     newest: Option<(u32, Manifest)>,
     /// The ends without which an operator lets the volume open.
     overruled: Vec<ArchiveEnd>,
+    /// When the wait for an answer ends, if no disk may have been put back.
+    deadline: Option<Instant>,
     /// When a cut was first found with no answer at hand.
     waiting_since: Option<Instant>,
     /// What was held against the last cut that was found.
@@ -69,6 +70,15 @@ pub struct Veto {
 }
 
 impl Veto {
+    pub fn new(deadline: Option<Instant>) -> Self {
+        Self { deadline, ..Self::default() }
+    }
+
+    /// Takes note that every group has replies enough for a cut.
+    pub fn handle_fenced(&mut self, now: Instant) {
+        self.deadline.get_or_insert(now + PATIENCE);
+    }
+
     pub fn configure(&mut self, nodes: BTreeSet<NodeId>, overruled: Vec<ArchiveEnd>) {
         (self.nodes, self.overruled) = (nodes, overruled);
     }
@@ -104,16 +114,14 @@ impl Veto {
         }
     }
 
-    /// Says whether `cut`, which comes of `reports`, may not be made now. `leases_end` is when the
-    /// volume could open at the earliest.
+    /// Says whether `cut`, which comes of `reports`, may not be made now.
     pub fn objects(
         &mut self,
         now: Instant,
         (cut, reports): (&Tails, &Reports),
-        leases_end: Instant,
         facts: Facts<'_>,
     ) -> bool {
-        self.objection = self.judge(now, (cut, reports), leases_end, facts);
+        self.objection = self.judge(now, (cut, reports), facts);
         self.objection.is_some()
     }
 
@@ -125,7 +133,7 @@ impl Veto {
     /// Returns what to tell an operator, if the archive is what holds recovery up. An ordinary
     /// failover's wait for it is too short to be worth a word.
     pub fn reason(&self, now: Instant) -> Option<Reason> {
-        let has_waited = self.waiting_since.is_some_and(|since| now.since(since) > SUCCESSOR_WAIT);
+        let has_waited = self.waiting_since.is_some_and(|since| now.since(since) > PATIENCE);
         match self.objection? {
             Objection::Ahead(end) => Some(Reason::ArchiveAhead(end)),
             Objection::Unanswered => has_waited.then_some(Reason::ArchiveSilent),
@@ -136,7 +144,6 @@ impl Veto {
         &mut self,
         now: Instant,
         (cut, reports): (&Tails, &Reports),
-        leases_end: Instant,
         facts: Facts<'_>,
     ) -> Option<Objection> {
         if self.is_answered || self.nodes.is_empty() {
@@ -145,7 +152,7 @@ impl Veto {
         let waited = now.since(*self.waiting_since.get_or_insert(now));
         let is_awaited = match may_have_been_put_back(reports, facts) {
             true => waited < PATIENCE_AFTER_RESTARTS,
-            false => now + TIME_TO_RECORD < leases_end,
+            false => self.deadline.is_some_and(|deadline| now < deadline),
         };
         is_awaited.then_some(Objection::Unanswered)
     }

@@ -213,7 +213,7 @@ impl Leader {
             wall_micros: self.wall_micros,
             epoch: self.state.epoch,
             durable: shipping.durable(),
-            may_archive: now < self.working_until,
+            confirmed_at: (now < self.working_until).then(|| self.rounds.confirmed_at()),
         };
         let (layout, history) = (&self.state.layout, &self.state.history);
         let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };

@@ -208,7 +208,7 @@ fn a_durable_point_that_an_older_build_stored_without_a_digest_is_believed() {
     assert_eq!(script.cut(0), Some(Tails { lsn: lsn("1/1"), groups: vec![lsn("1/1"); 2] }));
 }
 #[test]
-fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
+fn recovery_waits_for_three_then_copies_to_four_then_records_and_opens() {
     let mut script = Script::new();
     let first: [&[&str]; 2] = [&["1/1"], &["1/1"]];
     (0..2).for_each(|node| script.report(0, node, CHECKED, first));
@@ -221,9 +221,9 @@ fn recovery_waits_for_three_then_copies_to_four_then_waits_out_the_lease() {
     );
     script.report(200, 3, CHECKED, first);
     assert_eq!(script.ask(200, Recovery::poll_record), Some(lsn("1/1")));
+    assert!(script.recovery.poll_open().is_none());
     script.recovery.handle_recorded();
-    assert!(script.recovery.poll_open(at(699)).is_none());
-    assert!(script.recovery.poll_open(at(700)).is_some());
+    assert!(script.recovery.poll_open().is_some());
 }
 /// A group in which the cut has no slice is held by any disk, but the commit may have been its first.
 #[test]

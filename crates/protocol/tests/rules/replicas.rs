@@ -238,6 +238,26 @@ fn a_replica_claims_only_if_the_fleet_does_not_hear_the_writer_and_it_could_reco
 }
 
 #[test]
+fn only_a_closed_port_together_with_three_closed_connections_spares_the_wait() {
+    let claims = |is_refused: bool, hang_ups| {
+        let mut suspicion = Suspicion::new(at(0), false);
+        if is_refused {
+            suspicion.handle_refused();
+        }
+        for node in 0..6 {
+            suspicion.handle_hearing(NodeId(node), at(20), Duration::from_millis(20));
+            if node < hang_ups {
+                suspicion.handle_hang_up(NodeId(node), at(20));
+            }
+        }
+        suspicion.should_claim(at(20), &layout(6, 4))
+    };
+    assert!(claims(true, 3));
+    assert!(!claims(true, 2), "it still has four copies");
+    assert!(!claims(false, 6), "it lives, and will dial again");
+}
+
+#[test]
 fn a_recovering_leader_is_given_longer_after_each_recovery_that_was_cut_short() {
     let claims_at = |epoch| {
         let mut suspicion = Suspicion::new(at(0), false);

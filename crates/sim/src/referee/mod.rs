@@ -17,7 +17,7 @@ use ledgerline_protocol::layout::Segment;
 use ledgerline_protocol::metadata::{Registration, VolumeState};
 use ledgerline_protocol::rollback::Revision;
 use ledgerline_protocol::{Layout, NodeId};
-use ledgerline_simhost::{MachineId, Process};
+use ledgerline_simhost::MachineId;
 
 pub use self::copies::Copies;
 pub use self::log::LogModel;
@@ -44,15 +44,8 @@ pub struct Referee {
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
     disks: BTreeMap<String, Vec<NodeId>>,
-    /// The highest epoch that has opened.
-    opened: Epoch,
-    leases: BTreeMap<MachineId, Lease>,
-}
-
-struct Lease {
-    process: Process,
-    epoch: Epoch,
-    until: Duration,
+    /// When each epoch opened.
+    opened: BTreeMap<Epoch, Duration>,
 }
 
 fn voters(layout: &Layout) -> Vec<Segment> {
@@ -129,7 +122,7 @@ impl Referee {
 
     /// Notes that the whole site has been put back, so that epochs' numbers will be used again.
     pub fn forget_epochs(&mut self) {
-        self.opened = Epoch::default();
+        self.opened.clear();
     }
 
     pub fn disks_of(&self, name: &str) -> &[NodeId] {
@@ -227,24 +220,16 @@ impl Referee {
     }
 
     fn handle_open(&mut self, now: Duration, epoch: Epoch) {
-        self.opened = self.opened.max(epoch);
-        self.check_leases(now);
+        self.opened.insert(epoch, now);
     }
 
-    fn handle_lease(&mut self, now: Duration, machine: MachineId, lease: Lease) {
-        self.leases.insert(machine, lease);
-        self.check_leases(now);
-    }
-
-    fn check_leases(&self, now: Duration) {
-        let leases = self.leases.iter().filter(|(id, _)| !self.stopped_clocks.contains(id));
-        for (_, Lease { process, epoch, until }) in leases {
-            let outlived = *epoch < self.opened && *until > now && process.is_alive();
+    /// The writer of `epoch` has been told that it may answer the reads that it made before `asked`.
+    fn check_confirmation(&self, epoch: Epoch, asked: Duration) {
+        for (later, opened) in self.opened.range(epoch.next()..) {
             ensure!(
-                !outlived,
-                OneLease,
-                "{epoch:?} has a lease until {until:?}, and {:?} is open",
-                self.opened
+                asked <= *opened,
+                OneWriter,
+                "{epoch:?} was confirmed as of {asked:?}, and {later:?} opened at {opened:?}"
             );
         }
     }

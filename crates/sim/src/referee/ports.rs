@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
 use ledgerline_log::page::KeyHash;
-use ledgerline_log::port::{Compute, Log, PageRequest, Pages, ReadError, Recipient, Room};
+use ledgerline_log::port::{Compute, LEASE, Log, PageRequest, Pages, ReadError, Recipient, Room};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
-use ledgerline_simhost::{Machine, Process};
+use ledgerline_simhost::Machine;
 use parking_lot::Mutex;
 
-use super::Lease;
 use crate::cluster::World;
 use crate::events::Moment;
 
@@ -152,7 +151,6 @@ impl Log for WatchedLog {
 pub struct WatchedCompute {
     world: Arc<World>,
     machine: Machine,
-    process: Process,
     inner: Arc<dyn Compute>,
     state: Mutex<State>,
 }
@@ -166,13 +164,8 @@ struct State {
 }
 
 impl WatchedCompute {
-    pub fn new(
-        world: Arc<World>,
-        machine: Machine,
-        process: Process,
-        inner: Arc<dyn Compute>,
-    ) -> Self {
-        Self { world, machine, process, inner, state: Mutex::default() }
+    pub fn new(world: Arc<World>, machine: Machine, inner: Arc<dyn Compute>) -> Self {
+        Self { world, machine, inner, state: Mutex::default() }
     }
 
     /// Returns the point before.
@@ -242,10 +235,13 @@ impl Compute for WatchedCompute {
     }
 
     fn leased(&self, until: Instant) {
-        let (process, epoch) = (self.process.clone(), self.state.lock().epoch);
-        let lease = Lease { process, epoch, until: self.machine.true_time(until) };
-        let now = self.world.sim.now();
-        self.world.referee().handle_lease(now, self.machine.id(), lease);
+        let asked = Instant::from_nanos(until.as_nanos().saturating_sub(LEASE.as_nanos() as u64));
+        let referee = self.world.referee();
+        // A writer that has no lease yet is told of one that ended at the beginning of time.
+        if until != Instant::default() && !referee.stopped_clocks.contains(&self.machine.id()) {
+            referee.check_confirmation(self.state.lock().epoch, self.machine.true_time(asked));
+        }
+        drop(referee);
         self.inner.leased(until);
     }
 
@@ -254,7 +250,6 @@ impl Compute for WatchedCompute {
     }
 
     fn retire(&self) -> Option<ReadPoint> {
-        self.world.referee().leases.remove(&self.machine.id());
         self.state.lock().point = None;
         let point = self.inner.retire()?;
         self.move_to(&point);
@@ -267,7 +262,6 @@ impl Compute for WatchedCompute {
     }
 
     fn depose(&self) {
-        self.world.referee().leases.remove(&self.machine.id());
         self.state.lock().point = None;
         self.inner.depose();
     }

@@ -41,7 +41,7 @@ fn fifteen_rivals_end_with_one_writer_after_one_failover() {
 fn failover_keeps_to_its_budget_of_timeouts() {
     type Stop = fn(&Node);
     let (kill, pause): (Stop, Stop) = (|node| node.kill(), |node| node.pause());
-    for (stop, budget) in [(kill, 1500 * MILLISECOND), (pause, 3 * SECOND)] {
+    for (stop, budget) in [(kill, 200 * MILLISECOND), (pause, 1500 * MILLISECOND)] {
         play(six_nodes, async |stage| {
             let (old, start) = (stage.writer().unwrap(), stage.sim.now());
             stop(&old);
@@ -87,7 +87,7 @@ fn a_writer_that_was_cut_off_carries_on_if_nobody_could_take_over() {
 }
 
 #[test]
-fn a_switchover_goes_to_the_named_replica_without_waiting_out_the_lease() {
+fn a_switchover_goes_to_the_named_replica_and_keeps_the_commits_in_flight() {
     play(six_nodes, async |stage| {
         let (old, chosen, start) =
             (stage.writer().unwrap(), stage.replicas().remove(1), stage.sim.now());
@@ -310,12 +310,16 @@ fn an_ordered_commit_is_never_refused_and_its_readers_rollback_waits_for_it() {
 }
 
 #[test]
-fn a_successor_waits_out_the_lease_of_a_writer_that_it_took_for_dead() {
+fn a_writer_that_was_taken_for_dead_answers_no_read_in_the_rest_of_its_lease() {
     play(
-        |plan| plan.databases = 2,
+        |plan| {
+            idle_engines(plan);
+            plan.databases = 2;
+        },
         async |stage| {
             // The replica decides to claim, and is held up until the writer is well again.
             let old = stage.writer().unwrap();
+            put(&old, "key", "old").await.unwrap();
             old.pause();
             let claimant = stage.node(stage.events.next(Moment::Claims).await.unwrap());
             claimant.pause();
@@ -325,9 +329,15 @@ fn a_successor_waits_out_the_lease_of_a_writer_that_it_took_for_dead() {
             stage.set_partition(std::slice::from_ref(&old), true);
             claimant.resume();
             stage.until("it claims", || stage.epoch() == Epoch(2)).await;
+            put(&successor_of(stage, &old).await, "key", "new").await.unwrap();
             assert!(stage.serves(&old), "the old lease still runs");
-            successor_of(stage, &old).await;
-            assert!(!stage.serves(&old));
+            let mend = async {
+                stage.wait(SECOND).await;
+                assert!(!stage.serves(&old));
+                stage.set_partition(std::slice::from_ref(&old), false);
+            };
+            let (read, ()) = futures::future::join(get(&old, "key"), mend).await;
+            assert!(read.is_err(), "{read:?}");
         },
     );
 }

@@ -107,7 +107,8 @@ impl StorageNode {
                 let notice =
                     self.leader.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
                 let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
-                let answer = ReplyBody::Hearing { id, silent_for, seen, stalled_for };
+                let has_hung_up = self.leader.link.as_ref().is_some_and(|link| link.is_broken());
+                let answer = ReplyBody::Hearing { id, silent_for, seen, stalled_for, has_hung_up };
                 self.store.reply(&link, answer);
             }
             RequestBody::Stalled(_) if !is_served => {}

@@ -172,7 +172,7 @@ impl LeaderDriver<'_> {
         self.lease_end > retirement.at + LEASE
     }
 
-    /// R11: the lease has been given up before the successor is told that it need not wait.
+    /// Answers the last reads, and tells the successor that it may fence.
     pub(super) fn release(&self, retirement: &Retirement) {
         let reader = self.hand_over.as_ref().expect("only a hand-over drains").reader;
         self.replica.compute.settle_last_reads(self.has_confirmed(retirement));
