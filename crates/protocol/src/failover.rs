@@ -21,6 +21,12 @@ use crate::{History, Layout, NodeId};
 /// Silence that we put up with from a leader whose process seems to be there: enough for a busy
 /// machine, and within the three seconds promised for a pause.
 const SILENCE: Duration = Duration::from_millis(1200);
+/// The silence that we put up with from a leader that has been punctual for [`PUNCTUAL_FOR`]. A busy
+/// machine shows itself by many short delays before it makes a long one.
+const SILENCE_WHEN_PUNCTUAL: Duration = Duration::from_millis(750);
+const PUNCTUAL_FOR: Duration = Duration::from_secs(60);
+/// A leader is not punctual if this long passes between two of its answers. Two heartbeats are usual.
+const LATE: Duration = Duration::from_millis(200);
 /// The silence that we put up with when the leader's port is closed, or it says that it holds
 /// nothing: a few heartbeats.
 const SILENCE_WHEN_ABSENT: Duration = Duration::from_millis(200);
@@ -119,6 +125,8 @@ pub fn could_repair_unaided(
 pub struct Suspicion {
     /// When the leader last showed that it is one, or we first learnt of it.
     heard: Instant,
+    /// From then until `heard`, no answer has been [`LATE`], and the leader has made progress.
+    punctual_since: Instant,
     absent: bool,
     /// Its port has been closed since it was last heard.
     refused: bool,
@@ -152,6 +160,7 @@ impl Suspicion {
     pub fn new(now: Instant, last_resort: bool) -> Self {
         Self {
             heard: now,
+            punctual_since: now,
             absent: false,
             refused: false,
             stuck_since: None,
@@ -176,6 +185,9 @@ impl Suspicion {
 
     /// The leader has answered a probe, or said that it is recovering.
     pub fn handle_alive(&mut self, now: Instant, making_progress: bool) {
+        if now.since(self.heard) > LATE || !making_progress {
+            self.punctual_since = now;
+        }
         self.heard = now;
         (self.absent, self.refused) = (false, false);
         self.stuck_since = (!making_progress).then(|| self.stuck_since.unwrap_or(now));
@@ -380,7 +392,11 @@ impl Suspicion {
     }
 
     fn patience(&self) -> Duration {
-        if self.absent { SILENCE_WHEN_ABSENT } else { SILENCE }
+        match self.heard.since(self.punctual_since) >= PUNCTUAL_FOR {
+            _ if self.absent => SILENCE_WHEN_ABSENT,
+            true => SILENCE_WHEN_PUNCTUAL,
+            false => SILENCE,
+        }
     }
 
     fn is_silent(&self, now: Instant) -> bool {

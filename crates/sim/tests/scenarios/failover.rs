@@ -53,6 +53,32 @@ fn failover_keeps_to_its_budget_of_timeouts() {
 }
 
 #[test]
+fn a_punctual_writer_that_falls_silent_is_replaced_within_a_second() {
+    play(six_nodes, async |stage| {
+        stage.wait(60 * SECOND).await;
+        let (old, start) = (stage.writer().unwrap(), stage.sim.now());
+        old.pause();
+        successor_of(stage, &old).await;
+        stage.commit().await;
+        assert!(stage.sim.now() - start < SECOND, "{:?}", stage.sim.now() - start);
+    });
+}
+
+#[test]
+fn a_writer_that_is_often_a_little_late_may_be_silent_for_a_second() {
+    play(six_nodes, async |stage| {
+        let writer = stage.writer().unwrap();
+        for millis in [250, 250, 1000] {
+            stage.wait(40 * SECOND).await;
+            writer.pause();
+            stage.wait(millis * MILLISECOND).await;
+            writer.resume();
+        }
+        stage.always("the writer stays", 3 * SECOND, || stage.epoch() == Epoch(1)).await;
+    });
+}
+
+#[test]
 fn a_writer_that_is_cut_off_either_way_is_replaced_within_the_budget_and_knows_it_is_alone() {
     for (mute, deaf) in [(true, true), (true, false), (false, true)] {
         play(six_nodes, async |stage| {
