@@ -134,7 +134,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W172: a replica ignored cancels and timeouts while it waited for the writer](W172-cancel-lost-on-a-replica.md) | Mended |
 | [W173: requests could keep a replica that lagged a little from ever being fresh](W173-answers-pushed-out.md) | Mended |
 | [W244: a writer that reached two of the last three copies was not replaced](W244-a-writer-with-two-copies-was-not-replaced.md) | Mended |
-| [W260, W262: a writer with three copies and no metadata store could not hand over](W260-no-hand-over-on-three-copies.md) | **Partly open** |
+| [W260, W262: a writer with three copies and no metadata store could not hand over](W260-no-hand-over-on-three-copies.md) | Mended |
 | [W263: a takeover on three copies turned a passing stall into a wait for an operator](W263-a-takeover-for-repair-needed-an-operator.md) | Mended |
 | [W331: a pool kept a connection to a former writer](W331-pool-kept-a-connection-to-a-former-writer.md) | Mended |
 | [W367: a takeover for repair overlooked the witnesses of a rebuild](W367-takeover-for-repair-after-a-rebuild.md) | Mended |

@@ -21,11 +21,13 @@ then have an unknown outcome. A successor that would need `vouch`, or has no dis
 ## Test
 `a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over`, in `crates/sim/tests/scenarios/handover.rs`.
 
-## What remains
+## A writer that hears no replica
 **W262.** If the writer hears no replica either, it can make no offer. The three copies still hear it, so no replica takes over. Seeds whose lasting cuts
 were widened to the store's links showed this three times. `a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced`, in the
-same file, is expected to fail.
+same file, shows it.
 
 Such a writer could stop telling the storage nodes that it hears them. But it cannot tell its own link from a store that is down for everyone, and would
-then be deposed the moment that the store returned. Its successor could need `vouch` for a restart which the writer had checked and not yet recorded, where
-the writer would have repaired the volume by itself. So that was not built.
+then be deposed the moment that the store returned, perhaps by a successor that needs `vouch`. So that was not built.
+
+Instead its notice of the stall now says that it lacks the store. A replica that the store has not failed for two seconds, and that is short of
+copies too, claims as for any repair: after its usual evidence, and only if it would need no operator.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Backoff, Instant};
 use ledgerline_log::Epoch;
+use serde::{Deserialize, Serialize};
 
 use crate::doubt::replies_needed;
 use crate::layout::{COPIES, Members, READ_QUORUM, WRITE_QUORUM};
@@ -60,6 +61,14 @@ const MOST_DEFERENCE: Duration = Duration::from_secs(30);
 const SHORT_DEFERENCE: Duration = Duration::from_millis(1500);
 /// In a fleet larger than this many groups' worth of nodes, only those groups are asked at first.
 const SAMPLE_GROUPS: usize = 6;
+
+/// What a leader that cannot commit tells the storage nodes, for them to pass on to replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StallNotice {
+    pub stalled_for: Duration,
+    /// It does not reach the metadata store, so it can seat nobody.
+    pub lacks_store: bool,
+}
 
 /// A limit on the recovery of `epoch`: `usual`, doubled for each recovery just before it that was cut
 /// short. Otherwise, where every recovery takes longer than usual, none would ever be let finish.
@@ -138,6 +147,8 @@ pub struct Suspicion {
     recovering: bool,
     /// When we last asked a node that had just been told by the leader that it is stuck.
     said_stuck: Option<Instant>,
+    /// The same, if it also said that it lacks the metadata store.
+    said_storeless: Option<Instant>,
     inquired: Option<Instant>,
     /// The last survey of all of a large fleet, and the one before it.
     surveyed: Option<Instant>,
@@ -168,6 +179,7 @@ impl Suspicion {
             ousted: false,
             recovering: false,
             said_stuck: None,
+            said_storeless: None,
             inquired: None,
             surveyed: None,
             surveyed_before: None,
@@ -244,9 +256,10 @@ impl Suspicion {
     ///
     /// A writer without four copies answers no probe. Nor can we tell its state from which nodes hear
     /// it: one that does not answer us may be dead, or may be its fourth copy.
-    pub fn handle_stall_notice(&mut self, asked: Instant, stalled_for: Duration) {
-        if stalled_for > self.stuck_after {
+    pub fn handle_stall_notice(&mut self, asked: Instant, notice: StallNotice) {
+        if notice.stalled_for > self.stuck_after {
             self.said_stuck = self.said_stuck.max(Some(asked));
+            self.said_storeless = self.said_storeless.max(notice.lacks_store.then_some(asked));
         }
     }
 
@@ -326,7 +339,9 @@ impl Suspicion {
         let has_two = |(answering, deaf): (usize, usize)| answering - deaf < READ_QUORUM;
         let is_only_for_repair = !is_outdone
             && stuck
-            && (self.only_we_could_repair(now, layout) || !self.ousted && tallies().any(has_two));
+            && (self.only_we_could_repair(now, layout)
+                || self.only_we_reach_the_store(now) && is_short()
+                || !self.ousted && tallies().any(has_two));
         let guilty = (is_outdone || is_only_for_repair)
             && tallies().all(|(answering, _)| answering >= READ_QUORUM);
         let evidence = match gone {
@@ -344,10 +359,16 @@ impl Suspicion {
         self.guilty_since.is_some_and(|since| now.since(since) >= evidence + deference)
     }
 
-    /// Whether the last verdict found nothing against the leader but that it does not reach a spare node, or a
-    /// third copy.
+    /// Whether the last verdict found nothing against the leader but that it does not reach a spare node, a
+    /// third copy, or the metadata store.
     pub fn is_only_for_repair(&self) -> bool {
         self.is_only_for_repair
+    }
+
+    /// A store that has failed us too may just have come back, and the leader is about to notice.
+    fn only_we_reach_the_store(&self, now: Instant) -> bool {
+        self.said_storeless.is_some_and(|asked| now.since(asked) < ANSWER_LIFE)
+            && self.store_trouble.is_none_or(|at| now.since(at) > STUCK)
     }
 
     /// Whether a group lacks its fourth copy, and a node that could take it answers us and does not hear

@@ -126,6 +126,7 @@ pub struct Leader {
     working_until: Instant,
     /// When to give up without a cut, once a node has said that it serves another claim of this epoch.
     yields_at: Option<Instant>,
+    lacks_store: bool,
     due: Due,
     /// A fence is sent afresh for each attempt, and to a node that begins to answer.
     fences: Repeats<(u32, bool)>,
@@ -193,6 +194,7 @@ impl Leader {
             floor: Lsn::ZERO,
             working_until: now,
             yields_at: None,
+            lacks_store: false,
             archiving: None,
             wall_micros: 0,
             due: Due { last_tick: now, ..Due::default() },
@@ -265,6 +267,11 @@ impl Leader {
     /// point.
     pub fn set_floor(&mut self, floor: Lsn) {
         self.floor = floor;
+    }
+
+    /// Says whether the metadata store is out of this node's reach, which a stall's notice passes on.
+    pub fn set_lacks_store(&mut self, lacks_store: bool) {
+        self.lacks_store = lacks_store;
     }
 
     /// Returns the point above which storage should not fold, because the archive lacks it (R21).

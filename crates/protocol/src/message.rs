@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::archiving::{ArchiveOrder, ArchiveOutcome};
 use crate::codec::{Encoding, Message};
 use crate::doubt::Continuity;
+use crate::failover::StallNotice;
 use crate::rollback::Revision;
 use crate::{
     BootNumber, DurablePoint, Generation, Geometry, History, JournalPosition, NodeId, SegmentId,
@@ -75,7 +76,7 @@ pub enum RequestBody {
 
     /// The epoch's leader has been unable to commit for this long. Repeated while that lasts, and
     /// passed on in [`ReplyBody::Hearing`], since a replica may not hear the leader itself. Has no answer.
-    Stalled(Duration),
+    Stalled(StallNotice),
 
     // From the epoch's leader, for a node that cannot reach its peers.
     /// What would you give `asker` if it asked for each group's slices after these?
@@ -164,9 +165,9 @@ pub enum ReplyBody {
         /// Keeps the asker from claiming an epoch on an old copy of the metadata (R13).
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         seen: Revision,
-        /// What the leader said in an [`RequestBody::Stalled`] just now, or else zero.
+        /// What the leader said in an [`RequestBody::Stalled`] just now, or else the default.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-        stalled_for: Duration,
+        stall: StallNotice,
         /// The connection on which this epoch's leader last spoke has been closed.
         #[serde(default, skip_serializing_if = "crate::codec::is_default")]
         has_hung_up: bool,

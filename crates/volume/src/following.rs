@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
-use ledgerline_protocol::failover::Suspicion;
+use ledgerline_protocol::failover::{StallNotice, Suspicion};
 use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLocation};
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
 use ledgerline_protocol::metadata::{VOLUME_KEY, VolumeState};
@@ -59,7 +59,7 @@ enum Input {
         asked: Instant,
         silent_for: Duration,
         seen: Revision,
-        stalled_for: Duration,
+        stall: StallNotice,
         has_hung_up: bool,
     },
     Claimed(Option<Box<Claim>>),
@@ -203,12 +203,12 @@ impl Follower<'_> {
                     }
                 }
             }
-            Input::Hearing { about, node, asked, silent_for, seen, stalled_for, has_hung_up } => {
+            Input::Hearing { about, node, asked, silent_for, seen, stall, has_hung_up } => {
                 self.seen_by_fleet = self.seen_by_fleet.join(seen);
                 if let Some(leader) = self.leader.as_mut().filter(|leader| leader.claim == about) {
                     leader.suspicion.handle_hearing(node, asked, silent_for);
                     if seen.epoch == about.epoch {
-                        leader.suspicion.handle_stall_notice(asked, stalled_for);
+                        leader.suspicion.handle_stall_notice(asked, stall);
                         if has_hung_up {
                             leader.suspicion.handle_hang_up(node, asked);
                         }
@@ -454,7 +454,7 @@ impl Follower<'_> {
                 let collect = async {
                     while let Some((
                         node,
-                        ReplyBody::Hearing { silent_for, seen, stalled_for, has_hung_up, .. },
+                        ReplyBody::Hearing { silent_for, seen, stall, has_hung_up, .. },
                     )) = question.answers.recv().await
                     {
                         let _ = inputs.send(Input::Hearing {
@@ -463,7 +463,7 @@ impl Follower<'_> {
                             asked: now,
                             silent_for,
                             seen,
-                            stalled_for,
+                            stall,
                             has_hung_up,
                         });
                     }

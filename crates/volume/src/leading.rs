@@ -494,6 +494,7 @@ impl LeaderDriver<'_> {
         }
         let status = &mut self.node.shared_status.lock().status;
         status.role = if self.publisher.is_some() { Role::Writer } else { Role::Recovering };
+        self.leader.set_lacks_store(status.metadata_unreachable);
         status.epoch = epoch;
         status.fleet = Some(fleet);
         status.replicas = replicas;

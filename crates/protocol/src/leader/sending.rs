@@ -7,7 +7,7 @@ use ledgerline_host::{Backoff, Instant, MAX_MESSAGE_BYTES};
 
 use super::{Action, Leader, Phase, is_due};
 use crate::archiving::Moment;
-use crate::failover::STALL_NOTICE_EVERY;
+use crate::failover::{STALL_NOTICE_EVERY, StallNotice};
 use crate::layout::{COPIES, Member, Members};
 use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
@@ -99,11 +99,12 @@ impl Leader {
         if stalled_for > ANNOUNCED_STALL
             && is_due(&mut self.due.stall_notice, now, STALL_NOTICE_EVERY)
         {
+            let notice = StallNotice { stalled_for, lacks_store: self.lacks_store };
             let nodes = self.state.layout.nodes.keys();
             let hearers = nodes.filter(|&&node| self.roster.answers(now, node));
             self.send_each(
                 now,
-                hearers.map(|&node| (node, RequestBody::Stalled(stalled_for))).collect(),
+                hearers.map(|&node| (node, RequestBody::Stalled(notice))).collect(),
             );
         }
     }

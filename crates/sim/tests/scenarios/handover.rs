@@ -168,9 +168,8 @@ fn a_writer_with_three_copies_that_cannot_reach_the_metadata_store_hands_over() 
     });
 }
 
-/// A known issue (W262): an offer answers a probe, and no probe arrives.
+/// An offer answers a probe, and no probe arrives.
 #[test]
-#[should_panic(expected = "nobody repairs")]
 fn a_writer_with_three_copies_that_hears_neither_the_store_nor_a_replica_is_replaced() {
     play(spare_nodes, async |stage| {
         stage.commit().await;

@@ -20,6 +20,7 @@ use holes::Holes;
 use intake::Intake;
 use ledgerline_host::{Instant, Link};
 use ledgerline_log::{BatchHeader, Lsn};
+use ledgerline_protocol::failover::StallNotice;
 use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::{Ack, Boot, Health, ReplyBody, Report};
 use ledgerline_protocol::rollback::LostCommits;
@@ -102,7 +103,7 @@ struct OwedToLeader {
     /// The fence to answer.
     fence: Option<(Link, u32)>,
     /// When it last said that it is stalled, and for how long it had been.
-    stalled: Option<(Instant, Duration)>,
+    stalled: Option<(Instant, StallNotice)>,
     /// Its metadata is an old copy, and the log says so.
     distrusted: bool,
 }

@@ -106,13 +106,13 @@ impl StorageNode {
                 let silent_for = now.since(self.heard);
                 let notice =
                     self.leader.stalled.filter(|(at, _)| now.since(*at) < STALL_NOTICE_LIFE);
-                let stalled_for = notice.map_or(Duration::ZERO, |(_, time)| time);
+                let stall = notice.map(|(_, notice)| notice).unwrap_or_default();
                 let has_hung_up = self.leader.link.as_ref().is_some_and(|link| link.is_broken());
-                let answer = ReplyBody::Hearing { id, silent_for, seen, stalled_for, has_hung_up };
+                let answer = ReplyBody::Hearing { id, silent_for, seen, stall, has_hung_up };
                 self.store.reply(&link, answer);
             }
             RequestBody::Stalled(_) if !is_served => {}
-            RequestBody::Stalled(time) => self.leader.stalled = Some((self.store.host.now(), time)),
+            RequestBody::Stalled(it) => self.leader.stalled = Some((self.store.host.now(), it)),
             RequestBody::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             RequestBody::Fetch { asker, groups } => self.handle_fetch(&link, asker, &groups),
             RequestBody::Deliver { source, slices } => self.handle_delivery(source, &slices),
