@@ -102,7 +102,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W90: a rebuild forgot the newest disk that it was shown](W90-rebuild-forgot-the-newest-disk.md) | Mended |
 | [W145: `--disks-suffice` made a group empty if all its disks were missing](W145-a-missing-group-was-made-empty.md) | Mended |
 | [W221: no rebuild, even on an operator's word, just after an empty group was repaired](W221-no-rebuild-after-an-empty-group-was-repaired.md) | Mended |
-| [W261: the history of epochs grows until the volume does not open](W261-history-is-never-pruned.md) | **Open** |
+| [W261: the history of epochs grows until the volume does not open](W261-history-is-never-pruned.md) | Mended |
 | [W360: a damaged map of free pages panicked the writer](W360-damaged-map-panicked-the-writer.md) | Mended |
 
 ## Names, copies and boots

@@ -1,7 +1,5 @@
 # W261: the history of epochs grows until the volume does not open
 
-This is still open.
-
 ## How it showed
 Cuts without commits were added to the metadata of a stopped cluster, which had nine storage nodes, 12 groups and the embedded store. The build had
 the `quick` profile, and the machine 32 cores and a load of about 200. Each figure is from one run.
@@ -25,7 +23,9 @@ The history is [never pruned](W21-metadata-outgrew-a-request.md), and every fenc
 fences ten times a second, and claimants that are so kept busy are ousted before they finish.
 
 ## Fix
-None yet. A fence could leave the history out unless the node lacks it, which would put the limit off. But a node finds that commits were lost by holding
+The history now [keeps a thousand cuts](../forgetting-cuts.md). What follows was weighed before that.
+
+A fence could leave the history out unless the node lacks it, which would put the limit off. But a node finds that commits were lost by holding
 its own history against the one in a fence (R13), so each of those alarms would need another path. Pruning needs a rule for a disk that returns with
 slices from before the oldest cut that is kept. Neither was built. The first would also leave
 the limit where it is, since an assignment and the message that teaches a node the history carry all of it too.
@@ -33,10 +33,10 @@ the limit where it is, since an assignment and the message that teaches a node t
 The one pruning that needs no such rule was tried in the simulator. A cut replaced the one before it if both were at the same point, which annuls the same slices.
 After two idle failovers both replicas reported lost commits, and the next recovery got no replies. Nodes compare histories by their lengths, and take two that differ in one place for a restore from
 old copies (R5, R13). So any pruning needs cuts that carry their own numbers, in every message's view and on every disk, and a new rule for a fork in the part that is gone.
-A mistake there would hide lost commits, so the code is unchanged. This pruning would not help a writer that commits between its crashes, either.
+A mistake there would hide lost commits. This pruning would not help a writer that commits between its crashes, either.
 
 ## Cost
-None.
+A disk that misses a thousand failovers is rebuilt.
 
 ## Test
-`a_fence_fits_a_message_after_any_number_of_failovers`, in `crates/protocol/tests/rules/sizes.rs`, is expected to fail.
+`a_fence_fits_a_message_after_any_number_of_failovers`, in `crates/protocol/tests/rules/sizes.rs`, and `a_batch_stays_annulled_when_its_cut_is_forgotten`.

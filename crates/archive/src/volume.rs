@@ -108,7 +108,7 @@ impl Archive {
                 return Ok((archive, newest));
             }
             // A deposed leader finds its successor's manifests, which is no fork.
-            if manifest.history.cuts().starts_with(history.cuts()) {
+            if manifest.history.extends(history) || manifest.history.has_outrun(history.length()) {
                 return Err(Error::NotRestorable(
                     "a later leader writes to the archive".to_owned(),
                 ));

@@ -186,7 +186,7 @@ impl MapVersion {
 
 impl Map {
     pub fn version(&self) -> MapVersion {
-        MapVersion { history_len: self.history.cuts().len() as u32, layout: self.layout.version }
+        MapVersion { history_len: self.history.length(), layout: self.layout.version }
     }
 }
 

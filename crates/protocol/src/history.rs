@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::decode_only_if_sound;
 use crate::{DurablePoint, Generation};
 
+/// The volume forgets all cuts but this many, so that no number of failovers makes the next one slow.
+pub const KEPT_CUTS: usize = 1000;
+
 /// The start of one epoch. `epoch` opened on the log up to `at`. What earlier epochs wrote after
 /// `at` is annulled.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,11 +26,19 @@ pub struct Cut {
     /// The log up to `at` lacks slices that were durable, and an operator has accepted that (R17).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_torn: bool,
+    /// Its place among all the volume's cuts, from one. [`History::push`] sets it, but leaves it zero
+    /// while no cut can have been forgotten.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub number: u32,
 }
 
-/// The cuts of all past epochs. A history is only ever extended, and only in the metadata store, so
+/// The cuts of past epochs. A history is only ever extended, and only in the metadata store, so
 /// of two histories one is a prefix of the other and their lengths compare them. An epoch that died
 /// in recovery has no entry, and no slices.
+///
+/// The earliest cuts may be forgotten, and still count in the length. A cut has its claim's nonce, so
+/// two histories that agree in one cut agree in all before it. Two that keep none in common cannot be
+/// compared, and nothing that was written under the shorter may be used: see [`History::has_outrun`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct History(Vec<Cut>);
@@ -59,17 +70,81 @@ decode_only_if_sound!(History);
 impl History {
     fn is_sound(&self) -> bool {
         self.0.is_sorted_by(|a, b| a.epoch < b.epoch && a.at <= b.at)
-            && self.0.iter().all(|cut| cut.at.epoch() < cut.epoch)
+            && self.0.iter().all(|cut| cut.at.epoch() < cut.epoch && cut.number < u32::MAX)
     }
 
+    /// The cuts that are kept.
     pub fn cuts(&self) -> &[Cut] {
         &self.0
+    }
+
+    /// How many cuts there have been, with those that are forgotten.
+    pub fn length(&self) -> u32 {
+        self.0.last().map_or(0, |cut| cut.number.max(self.0.len() as u32))
+    }
+
+    fn forgotten(&self) -> u32 {
+        self.length() - self.0.len() as u32
+    }
+
+    /// The kept cuts that a history of this `length` lacks.
+    pub fn since(&self, length: u32) -> &[Cut] {
+        self.0.get(length.saturating_sub(self.forgotten()) as usize..).unwrap_or_default()
+    }
+
+    /// Whether every cut of a history of this `length` is forgotten. Nothing then shows whether its
+    /// log is part of ours, nor which of its last slices were annulled. An empty one has no log.
+    pub fn has_outrun(&self, length: u32) -> bool {
+        (1..=self.forgotten()).contains(&length)
+    }
+
+    /// Whether this history is known to begin with all of `earlier`.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        self.length() >= earlier.length()
+            && !self.has_outrun(earlier.length())
+            && self.fork(earlier).is_none()
+    }
+
+    /// Adds the further cuts of `later`, if it extends this history. None is forgotten.
+    pub fn catch_up(&mut self, later: &Self) {
+        if later.extends(self) {
+            self.0.extend_from_slice(later.since(self.length()));
+        }
+    }
+
+    /// Forgets all but the last [`KEPT_CUTS`], but no cut that annuls any of `in_use`.
+    pub fn forget_old(&mut self, in_use: impl IntoIterator<Item = Lsn>) {
+        if self.0.len() > KEPT_CUTS {
+            let annulled = in_use.into_iter().filter(|&lsn| self.is_annulled(lsn));
+            let needed = annulled.map(|lsn| self.count_until(lsn.epoch()));
+            let old = needed.fold(self.0.len() - KEPT_CUTS, usize::min);
+            self.0.drain(..old);
+        }
+    }
+
+    /// Whether both are known to have the same cuts up to that which opened `epoch`.
+    pub fn agrees_until(&self, other: &Self, epoch: Epoch) -> bool {
+        let opener = |it: &Self| it.0[..it.count_until(epoch)].last().copied();
+        let has_forgotten_it = |it: &Self| opener(it).is_none() && it.forgotten() > 0;
+        match has_forgotten_it(self) || has_forgotten_it(other) {
+            true => self.beside(other).next().is_some_and(|(own, theirs)| own == theirs),
+            false => opener(self) == opener(other),
+        }
+    }
+
+    /// Pairs the cuts in the places for which both keep one.
+    fn beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a Cut, &'a Cut)> {
+        self.since(other.forgotten()).iter().zip(other.since(self.forgotten()))
+    }
+
+    fn count_until(&self, epoch: Epoch) -> usize {
+        self.0.partition_point(|cut| cut.epoch <= epoch)
     }
 
     pub fn view(&self, epoch: Epoch) -> View {
         let lineage = self.0.last().map_or(0, |cut| cut.nonce as u32);
         let claim = self.opener(epoch).unwrap_or(0);
-        View { epoch, history_len: self.0.len() as u32, lineage, claim, ..View::default() }
+        View { epoch, history_len: self.length(), lineage, claim, ..View::default() }
     }
 
     /// The claim that made the last cut, if that is `epoch`'s, as in a [`View`].
@@ -79,14 +154,17 @@ impl History {
 
     /// Whether the view's last cut is not the one that this history has in its place.
     pub fn contradicts(&self, view: View) -> bool {
-        let last = (view.history_len as usize).checked_sub(1).and_then(|index| self.0.get(index));
+        let last = view
+            .history_len
+            .checked_sub(self.forgotten() + 1)
+            .and_then(|it| self.0.get(it as usize));
         last.is_some_and(|cut| cut.nonce as u32 != view.lineage)
     }
 
     /// The first cut of `other` that is not the one which this history has in its place. There is
     /// none unless old copies have been restored (R13).
     pub fn fork(&self, other: &Self) -> Option<Cut> {
-        self.0.iter().zip(&other.0).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
+        self.beside(other).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
     }
 
     pub fn last_cut(&self) -> Lsn {
@@ -102,29 +180,81 @@ impl History {
     /// Whether the log is sure to begin with what it was up to `lsn` under the `earlier` history. A
     /// torn cut does not say which slices it lacks, so any of those may be among them.
     pub fn continues(&self, earlier: &Self, lsn: Lsn) -> bool {
-        let later_cuts = self.0.strip_prefix(earlier.cuts());
-        later_cuts.is_some_and(|cuts| cuts.iter().all(|cut| !cut.is_torn)) && !self.is_annulled(lsn)
+        self.extends(earlier)
+            && self.since(earlier.length()).iter().all(|cut| !cut.is_torn)
+            && !self.is_annulled(lsn)
     }
 
+    /// What a forgotten cut annulled may pass for live. What is live never passes for annulled.
     pub fn is_annulled(&self, lsn: Lsn) -> bool {
         self.annulled_by(lsn).is_some()
     }
 
     pub fn annulled_by(&self, lsn: Lsn) -> Option<Cut> {
-        let successor = self.0.partition_point(|cut| cut.epoch <= lsn.epoch());
-        self.0.get(successor).copied().filter(|cut| lsn > cut.at)
+        self.0.get(self.count_until(lsn.epoch())).copied().filter(|cut| lsn > cut.at)
     }
 
     pub fn push(&mut self, cut: Cut) {
         assert!(self.0.last().is_none_or(|last| last.epoch < cut.epoch && last.at <= cut.at));
         assert!(cut.at.epoch() < cut.epoch);
-        self.0.push(cut);
+        let number = if self.length() < KEPT_CUTS as u32 { 0 } else { self.length() + 1 };
+        self.0.push(Cut { number, ..cut });
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const KEPT: u32 = KEPT_CUTS as u32;
+
+    /// Each epoch keeps one batch. The claims from the cut `fork` on are rivals'.
+    fn history(length: u32, fork: u32) -> History {
+        let mut history = History::default();
+        for number in 1..=length {
+            let (epoch, at) = (Epoch(number + 1), Lsn::first(Epoch(number)));
+            history.push(Cut { epoch, at, nonce: (number >= fork).into(), ..Cut::default() });
+        }
+        history
+    }
+
+    fn pruned(mut history: History) -> History {
+        history.forget_old([]);
+        history
+    }
+
+    #[test]
+    fn pruned_histories_compare_as_whole_ones_do_or_are_known_not_to_compare() {
+        let lengths = [0, 1, 5, KEPT, KEPT + 1, KEPT + 4, KEPT + 5, 2 * KEPT + 4, 3 * KEPT];
+        let pairs = lengths.iter().flat_map(|&own| lengths.map(|other| (own, other)));
+        for ((own, other), fork) in pairs.flat_map(|it| [3, KEPT + 2, u32::MAX].map(|at| (it, at)))
+        {
+            let (whole, rival) = (history(own, u32::MAX), history(other, fork));
+            let (ours, theirs) = (pruned(whole.clone()), pruned(rival.clone()));
+            assert!(ours.length() == own && ours.cuts().len() <= KEPT_CUTS);
+            let overlaps = !ours.has_outrun(other) && !theirs.has_outrun(own);
+            let is_prefix = whole.cuts().starts_with(rival.cuts());
+            assert_eq!(ours.extends(&theirs), overlaps && is_prefix);
+            assert_eq!(ours.fork(&theirs).is_some(), overlaps && fork <= own.min(other));
+            let is_contradicted = ours.contradicts(theirs.view(Epoch(1)));
+            assert_eq!(is_contradicted, overlaps && other <= own && !is_prefix);
+            for epoch in lengths.map(|number| Epoch(number + 1)) {
+                let until = |it: &History| it.0[..it.count_until(epoch)].to_vec();
+                let (agrees, is_same) =
+                    (ours.agrees_until(&theirs, epoch), until(&whole) == until(&rival));
+                assert!(if agrees { is_same } else { !(is_same && overlaps && is_prefix) });
+            }
+        }
+    }
+
+    #[test]
+    fn a_cut_is_kept_while_a_slice_that_it_annuls_is_in_use() {
+        let (mut own, annulled) = (history(500, u32::MAX), "7/2".parse().unwrap());
+        own.catch_up(&pruned(history(KEPT + 400, u32::MAX)));
+        own.forget_old([annulled]);
+        assert!(own.is_annulled(annulled) && own.length() == KEPT + 400);
+        assert_eq!(pruned(own), pruned(history(KEPT + 400, u32::MAX)));
+    }
 
     #[test]
     fn a_slice_is_judged_by_the_first_cut_after_its_epoch() {

@@ -354,8 +354,11 @@ impl Leader {
             self.roster.check_order(from, ack);
         }
         // A node takes only the leader's word that its history has been abandoned, as a fence gives it.
-        if view.epoch <= self.state.epoch && self.state.history.contradicts(view) {
-            let history = self.state.history.clone();
+        let history = &self.state.history;
+        if view.epoch <= self.state.epoch
+            && (history.contradicts(view) || history.has_outrun(view.history_len))
+        {
+            let history = history.clone();
             let layout_version = self.state.layout.version;
             return self.send_direct(
                 from,

@@ -76,7 +76,7 @@ impl VolumeState {
         let faults = [
             (self.epoch < before.epoch, "the epoch falls"),
             (is_new_holder && self.epoch == before.epoch, "the epoch gets a second holder"),
-            (!self.history.cuts().starts_with(before.history.cuts()), "a cut is taken back"),
+            (!self.history.extends(&before.history), "a cut is taken back"),
             (self.layout.version < before.layout.version, "the layout's version falls"),
             (self.generation.misses(before.generation), "the generation falls"),
             (

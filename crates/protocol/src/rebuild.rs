@@ -318,10 +318,9 @@ fn names(witnesses: &[&Witness]) -> BTreeMap<NodeId, String> {
 fn longest_history<'a>(witnesses: &[&'a Witness]) -> Result<&'a Description, Unsafe> {
     let mut descriptions = witnesses.iter().map(|witness| &witness.description);
     let longest =
-        descriptions.clone().max_by_key(|it| it.history.cuts().len()).ok_or(Unsafe::NoVolume)?;
-    let agrees = |it: &Description| {
-        it.cluster == longest.cluster && longest.history.cuts().starts_with(it.history.cuts())
-    };
+        descriptions.clone().max_by_key(|it| it.history.length()).ok_or(Unsafe::NoVolume)?;
+    let agrees =
+        |it: &Description| it.cluster == longest.cluster && longest.history.extends(&it.history);
     match descriptions.find(|it| !agrees(it)) {
         Some(stranger) => Err(Unsafe::HistoriesDiffer(stranger.name.clone(), longest.name.clone())),
         None => Ok(longest),

@@ -48,7 +48,7 @@ pub struct LostCommits {
 
 impl Revision {
     pub fn new(epoch: Epoch, history: &History, layout_version: u64) -> Self {
-        Self { epoch, cuts: history.cuts().len() as u32, layout_version, ..Self::default() }
+        Self { epoch, cuts: history.length(), layout_version, ..Self::default() }
     }
 
     pub fn of(state: &VolumeState) -> Self {
@@ -132,13 +132,7 @@ mod tests {
     fn history(cuts: &[(u32, &str)]) -> History {
         let mut history = History::default();
         for (epoch, at) in cuts {
-            history.push(Cut {
-                epoch: Epoch(*epoch),
-                at: at.parse().unwrap(),
-                nonce: 0,
-                digest: 0,
-                is_torn: false,
-            });
+            history.push(Cut { epoch: Epoch(*epoch), at: at.parse().unwrap(), ..Cut::default() });
         }
         history
     }

@@ -79,7 +79,9 @@ pub async fn wait(
                 sound.remove(id);
             }
             sound.retain(|_, &mut (view, _)| {
-                view.history_len as usize <= history.cuts().len() && !history.contradicts(view)
+                view.history_len <= history.length()
+                    && !history.has_outrun(view.history_len)
+                    && !history.contradicts(view)
             });
             let wanted = voters_to_ask(&layout, disk, log, &sound);
             if wanted.is_empty() {

@@ -75,6 +75,9 @@ impl Holdings {
         };
         let served = volume.and_then(|it| it.history.cuts().iter().copied().rfind(is_served));
         let history = hard_state.history;
+        // The volume's history then says nothing of this disk's log.
+        let is_outrun = volume.is_some_and(|it| it.history.has_outrun(history.length()));
+        let last_cut = volume.filter(|_| !is_outrun).map_or(Lsn::ZERO, |it| it.history.last_cut());
         let flushed = manifest.as_ref().map_or(Lsn::ZERO, |it| it.durable);
         let mut told = history.last_cut().max(flushed);
 
@@ -123,7 +126,7 @@ impl Holdings {
         let mut all = Prefix { history, end, tails: BTreeMap::new() };
         for (segment, group) in groups {
             let Some(slices) = segments.get_mut(&segment) else { continue };
-            slices.settle(told.max(volume.map_or(Lsn::ZERO, |it| it.history.last_cut())));
+            slices.settle(told.max(last_cut));
             durable.tails.insert(group, slices.last_durable);
             let last = slices.above.last().copied().unwrap_or_default();
             all.tails.insert(group, last.max(slices.last_durable));
@@ -133,11 +136,13 @@ impl Holdings {
             .is_some_and(|it| it.history == all.history && it.history.opener(it.epoch).is_some());
         let known_epoch = all.history.cuts().last().map(|cut| cut.epoch).unwrap_or_default();
         let is_covered = told.epoch() <= served.map_or(known_epoch, |cut| cut.epoch);
-        let bounds_layers = !has_failed && (knows_layers || is_same_writer) && is_covered;
+        let bounds_layers =
+            !has_failed && !is_outrun && (knows_layers || is_same_writer) && is_covered;
         // Without the manifest, nothing shows that the journal has not lost its end.
         let is_all_read = knows_layers || journaled.is_some() && (is_same_writer || !has_layers);
         let is_empty = !has_layers && !names.contains(&name);
-        let is_certain = !has_failed && (is_empty || is_all_read && end.epoch() <= known_epoch);
+        let is_certain =
+            !has_failed && (is_empty || is_all_read && !is_outrun && end.epoch() <= known_epoch);
         Self { durable, all, bounds_layers, is_certain }
     }
 }

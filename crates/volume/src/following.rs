@@ -321,6 +321,12 @@ impl Follower<'_> {
             ));
             std::future::pending::<()>().await;
         }
+        if self.node.reader.map().is_some_and(|known| history.has_outrun(known.history.length())) {
+            let why =
+                "this node has missed more failovers than the volume remembers; start it again";
+            self.node.host.runtime.halt(why);
+            std::future::pending::<()>().await;
+        }
     }
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {

@@ -169,11 +169,11 @@ impl Veto {
 /// old copies have been put back, an LSN can be used twice, and only the cuts before it tell which is meant.
 fn holds(cut: &Tails, history: &History, manifest: &Manifest) -> bool {
     let lsn = manifest.id.lsn;
-    let cuts_before = |history: &History| {
-        Vec::from_iter(history.cuts().iter().copied().filter(|cut| cut.epoch <= lsn.epoch()))
-    };
+    // An archive that is so far behind cannot be compared. It is left as it is, for a new timeline.
+    let is_same_log = history.has_outrun(manifest.history.length())
+        || history.agrees_until(&manifest.history, lsn.epoch());
     let mut tails = (0..).map(GroupId).zip(&manifest.tails);
-    cuts_before(history) == cuts_before(&manifest.history)
+    is_same_log
         && !history.is_annulled(lsn)
         && lsn <= cut.lsn
         && tails.all(|(group, &tail)| tail <= cut.of(group))

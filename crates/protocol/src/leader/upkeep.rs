@@ -67,7 +67,15 @@ impl Leader {
                 let mut history = history.clone();
                 let digest = DurablePoint::of(recovery.cut().expect("it is to be recorded")).digest;
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
-                history.push(Cut { epoch, at, nonce, digest, is_torn: recovery.is_torn() });
+                history.push(Cut {
+                    epoch,
+                    at,
+                    nonce,
+                    digest,
+                    is_torn: recovery.is_torn(),
+                    number: 0,
+                });
+                history.forget_old([]);
                 self.roster.start_vouching();
                 self.propose(now, history, self.state.layout.clone());
             }

@@ -71,6 +71,7 @@ pub enum Flaw {
     BelowMark { position: JournalPosition, marked: JournalPosition },
     OtherCopy { author: BootNumber, marked_boot: BootNumber },
     LossAccepted,
+    Outrun,
 }
 
 pub fn judge(facts: Facts<'_>) -> Verdict {
@@ -104,6 +105,9 @@ fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
     }
     if volume.rebuilt_from.as_ref().is_some_and(|it| it.misdescribes(disk, assignment, position)) {
         return Verdict::Misdescribed;
+    }
+    if volume.history.has_outrun(contents.history.length()) {
+        return Verdict::Condemned(Flaw::Outrun);
     }
     match volume.marks.get(&disk) {
         Some(mark) if position < mark.position => {
@@ -159,6 +163,7 @@ impl fmt::Display for Flaw {
         match self {
             Self::NoIdentity => f.write_str("its identity is missing or damaged"),
             Self::Accused => f.write_str("the writer remembers more of it than it has"),
+            Self::Outrun => f.write_str("it has missed more failovers than the volume remembers"),
             Self::CondemnedBefore => f.write_str("it was condemned before"),
             Self::Damaged(reason) => f.write_str(reason),
             Self::BelowMark { position, marked } => write!(

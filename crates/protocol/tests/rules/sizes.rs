@@ -12,31 +12,36 @@ use ledgerline_protocol::relay::FanOut;
 
 use crate::{at, layout, registrations};
 
+/// A volume of 0.1.0 has all its cuts until its first recovery.
 #[test]
 fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
-    fence_after(60_000, 240);
+    fence(history_of(60_000), 240);
 }
 
-/// A known issue (W261): the history is never pruned, and a fence carries all of it.
 #[test]
-#[should_panic(expected = "a frame of")]
 fn a_fence_fits_a_message_after_any_number_of_failovers() {
-    fence_after(2_000_000, 6);
+    let mut history = history_of(2_000_000);
+    history.forget_old([]);
+    fence(history, 6);
 }
 
-fn fence_after(failovers: u32, nodes: u64) {
+fn history_of(failovers: u32) -> History {
     let mut history = History::default();
     for epoch in 1..=failovers {
         history.push(Cut {
             epoch: Epoch(epoch + 1),
             at: Lsn::first(Epoch(epoch)),
             nonce: u64::MAX,
-            digest: Default::default(),
-            is_torn: false,
+            ..Cut::default()
         });
     }
+    history
+}
+
+fn fence(history: History, nodes: u64) {
+    let cuts = history.cuts().len() as u64;
     let state = VolumeState {
-        epoch: Epoch(failovers + 2),
+        epoch: Epoch(history.length() + 2),
         leader: Default::default(),
         history,
         layout: layout(nodes, 40),
@@ -59,5 +64,5 @@ fn fence_after(failovers: u32, nodes: u64) {
             sent += frame.len() as u64;
         }
     }
-    assert!(sent > 20 * nodes * u64::from(failovers));
+    assert!(sent > 20 * nodes * cuts);
 }

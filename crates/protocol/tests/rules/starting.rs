@@ -164,7 +164,7 @@ struct DiskCase {
 }
 
 fn second_cut() -> Cut {
-    Cut { epoch: Epoch(2), at: lsn("1/5"), nonce: 0, digest: 0, is_torn: false }
+    Cut { epoch: Epoch(2), at: lsn("1/5"), nonce: 0, digest: 0, is_torn: false, number: 0 }
 }
 
 fn loss(durable: &str) -> LostCommits {
@@ -174,7 +174,14 @@ fn loss(durable: &str) -> LostCommits {
 impl DiskCase {
     fn new() -> Self {
         let mut history = History::default();
-        history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, nonce: 0, digest: 0, is_torn: false });
+        history.push(Cut {
+            epoch: Epoch(1),
+            at: Lsn::ZERO,
+            nonce: 0,
+            digest: 0,
+            is_torn: false,
+            number: 0,
+        });
         let mut volume = crate::lies::state();
         (volume.epoch, volume.history) = (Epoch(2), history.clone());
         volume.history.push(second_cut());

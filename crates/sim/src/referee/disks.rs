@@ -46,7 +46,7 @@ pub fn check_synced(
     });
     let released = |id| later.is_some_and(|it| it.segments.iter().all(|kept| kept.segment != id));
     // Or it may have learnt of a later cut. It then owes the group's last slice that the cut kept.
-    let new_cuts = disk.history.cuts().get(reply.view.history_len as usize..).unwrap_or_default();
+    let new_cuts = disk.history.since(reply.view.history_len);
     for &(id, claimed) in points.iter().filter(|(id, _)| !released(*id)) {
         let segment = disk.segments.iter().find(|it| it.segment == id);
         let cut =

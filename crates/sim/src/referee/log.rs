@@ -157,13 +157,14 @@ impl LogModel {
     }
 
     pub(super) fn handle_history(&mut self, history: &History) {
-        let known = self.history.cuts().len();
+        let known = self.history.length();
+        let forgotten = history.length() as usize - history.cuts().len();
         ensure!(
-            history.cuts().starts_with(self.history.cuts()),
+            history.cuts().starts_with(self.history.since(forgotten as u32)),
             OneHistory,
             "a cut was taken back"
         );
-        for cut in &history.cuts()[known..] {
+        for cut in history.since(known) {
             let head = self.head();
             ensure!(
                 cut.at >= head,
@@ -209,7 +210,7 @@ impl LogModel {
 
     /// For a rebuild: a cut that only lost disks knew of goes, unless something was acknowledged on it.
     pub fn forget_cuts_after(&mut self, kept: &History) {
-        if kept.cuts().len() < self.history.cuts().len() {
+        if kept.length() < self.history.length() {
             self.history = kept.clone();
             self.unsettle_after(self.acknowledged_before(Duration::MAX).max(kept.last_cut()));
         }

@@ -108,7 +108,7 @@ impl Referee {
         };
         self.old_copies.iter().any(goes_on_from)
             && self.recorded().is_some_and(|known| {
-                known.epoch > state.epoch && known.history.cuts().starts_with(state.history.cuts())
+                known.epoch > state.epoch && known.history.extends(&state.history)
             })
     }
 
@@ -149,7 +149,8 @@ impl Referee {
             return;
         }
         if let Some(before) = self.recorded() {
-            let (old, new) = (before.history.cuts(), next.history.cuts());
+            let new = next.history.cuts();
+            let old = before.history.since(next.history.length() - new.len() as u32);
             ensure!(new.starts_with(old), OneHistory, "the history {old:?} became {new:?}");
             if new.len() > old.len() {
                 let cut = self.log.tails_at(next.history.last_cut());

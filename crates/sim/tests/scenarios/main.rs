@@ -18,6 +18,7 @@ mod generations;
 mod handover;
 mod hypervisors;
 mod lapses;
+mod long_history;
 mod membership;
 mod namesakes;
 mod new_stores;

@@ -114,6 +114,7 @@ impl StorageNode {
             }
             // We may hold slices that the peer knows to be annulled. Its next answer will say which.
             _ if reply.view.history_len > self.store.view().history_len => {}
+            _ if self.hard_state.history.has_outrun(reply.view.history_len) => {}
             Ok(PeerReply::Pulled(pulled)) => self.take_pulled(reply.from, pulled),
             Ok(offer @ PeerReply::Offer { call, durable, digest, .. }) => {
                 // Before the layers come, since none may be above the node's durable point.

@@ -49,6 +49,8 @@ const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
 pub enum Ending {
     /// The epoch's leader remembers more of the disk than it has (R9).
     Condemned,
+    /// The leader has forgotten every cut that the disk knows. The next start judges the disk.
+    Outrun,
     /// By a message's history, the volume has gone on without some of the disk's durable log (R13).
     /// The next boot checks that against the metadata store.
     Contradicted(LostCommits),

@@ -49,6 +49,10 @@ impl StorageNode {
         if history.is_some_and(|history| from_leader && self.is_contradicted_by(history)) {
             return;
         }
+        if history.is_some_and(|it| it.has_outrun(self.hard_state.history.length())) {
+            self.ending = self.ending.or(from_leader.then_some(Ending::Outrun));
+            return;
+        }
         // Our reply shows the leader the fork. A history would only be sent again and again.
         if view.forks_from(self.store.view()) {
             if history.is_none() {
@@ -156,9 +160,8 @@ impl StorageNode {
         let is_unclaimed = epoch > self.hard_state.epoch
             || epoch == self.hard_state.epoch && self.hard_state.claim().is_none();
         let first_claim = claim.filter(|_| is_unclaimed).map(|claim| (epoch, claim));
-        let ours = self.hard_state.history.cuts();
-        let longer =
-            history.filter(|it| it.cuts().len() > ours.len() && it.cuts().starts_with(ours));
+        let ours = &self.hard_state.history;
+        let longer = history.filter(|it| it.length() > ours.length() && it.extends(ours));
         if longer.is_some_and(|history| self.is_contradicted_by(history)) {
             return false;
         }
@@ -168,9 +171,19 @@ impl StorageNode {
         if !rises && longer.is_none() && first_claim.is_none() {
             return true;
         }
+        // A frame's highest LSN shows whether it has annulled slices only if no frame spans a cut.
+        if longer.is_some() && self.intake.unsaved {
+            self.save().await;
+        }
         let mut hard_state = self.hard_state.clone();
         hard_state.epoch = hard_state.epoch.max(epoch);
-        hard_state.history = longer.cloned().unwrap_or(hard_state.history);
+        if let Some(longer) = longer {
+            hard_state.history.catch_up(longer);
+            // A restart replays the journal, and must still know which of its slices to leave out.
+            if !self.intake.unsaved {
+                hard_state.history.forget_old(self.store.ring.lock().highest_lsns());
+            }
+        }
         hard_state.first_claim = first_claim.or(hard_state.first_claim);
         let is_overruled =
             self.hard_state.claim().is_some_and(|claim| hard_state.claim() != Some(claim));

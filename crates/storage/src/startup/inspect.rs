@@ -123,7 +123,7 @@ impl fmt::Display for Inspection {
         // Print the node's summary.
         let Self { name, zone, cluster, durable, floor, journal_position, .. } = self;
         writeln!(f, "{name} in zone {zone}: disk {:x} of cluster {cluster:x}", self.id.0)?;
-        let cuts = self.history.cuts().len();
+        let cuts = self.history.length();
         writeln!(f, "epoch {}, {cuts} cuts, durable point {durable}, floor {floor}", self.epoch.0)?;
         let torn = if self.torn_tail { ", and a torn frame after it" } else { "" };
         let used = self.journal_used_bytes;

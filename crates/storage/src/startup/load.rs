@@ -48,9 +48,7 @@ pub async fn load(
         return Err(LoadError::Damaged("the manifest is newer than the orders beside it".into()));
     }
     let own_history = hard_state.history.clone();
-    if history.cuts().starts_with(own_history.cuts()) {
-        hard_state.history = history.clone();
-    }
+    hard_state.history.catch_up(history);
 
     // Open the layers of each assigned segment.
     let stored: BTreeMap<_, _> = manifest.segments.iter().map(|(id, it)| (*id, it)).collect();

@@ -96,6 +96,11 @@ impl Ring {
         }
     }
 
+    /// The highest LSN of each frame that is still needed.
+    pub fn highest_lsns(&self) -> impl Iterator<Item = Lsn> {
+        self.frames.iter().map(|&(_, highest)| highest)
+    }
+
     pub fn needs_before(&self, place: FramePlace) -> bool {
         self.frames.front().is_some_and(|(oldest, _)| oldest.position < place.position)
     }
