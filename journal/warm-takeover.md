@@ -51,5 +51,15 @@ The p99 of the first two seconds was 37 and 130 ms before that change, and 30 an
 That is too few and too noisy to prove a gain, and the full size was not measured. Reading all indexes in the background after a start
 was not built: five of a group's six copies would hold indexes that nobody uses.
 
-**Limits.** A replica does not learn of pages that the writer only reads. It fetches 1,600 pages a second at most, so one
-that has just started needs a few seconds for the benchmark's parents, and far longer for those of 4 TB.
+## A replica that has just started
+At 1,600 pages a second the inner pages of 4 TB would take 14 minutes, and `status --wait` passed at once, so a rolling restart handed over to a cold node.
+
+A new cache now keeps 256 reads under way for as long as it has room and the usual pace falls short. Leaves that the log changes start the fetch of their tree's inner pages, which go first.
+It is *warm* once the usual pace has sufficed for a second. Until then `status --wait` waits, a hand-over prefers another replica, and it gives the others 0.2 s to claim.
+
+| Rejected | Why |
+|---|---|
+| Fetch at full speed always | Fifteen replicas would all answer one scattered update at once. |
+| Call the cluster degraded, or fail `/replica` | A cold replica answers rightly, and every restart would look like a fault. |
+
+**Limits.** A replica does not learn of trees that the writer only reads, so one that starts beside an idle writer calls itself warm. The gain was not measured on a large ledger.

@@ -51,6 +51,10 @@ impl Compute for Engine {
         }
     }
 
+    fn is_warm(&self) -> bool {
+        self.views.current().base.cache.is_warm()
+    }
+
     fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
         Writer::start(self, self.terms.fetch_add(1, Relaxed) + 1, log, first);
         self.refreshed.notify_waiters();

@@ -177,6 +177,10 @@ pub trait Compute: Send + Sync {
     fn follow(&self, to: ReadPoint, records: &[Record<'_>]);
     /// The current read point holds every commit acknowledged before `as_of` (R10).
     fn fresh(&self, as_of: Instant);
+    /// Whether a replica's cache is ready for it to take over at full speed.
+    fn is_warm(&self) -> bool {
+        true
+    }
     /// The current read point is the cut; the next batch is `first`.
     fn lead(&self, log: Arc<dyn Log>, first: Lsn);
     /// Every batch up to `point` is on four of six copies.

@@ -56,6 +56,8 @@ const DEFERENCE: Duration = Duration::from_millis(500);
 /// trouble, since the others cannot use it then; but a store that is merely slow must not leave the
 /// volume without a writer.
 const MOST_DEFERENCE: Duration = Duration::from_secs(30);
+/// The start that a replica with a cold cache gives the others. It covers one more inquiry of theirs.
+const COLD_DEFERENCE: Duration = Duration::from_millis(200);
 /// The start that a node with only three copies gives the others against a leader that is stuck, as it
 /// would probably be stuck itself. It must cover [`DEFERENCE`].
 const SHORT_DEFERENCE: Duration = Duration::from_millis(1500);
@@ -165,6 +167,7 @@ pub struct Suspicion {
     former_voters: Voters,
     store_trouble: Option<Instant>,
     last_resort: bool,
+    is_cold: bool,
 }
 
 impl Suspicion {
@@ -192,7 +195,12 @@ impl Suspicion {
             former_voters: Voters::new(),
             store_trouble: None,
             last_resort,
+            is_cold: false,
         }
+    }
+
+    pub fn set_cold(&mut self, is_cold: bool) {
+        self.is_cold = is_cold;
     }
 
     /// The leader has answered a probe, or said that it is recovering.
@@ -352,6 +360,7 @@ impl Suspicion {
         self.is_only_for_repair = is_only_for_repair;
         self.guilty_since = guilty.then(|| self.guilty_since.unwrap_or(now));
         let deference = match self.store_trouble {
+            _ if !self.last_resort && self.is_cold => COLD_DEFERENCE,
             _ if !self.last_resort => Duration::ZERO,
             Some(at) if now.since(at) < DEFERENCE => MOST_DEFERENCE,
             _ => DEFERENCE,

@@ -81,6 +81,9 @@ pub struct Probe {
     /// storage.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub unfit: bool,
+    /// It is still fetching the pages that the writer uses, so another is the better successor.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_cold: bool,
     /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_claimed: bool,
@@ -195,6 +198,7 @@ struct Subscriber {
     name: String,
     last_resort: bool,
     unfit: bool,
+    is_cold: bool,
     place: Option<ReplicaLocation>,
     /// When it subscribed, or was last found late or silent.
     prompt_since: Instant,
@@ -280,6 +284,7 @@ impl Feed {
             name: probe.name,
             last_resort: probe.last_resort,
             unfit: probe.unfit,
+            is_cold: probe.is_cold,
             place: probe.place,
             prompt_since: now,
             direct_until: now + LEAST_DIRECT_FOR,
@@ -293,6 +298,7 @@ impl Feed {
             probes: VecDeque::new(),
         });
         subscriber.unfit = probe.unfit;
+        subscriber.is_cold = probe.is_cold;
         // A replica that has just woken has yet to read what waits for it. Its next probe will tell.
         let was_silent = now.since(subscriber.heard) > LATE;
         let is_late = probe.rewind || delay > LATE && !was_silent;
@@ -455,9 +461,12 @@ impl Feed {
             lag: it.lag,
             last_resort: it.last_resort,
             unfit: it.unfit,
+            is_cold: it.is_cold,
         };
         let mut replicas: Vec<_> = live.map(|(&reader, it)| (reader, status(it))).collect();
-        replicas.sort_by_key(|(_, replica)| (replica.unfit, replica.last_resort, replica.lag));
+        replicas.sort_by_key(|(_, replica)| {
+            (replica.unfit, replica.last_resort, replica.is_cold, replica.lag)
+        });
         replicas
     }
 }

@@ -85,6 +85,9 @@ pub struct ReplicaStatus {
     /// See [`crate::feed::Probe::unfit`].
     #[serde(default)]
     pub unfit: bool,
+    /// See [`crate::feed::Probe::is_cold`].
+    #[serde(default)]
+    pub is_cold: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -404,12 +404,15 @@ impl Follower<'_> {
         if inbox.as_ref().is_some_and(|inbox| inbox.has_backlog()) {
             self.replica.freshness.handle_backlog(now);
         }
+        let is_cold = !self.replica.compute.is_warm();
+        leader.suspicion.set_cold(is_cold);
         let probe = Probe {
             claim: leader.claim.nonce,
             reader: self.reader,
             name: self.node.config.name.clone(),
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
+            is_cold,
             has_claimed: self.won.is_some(),
             is_awaited,
             sent: now,

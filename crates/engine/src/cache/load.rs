@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::in_flight::LateRecord;
 use super::usage::Class;
 use super::{Cache, Entry, Frame, State};
-use crate::{Error, Result, TreeId, wait_until};
+use crate::{Error, Result, wait_until};
 
 /// All commits wait for the applier, so its pauses stay short. It has few reads under way.
 const RELOADS: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(320));
@@ -219,9 +219,7 @@ impl Cache {
         if let Ok(page) = &page {
             self.counters.cache_misses.inc();
             self.make_room(1);
-            if page.level() > 0 {
-                self.note_inner_miss(TreeId(page.tree()));
-            }
+            self.note_miss(page);
         }
 
         // Take the placeholder out. It is gone if the load was called off, or if another request

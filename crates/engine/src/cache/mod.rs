@@ -43,7 +43,7 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 use undo::{Link, Turn, Undo};
 use usage::{Class, Usage};
-use warm::{InnerMisses, Warming};
+use warm::{Hurry, InnerMisses, Warming};
 
 use crate::counters::Counters;
 use crate::{Config, FirstColumn, Padded};
@@ -161,6 +161,7 @@ pub(crate) struct Cache {
     evictions: Padded<AtomicU64>,
     /// Locked before any bucket, and only by the task that follows the log.
     warming: Mutex<Warming>,
+    hurry: Hurry,
     inner_misses: Mutex<InnerMisses>,
     /// The LSN of each [`Base`] over this cache, and the lowest of them.
     bases: Mutex<Vec<Lsn>>,
@@ -202,6 +203,7 @@ impl Cache {
         let capacity =
             bytes.saturating_sub(undo_bytes + buckets * BUCKET_BYTES).max(MIN_PAGES * PAGE_SIZE);
         Arc::new(Self {
+            hurry: Hurry::new(host.now()),
             host,
             pages,
             counters,

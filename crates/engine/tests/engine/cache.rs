@@ -295,3 +295,45 @@ async fn a_cold_node_fetches_all_inner_pages_of_a_tree_in_which_it_misses_many()
     }
     assert_eq!(replica.stats().cache_misses - before, KEYS / 2 / 100, "one leaf for each key");
 }
+
+#[test]
+fn a_new_replica_is_warm_only_once_it_has_the_inner_pages_of_a_tree_that_is_changing() {
+    const KEYS: u64 = 4000;
+    let sim = Sim::new(1);
+    let host = sim.machine("db").start().host();
+    let volume = MemoryVolume::on(host.clone());
+    sim.run(async {
+        let writer = volume.writer();
+        let tree = tree_with(&writer, &[]).await;
+        let key = |number: u64| [&[0; 1000][..], &number.to_be_bytes()].concat();
+        let mut loader = begin(&writer);
+        for number in 0..KEYS {
+            loader.put(tree, &key(number), b"a").await.unwrap();
+        }
+        commit(loader).await;
+
+        let replica = volume.slow_replica(Config::with_cache(64 << 20), Duration::from_millis(50));
+        let change = async |engine: &Arc<Engine>, keys: std::ops::Range<u64>| {
+            let mut transaction = begin(engine);
+            for number in keys.step_by(20) {
+                let snapshot = transaction.statement().unwrap();
+                transaction.get(&snapshot, tree, &key(number)).await.unwrap();
+                transaction.put(tree, &key(number), b"b").await.unwrap();
+            }
+            commit(transaction).await;
+        };
+        host.sleep(Duration::from_millis(1)).await;
+        change(&writer, 0..KEYS / 2).await;
+        while !ledgerline_log::port::Compute::is_warm(&*replica) {
+            host.sleep(Duration::from_millis(10)).await;
+        }
+        let before = replica.stats().cache_misses;
+        for number in (0..KEYS).step_by(20) {
+            ledgerline_log::port::Compute::fresh(&*replica, host.now());
+            let mut reader = begin(&replica);
+            let snapshot = reader.statement().unwrap();
+            reader.get(&snapshot, tree, &key(number)).await.unwrap();
+        }
+        assert_eq!(replica.stats().cache_misses - before, KEYS / 2 / 20, "only unchanged leaves");
+    });
+}

@@ -361,7 +361,8 @@ async fn status(
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(0).into());
     let mut status = observer.observe(true).await;
-    while status.health != Health::Healthy && Instant::now() < deadline {
+    let is_warm = |status: &crate::status::Status| status.nodes.iter().all(|node| !node.warming);
+    while !(status.health == Health::Healthy && is_warm(&status)) && Instant::now() < deadline {
         tokio::time::sleep(WAIT_POLL).await;
         status = observer.observe(true).await;
     }
@@ -370,6 +371,7 @@ async fn status(
     // A reader that has seen enough, such as `head`, is no error.
     writeln!(std::io::stdout(), "{text}").ok();
     ensure!(wait.is_none() || status.health == Health::Healthy, "the cluster is not healthy");
+    ensure!(wait.is_none() || is_warm(&status), "a replica is still warming its cache");
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use ledgerline_audit::client::Target;
 use ledgerline_engine::Engine;
 use ledgerline_host::real::descriptors;
 use ledgerline_host::{Host, Metrics};
-use ledgerline_log::port::Pages;
+use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
 use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::origin::RESTORE_KEY;
@@ -138,6 +138,7 @@ impl Db {
     pub fn report(&self, with_traffic: bool) -> DbReport {
         let (volume, history) = (self.volume.status(), self.history.lock());
         DbReport {
+            warming: volume.role == Role::Replica && !self.engine.is_warm(),
             volume,
             readable: self.engine.check_readable().is_ok(),
             login_failure: self.login_failure.lock().clone(),

@@ -297,6 +297,7 @@ impl NodeView {
             sql: known.sql.clone(),
             dsn: dsn(known.sql.iter(), password),
             lag_ms: None,
+            warming: false,
             data_dir: known.data.as_ref().map(|path| path.display().to_string()),
             segments: None,
             stored_bytes: None,
@@ -312,6 +313,7 @@ impl NodeView {
             followers.find(|replica| replica.name == self.name).map(|replica| replica.lag);
         // A replica's own figure is mostly the age of its last probe, until probes stop being answered.
         let lag = db.volume.lag.map(|own| applied.filter(|_| own < PROBES_ANSWERED).unwrap_or(own));
+        self.warming = db.warming;
         self.lag_ms = lag.map(|lag| lag.as_millis() as u64);
         (self.trouble, self.summary) = match (holds_epoch, db.volume.role, self.lag_ms) {
             (true, VolumeRole::Writer, _) => {
@@ -324,7 +326,8 @@ impl NodeView {
                 (Some(Trouble::Recovering), format!("taking over: {}", step.unwrap_or("claiming")))
             }
             (false, _, Some(lag)) if db.is_fresh_replica() => {
-                (None, format!("replica, lag {lag} ms, {connections}"))
+                let cache = if db.warming { ", warming its cache" } else { "" };
+                (None, format!("replica, lag {lag} ms, {connections}{cache}"))
             }
             (false, _, Some(lag)) => {
                 (Some(Trouble::Stale), format!("refusing reads, lag {lag} ms"))

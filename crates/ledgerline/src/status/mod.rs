@@ -65,6 +65,9 @@ pub struct DbReport {
     pub volume: NodeStatus,
     /// This says whether the engine would serve a statement now.
     pub readable: bool,
+    /// This says whether a replica is still fetching the pages that the writer uses.
+    #[serde(default)]
+    pub warming: bool,
     /// This says why a login through the node's SQL port fails, although the node would serve.
     #[serde(default)]
     pub login_failure: Option<String>,
@@ -292,6 +295,8 @@ pub struct NodeView {
     pub stored_bytes: Option<u64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub draining: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub warming: bool,
 }
 
 #[derive(Clone, Serialize)]

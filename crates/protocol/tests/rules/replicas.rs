@@ -22,6 +22,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         name: "db-2".to_owned(),
         last_resort: false,
         unfit: false,
+        is_cold: false,
         has_claimed: false,
         is_awaited: false,
         sent: at(millis),

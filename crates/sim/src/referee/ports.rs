@@ -210,6 +210,10 @@ impl Compute for WatchedCompute {
         self.inner.fresh(as_of);
     }
 
+    fn is_warm(&self) -> bool {
+        self.inner.is_warm()
+    }
+
     fn lead(&self, log: Arc<dyn Log>, first: Lsn) {
         let (mut referee, mut state) = (self.world.referee(), self.state.lock());
         state.epoch = first.epoch();
