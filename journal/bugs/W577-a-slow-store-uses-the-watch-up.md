@@ -27,9 +27,9 @@ So the watch still means that no ten seconds passed without such a look. The tas
 The first of these widened [W720](W720-a-maker-began-its-watch-twice.md).
 
 ## What is open
-The last column is as it was before W574. Beyond those delays a recovery still begins again and again.
-A new process fails first, and from about 2 s on calls time out. No cure for either was tried.
+At 3 s a call, each claimant gave up after 4 s, just before the answer to the write of its cut. The cut had landed, so the limit was never doubled.
+A claimant now adds the time that its claim took. That mends the embedded store. With etcd a database node still gives each call one second.
 
 ## Test
-`a_volume_is_made_on_a_slow_store` and `three_copies_suffice_on_a_slow_store` fail without the two fixes, and `a_failover_ends_on_a_very_slow_store` is expected to fail.
+`a_volume_is_made_on_a_slow_store` and `three_copies_suffice_on_a_slow_store` fail without the two fixes, and `a_failover_ends_on_a_very_slow_store` without the last.
 `old_metadata_is_refused_by_a_deposed_writer_whose_store_is_slow` tries to turn the extra looks into a loss, and passes with them and without. All are in `crates/sim/tests/scenarios/watches.rs`.

@@ -1,6 +1,7 @@
 //! Step 1 of recovery: taking the next epoch by compare-and-swap.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ledgerline_log::{Epoch, PAGE_SIZE};
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
@@ -30,6 +31,8 @@ pub struct Claim {
     pub registrations: Registrations,
     /// The epoch just before this one ended in a hand-over.
     pub handed_over: bool,
+    /// How long its calls to the metadata store took together.
+    pub took: Duration,
 }
 
 /// Why an epoch is claimed.
@@ -88,7 +91,7 @@ pub async fn claim(
     seen: Revision,
     ground: Ground,
 ) -> Result<Option<Claim>, meta::Error> {
-    let store = &*node.meta;
+    let (store, began) = (&*node.meta, node.host.now());
     let leader = Claimant {
         name: node.config.name.clone(),
         address: node.config.advertise.clone(),
@@ -116,6 +119,7 @@ pub async fn claim(
                     version: ours.version,
                     registrations,
                     handed_over: false,
+                    took: node.host.now().since(began),
                 }));
             }
             Some(current) if Some(ClaimId::of(&current.value)) == suspected => {
@@ -159,7 +163,13 @@ pub async fn claim(
         let written = volume_key::write(store, current.as_ref(), &state).await;
         node.note_write(Write::Volume, written.clone().err().map(|Unavailable(cause)| cause));
         if let Ok(Put::Written(version)) = written {
-            return Ok(Some(Claim { state, version, registrations, handed_over: false }));
+            return Ok(Some(Claim {
+                state,
+                version,
+                registrations,
+                handed_over: false,
+                took: node.host.now().since(began),
+            }));
         }
     }
     Ok(None)

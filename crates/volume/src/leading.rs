@@ -53,8 +53,10 @@ const MAX_INPUTS: usize = 16384;
 /// The leader takes at most this many further inputs before it acts on their consequences.
 const INPUTS_PER_TURN: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_millis(200);
-/// A claimant that cannot record its cut for this long lets another try.
+/// A claimant that cannot record its cut for this long lets another try. The time that its claim took is
+/// added, up to [`SLOWEST_CLAIM`], since a slow store would be as slow for the next.
 const RECORD_TIMEOUT_IN_RECOVERY: Duration = Duration::from_secs(4);
+const SLOWEST_CLAIM: Duration = Duration::from_secs(30);
 /// A writer that has heard from neither storage nor the metadata store for this long is about to
 /// have a successor, and nobody will be able to tell it so.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
@@ -94,6 +96,7 @@ struct LeaderDriver<'a> {
     version: Version,
     /// When the write to the metadata store that is under way began, if there is one.
     recording_since: Option<Instant>,
+    claim_took: Duration,
     links: Links,
     inputs: mpsc::Sender<Input>,
     batches: mpsc::UnboundedSender<(Batch, InFlight)>,
@@ -119,7 +122,7 @@ struct LeaderDriver<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over } = claim;
+    let Claim { state, version, registrations, handed_over, took } = claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -151,6 +154,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         ),
         version,
         recording_since: None,
+        claim_took: took.min(SLOWEST_CLAIM),
         links: Links::new(host.clone(), Arc::new(inbox)),
         inputs,
         batches,
@@ -309,7 +313,7 @@ impl LeaderDriver<'_> {
         let waiting = self.recording_since.map_or(Duration::ZERO, |since| now.since(since));
         let state = self.leader.state();
         let limit = failover::allowance(RECORD_TIMEOUT_IN_RECOVERY, state.epoch, &state.history);
-        if !self.leader.is_open() && waiting > limit {
+        if !self.leader.is_open() && waiting > limit + self.claim_took {
             return Flow::Break("it cannot reach the metadata store");
         }
         Flow::Continue(())

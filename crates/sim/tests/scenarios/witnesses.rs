@@ -328,9 +328,7 @@ fn three_copies_suffice_for_a_new_process_on_a_slow_store() {
     });
 }
 
-/// A known limit: the store answers later than its clients wait (W577).
 #[test]
-#[should_panic(expected = "no recovery ends")]
 fn a_failover_ends_on_a_very_slow_store() {
     play(six_nodes, async |stage| {
         stage.commit().await;
