@@ -1,0 +1,26 @@
+# A quicker failover
+
+**Decision.** No successor waits for the old lease. A writer that has closed its port and its connections is replaced at once. A silent one gets 0.75 s if it has been punctual for a minute, and 1.2 s otherwise.
+
+**Problem.** Commits stopped for 0.96 s after a kill and 1.86 s after a pause, against targets of 0.3 and 1.0 s. [Recovery itself takes 25 ms](failover.md).
+The rest was three timers: 0.6 s for the lease, and 0.2 s on a closed port or 1.2 s on silence.
+
+## What the wait for the lease protected
+| It covered | Now |
+|---|---|
+| Reads, on the writer and on replicas | It did not. Each waits for a confirmation that is asked for after it, and a fenced writer gets none. |
+| A manifest's date, by which it has every commit (R19) | The date is that of the last confirmed round, which is true whatever the clocks do. |
+| 0.4 s for the archive's veto (R22) | The veto has its own wait, which ends with the answer. It is 0.25 s, since 0.4 s broke the bound on what a dead store may add to a failover. |
+| That two nodes never both pass `/writer` | Given up, for half a second at most. It takes a live writer that was deposed by mistake, and a client that goes there gets no answer. |
+
+We also weighed counting the wait from the fenced nodes' last echo. That keeps the last row and is free after a pause, but a kill would still cost 0.6 s.
+
+## Evidence in place of time
+A closed port alone may be a firewall, and a closed connection alone may be dialled again. A busy process causes neither. So storage nodes now say whether the leader has hung up,
+and a replica claims at once if three of a group say so and its own dial is refused. Behind relays few nodes have a connection to the leader, and the 0.2 s remain.
+
+Silence has no such evidence. One shorter timeout for all would depose writers on busy machines. But those make many short delays before a long one, so the shorter timeout applies only
+after a minute in which no two answers were 0.2 s apart. A machine that stalls for 0.75 to 1.2 s without such warning now causes a failover.
+
+## Measured
+@@
