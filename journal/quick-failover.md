@@ -23,4 +23,13 @@ Silence has no such evidence. One shorter timeout for all would depose writers o
 after a minute in which no two answers were 0.2 s apart. A machine that stalls for 0.75 to 1.2 s without such warning now causes a failover.
 
 ## Measured
-@@
+The `quick` build on a shared 32-core machine with a load average of 16 to 114: six storage nodes, 24 groups, two replicas, the embedded store and no archive. One client for each node tried an insert every 10 ms
+on a connection that it kept open. So these times have no login, no search for the writer, and no load.
+
+| Next commit after | Before, median in s | Now, median and worst in s | Trials | The gain is from |
+|---|---|---|---|---|
+| A pause, within a minute of a delay or a start | 1.87 | 1.27, 1.27 | 3 | The lease, 0.6 s |
+| A pause, after a punctual minute | The same | 0.81, 0.83 | 5 | That, and 0.46 s from the shorter timeout |
+| A kill | 0.84 | 0.059, 0.074 | 7 | The lease, and 0.18 s from the hang-ups |
+
+**Not measured:** 60,000 payments a second, etcd, relays and partitions. A writer that is cut off still closes its clients' connections only after 1.5 s.

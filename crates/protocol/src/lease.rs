@@ -81,6 +81,7 @@ mod tests {
         rounds.handle_echo(start + late, first);
         assert_eq!(rounds.round_trip(), LEASE);
         assert_eq!(rounds.confirm(first), Some(start + LEASE));
+        assert_eq!(rounds.confirmed_at(), start);
 
         let second = rounds.begin(start + late);
         rounds.handle_echo(start + late + prompt, second);

@@ -1,7 +1,9 @@
 //! The volume forgets its oldest cuts, and what they annulled must not come back (R5).
 
 use ledgerline_protocol::history::KEPT_CUTS;
+use ledgerline_sim::archive::FAIR_WEATHER;
 
+use crate::archive::{DOWN, archived};
 use crate::stage::{SECOND, Stage, play_times};
 
 /// Fails over until every cut that there is now has been forgotten. Nothing is committed meanwhile.
@@ -60,4 +62,31 @@ fn a_batch_stays_annulled_when_its_cut_is_forgotten() {
             },
         );
     }
+}
+
+#[test]
+fn an_archive_that_missed_every_kept_cut_begins_again_and_such_a_replica_stops() {
+    play_times(
+        1,
+        |plan| {
+            archived(plan);
+            plan.databases = 4;
+        },
+        async |stage| {
+            stage.until_archived(stage.commit().await).await;
+            stage.site().bucket.set_conditions(DOWN);
+            let replica = stage.replicas().remove(0);
+            let away = replica.id();
+            stage.lose(move |sent| [sent.from, sent.to].contains(&away));
+            stage.commit().await;
+
+            outrun(stage).await;
+            stage.stop_steering();
+            stage.until("the replica stops", || replica.halted().is_some()).await;
+            assert!(replica.halted().unwrap().contains("missed more failovers"));
+            stage.await_writer().await.kill();
+            stage.site().bucket.set_conditions(FAIR_WEATHER);
+            stage.until_archived(stage.commit().await).await;
+        },
+    );
 }
