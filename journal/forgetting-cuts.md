@@ -28,5 +28,5 @@ A pruned history never calls a live slice annulled, but it may call an annulled 
 | A witness of `rebuild-metadata` | It counts as disagreeing, so the rebuild is refused while that node answers. |
 
 ## Checks
-A unit test holds pruned histories against whole ones. `a_batch_stays_annulled_when_its_cut_is_forgotten` plays a thousand failovers in the simulator, for the first two rows.
-The other rows have no scenario of their own, and neither the random seeds nor the model check make so many cuts.
+A unit test holds pruned histories against whole ones. `sim/tests/scenarios/long_history.rs` plays a thousand failovers for the disk, the journal, the database node and the archive that is behind.
+It fails if a node forgets the cuts that its journal needs. The other rows have no scenario, and neither the random seeds nor the model check make so many cuts.

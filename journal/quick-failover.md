@@ -15,6 +15,9 @@ The rest was three timers: 0.6 s for the lease, and 0.2 s on a closed port or 1.
 
 We also weighed counting the wait from the fenced nodes' last echo. That keeps the last row and is free after a pause, but a kill would still cost 0.6 s.
 
+The simulator's `OneLease` demanded the last row, so it is replaced. `OneWriter` demands what reads rest on: no round that began after a successor opened is confirmed.
+Planted bug 11 confirms on one echo, and was caught twice in 341 seeds.
+
 ## Evidence in place of time
 A closed port alone may be a firewall, and a closed connection alone may be dialled again. A busy process causes neither. So storage nodes now say whether the leader has hung up,
 and a replica claims at once if three of a group say so and its own dial is refused. Behind relays few nodes have a connection to the leader, and the 0.2 s remain.

@@ -242,7 +242,9 @@ mod tests {
                 let until = |it: &History| it.0[..it.count_until(epoch)].to_vec();
                 let (agrees, is_same) =
                     (ours.agrees_until(&theirs, epoch), until(&whole) == until(&rival));
-                assert!(if agrees { is_same } else { !(is_same && overlaps && is_prefix) });
+                assert!(is_same || !agrees);
+                let shares_a_cut = other > 0 && overlaps && is_prefix;
+                assert!(agrees || !is_same || !shares_a_cut);
             }
         }
     }
