@@ -35,4 +35,7 @@ on a connection that it kept open. So these times have no login, no search for t
 | A pause, after a punctual minute | The same | 0.81, 0.83 | 5 | That, and 0.46 s from the shorter timeout |
 | A kill | 0.84 | 0.059, 0.074 | 7 | The lease, and 0.18 s from the hang-ups |
 
-**Not measured:** 60,000 payments a second, etcd, relays and partitions. A writer that is cut off still closes its clients' connections only after 1.5 s.
+In the outside check's `cut-writer`, with etcd and no punctual minute, writes resumed after 1.27 to 1.48 s, and after 0.2 s when the links were reset.
+Ten minutes of 1,000 payments a second, at the lowest priority on the same busy machine, had no failover. The slowest payment took 132 ms, so that run came nowhere near the timeout.
+
+**Not measured:** 60,000 payments a second, and relays. A writer that is cut off still closes its clients' connections only after 1.5 s.

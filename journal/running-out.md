@@ -14,4 +14,4 @@ An etcd with roles refused our compactions, we dropped the error, and failover e
 
 Compaction does not bound etcd's Raft log. After 15,000 of our writes a member had 1.24 GB, and 0.56 GB with a snapshot every 1,000 entries, so `deploy/etcd.env` sets that.
 
-**Limits.** Clients that all log in as a superuser take the reserve too, as in PostgreSQL. The counting of refusals has a unit test, but has not met an etcd that refuses.
+**Limits.** Clients that all log in as a superuser take the reserve too, as in PostgreSQL. The counting of refusals has a unit test, but has not met an etcd that refuses: with a limited role on 3.4.16, nothing was reported.
