@@ -25,7 +25,7 @@ use crate::{History, NodeId};
 /// The archive is given this long after restarts, as after a power cut.
 const PATIENCE_AFTER_RESTARTS: Duration = Duration::from_secs(10);
 /// Otherwise it is given this long from when the old writer is fenced.
-const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(400);
 /// Until there is an answer, another node is asked this often, as one may have no route to the store.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(150);
 /// Bounds the requests to a store that is slow.
