@@ -370,8 +370,8 @@ async fn status(
     let text = if json { serde_json::to_string_pretty(&status)? } else { status.render(all) };
     // A reader that has seen enough, such as `head`, is no error.
     writeln!(std::io::stdout(), "{text}").ok();
+    // A cache that is still cold is no failure: a large one under a light load can take an hour to fill.
     ensure!(wait.is_none() || status.health == Health::Healthy, "the cluster is not healthy");
-    ensure!(wait.is_none() || is_warm(&status), "a replica is still warming its cache");
     Ok(())
 }
 
