@@ -10,12 +10,13 @@ The rest was three timers: 0.6 s for the lease, and 0.2 s on a closed port or 1.
 |---|---|
 | Reads, on the writer and on replicas | It did not. Each waits for a confirmation that is asked for after it, and a fenced writer gets none. |
 | A manifest's date, by which it has every commit (R19) | The date is that of the last confirmed round, which is true whatever the clocks do. |
-| 0.4 s for the archive's veto (R22) | The veto has its own wait, which ends with the answer. It is 0.25 s, since 0.4 s broke the bound on what a dead store may add to a failover. |
-| That two nodes never both pass `/writer` | Given up, for half a second at most. It takes a live writer that was deposed by mistake, and a client that goes there gets no answer. |
+| 0.4 s for the archive's veto (R22) | The veto has its own wait, which ends with the answer. We first cut it to 0.25 s to fit a scenario's bound. But the question takes several requests in a row, so it is 0.4 s again. A dead store adds that much to a failover, which is still 0.2 s quicker than before. |
+| That a deposed writer takes no login, and fails `/writer` | Both wait for a confirmation, as reads do. That costs a round trip, and holds whatever the clocks do. |
+| By luck, that a writer which is cut off closed its connections first, at 1.5 s | Given up. An idle holder of an advisory lock is told up to 0.7 s after the successor opens. Its next statement fails, as before. |
 
-We also weighed counting the wait from the fenced nodes' last echo. That keeps the last row and is free after a pause, but a kill would still cost 0.6 s.
+We also weighed counting the wait from the fenced nodes' last echo. That is free after a pause, but a kill would still cost 0.6 s.
 
-The simulator's `OneLease` demanded the last row, so it is replaced. `OneWriter` demands what reads rest on: no round that began after a successor opened is confirmed.
+The simulator's `OneLease` demanded that leases never overlap, so it is replaced. `OneWriter` demands what reads rest on: no round that began after a successor opened is confirmed.
 Planted bug 11 confirms on one echo, and was caught twice in 341 seeds.
 
 ## Evidence in place of time

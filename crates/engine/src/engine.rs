@@ -12,7 +12,7 @@ use ledgerline_memory::Budget;
 use tokio::sync::Notify;
 
 use crate::cache::{Base, Cache};
-use crate::commit::{CommitNumber, MAX_LEASE_WAIT};
+use crate::commit::{CommitNumber, Handle, MAX_LEASE_WAIT, Ticket};
 use crate::counters::Counters;
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
@@ -234,6 +234,17 @@ impl Engine {
             self.host.timeout(patience, wait_until(&writer.progress.changed, settled)).await;
         }
         self.check_readable()
+    }
+
+    /// Like [`Self::check_readable`], but a writer first waits for a confirmation, as a read does. Its
+    /// lease alone does not show that it has no successor (R11).
+    pub async fn confirm_readable(&self) -> Result<()> {
+        let writer = match &self.views.current().state {
+            State::Writer(writer) => Some(Arc::new(Handle { writer: writer.clone(), stripe: 0 })),
+            State::Starting | State::Replica => return self.check_readable(),
+        };
+        let ticket = Ticket { writer, read_at: Some(self.host.now()), ..Ticket::default() };
+        ticket.wait().await.or_else(|_| self.check_readable())
     }
 
     /// Returns the newest durable batch that reads here include.

@@ -26,7 +26,7 @@ pub enum Check {
     ReplicaFeed,
     /// P4: no read is staler than promised.
     Freshness,
-    /// R11: a lease is over before its successor opens.
+    /// R11: no round that a writer began after its successor opened is confirmed.
     OneWriter,
     /// R2: nothing that a reply has shown or acknowledged is ever lost.
     RepliesStayTrue,

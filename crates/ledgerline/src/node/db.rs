@@ -157,11 +157,17 @@ impl Db {
         self.store.compaction_error().filter(|_| self.volume.status().role != Role::Replica)
     }
 
+    /// Whether a check holds, and still does once a writer has made sure that it has no successor.
+    async fn passes(&self, check: fn(&DbReport) -> bool) -> bool {
+        let holds = || check(&self.report(false));
+        holds() && self.engine.confirm_readable().await.is_ok() && holds()
+    }
+
     /// Checks for load balancers, which need no credential, and the console, if there is a token.
     pub fn routes(self: &Arc<Self>, cluster: &Cluster, host: &Host) -> anyhow::Result<Router> {
         let check = |passes: fn(&DbReport) -> bool| {
             let db = self.clone();
-            get(async move || match passes(&db.report(false)) {
+            get(async move || match db.passes(passes).await {
                 true => (StatusCode::OK, "yes\n"),
                 false => (StatusCode::SERVICE_UNAVAILABLE, "no\n"),
             })

@@ -362,7 +362,12 @@ fn a_writer_that_was_taken_for_dead_answers_no_read_in_the_rest_of_its_lease() {
                 assert!(!stage.serves(&old));
                 stage.set_partition(std::slice::from_ref(&old), false);
             };
-            let (read, ()) = futures::future::join(get(&old, "key"), mend).await;
+            let engine = crate::client::engine(&old);
+            let login = async {
+                _ = engine.confirm_readable().await;
+                assert!(!stage.serves(&old), "it took a login as the writer");
+            };
+            let (read, (), ()) = futures::future::join3(get(&old, "key"), login, mend).await;
             assert!(read.is_err(), "{read:?}");
         },
     );

@@ -81,6 +81,7 @@ impl Session {
         if self.verifier(user).await? != proven {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         }
+        self.cx.session.node.engine.confirm_readable().await.sql()?;
         let catalog = self.cx.catalog.clone();
         let cx = &mut self.cx;
         let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
