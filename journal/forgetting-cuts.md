@@ -29,4 +29,10 @@ A pruned history never calls a live slice annulled, but it may call an annulled 
 
 ## Checks
 A unit test holds pruned histories against whole ones. `sim/tests/scenarios/long_history.rs` plays a thousand failovers for the disk, the journal, the database node and the archive that is behind.
-It fails if a node forgets the cuts that its journal needs. The other rows have no scenario, and neither the random seeds nor the model check make so many cuts.
+It fails if a node forgets the cuts that its journal needs.
+
+A quarter of the random seeds keep only two cuts. With that limit forced on 1,570 seeds, none gave a wrong answer or lost a commit, and in one run of eight a disk was set aside.
+Five met the table's costs: four archives began a new timeline, and one volume waited, as condemned disks came on top of a lost zone. Once a cut is forgotten, a seed therefore demands neither
+an unbroken archive nor progress without a zone.
+
+A second reader found that a node which learnt an unnumbered history of 0.1.0, of more than 1,000 cuts, pruned it and lost its length. A node now keeps at least as many cuts as it is taught.

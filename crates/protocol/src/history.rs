@@ -26,7 +26,7 @@ pub struct Cut {
     /// The log up to `at` lacks slices that were durable, and an operator has accepted that (R17).
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub is_torn: bool,
-    /// Its place among all the volume's cuts, from one. [`History::push`] sets it, but leaves it zero
+    /// Its place among all the volume's cuts, from one. [`History::push`] sets it, but leaves it alone
     /// while no cut can have been forgotten.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub number: u32,
@@ -112,12 +112,13 @@ impl History {
         }
     }
 
-    /// Forgets all but the last [`KEPT_CUTS`], but no cut that annuls any of `in_use`.
-    pub fn forget_old(&mut self, in_use: impl IntoIterator<Item = Lsn>) {
-        if self.0.len() > KEPT_CUTS {
+    /// Forgets all but the last `kept` cuts, but none that annuls any of `in_use`.
+    pub fn forget_old(&mut self, kept: usize, in_use: impl IntoIterator<Item = Lsn>) {
+        // Only the last cut's number says how many are forgotten.
+        if self.0.len() > kept && self.0.last().is_some_and(|cut| cut.number > 0) {
             let annulled = in_use.into_iter().filter(|&lsn| self.is_annulled(lsn));
             let needed = annulled.map(|lsn| self.count_until(lsn.epoch()));
-            let old = needed.fold(self.0.len() - KEPT_CUTS, usize::min);
+            let old = needed.fold(self.0.len() - kept, usize::min);
             self.0.drain(..old);
         }
     }
@@ -195,9 +196,14 @@ impl History {
     }
 
     pub fn push(&mut self, cut: Cut) {
+        self.push_keeping(cut, KEPT_CUTS);
+    }
+
+    /// Adds a cut to a history of which `kept` cuts are to be kept. It forgets none itself.
+    pub fn push_keeping(&mut self, cut: Cut, kept: usize) {
         assert!(self.0.last().is_none_or(|last| last.epoch < cut.epoch && last.at <= cut.at));
         assert!(cut.at.epoch() < cut.epoch);
-        let number = if self.length() < KEPT_CUTS as u32 { 0 } else { self.length() + 1 };
+        let number = if self.length() < kept as u32 { cut.number } else { self.length() + 1 };
         self.0.push(Cut { number, ..cut });
     }
 }
@@ -219,7 +225,7 @@ mod tests {
     }
 
     fn pruned(mut history: History) -> History {
-        history.forget_old([]);
+        history.forget_old(KEPT_CUTS, []);
         history
     }
 
@@ -253,9 +259,16 @@ mod tests {
     fn a_cut_is_kept_while_a_slice_that_it_annuls_is_in_use() {
         let (mut own, annulled) = (history(500, u32::MAX), "7/2".parse().unwrap());
         own.catch_up(&pruned(history(KEPT + 400, u32::MAX)));
-        own.forget_old([annulled]);
+        own.forget_old(KEPT_CUTS, [annulled]);
         assert!(own.is_annulled(annulled) && own.length() == KEPT + 400);
         assert_eq!(pruned(own), pruned(history(KEPT + 400, u32::MAX)));
+    }
+
+    #[test]
+    fn a_long_history_without_numbers_keeps_its_length() {
+        let cuts = history(KEPT + 200, u32::MAX).0.into_iter().map(|cut| Cut { number: 0, ..cut });
+        let stored = History(cuts.collect());
+        assert_eq!(pruned(stored.clone()), stored);
     }
 
     #[test]

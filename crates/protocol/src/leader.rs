@@ -24,6 +24,7 @@ use crate::assignment::Assignments;
 use crate::batching::Batch;
 use crate::catch_up::Budget;
 use crate::doubt::{Continuity, Trust};
+use crate::history::KEPT_CUTS;
 use crate::lease::Rounds;
 use crate::membership::Changes;
 use crate::message::{AssignmentId, Boot, Fence, Progress, Reply, ReplyBody, RequestBody};
@@ -86,6 +87,8 @@ enum Phase {
 
 #[derive(Clone, Debug)]
 pub struct Leader {
+    /// How many cuts the history keeps.
+    pub kept_cuts: usize,
     /// Exactly what the metadata store has, unless `proposed` has landed.
     state: VolumeState,
     proposed: Option<VolumeState>,
@@ -168,6 +171,7 @@ impl Leader {
         recovery.set_recorded(state.durable);
         recovery.set_evidence(state.rebuilt_from.clone());
         let mut leader = Self {
+            kept_cuts: KEPT_CUTS,
             phase: Phase::Recovering(Box::new(recovery)),
             roster: Roster::new(now, &state.marks),
             relays: Relays::plan(now, fan_out, &state.layout),

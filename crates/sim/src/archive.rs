@@ -166,7 +166,9 @@ impl World {
         // A listing that takes longer than the retention can see any part of an expiry.
         let took = self.sim.now() - began;
         let is_sure = !site.expires() || (self.clocks_are_true() && took < site.plan.retention / 2);
-        if site.may_have_gaps() || archived == Lsn::ZERO || !is_sure {
+        // An archive that has missed every kept cut begins a new timeline.
+        if site.may_have_gaps() || referee.has_forgotten_cuts() || archived == Lsn::ZERO || !is_sure
+        {
             return;
         }
         let horizon = self.sim.now().saturating_sub(site.plan.retention);

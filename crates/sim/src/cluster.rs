@@ -387,6 +387,7 @@ impl World {
             fan_out,
             repair,
             cache_bytes: usize::MAX,
+            kept_cuts: self.plan.kept_cuts,
             snapshot_log_bytes: (self.plan.archive.and_then(|it| it.little_held_bytes))
                 .unwrap_or(self.plan.snapshot_log_bytes),
         };

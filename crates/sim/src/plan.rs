@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use ledgerline_log::PAGE_SIZE;
+use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
 use ledgerline_volume::{FanOut, RepairPolicy};
@@ -87,6 +88,7 @@ pub struct Plan {
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
     pub snapshot_log_bytes: u64,
+    pub kept_cuts: usize,
     pub limits: Limits,
     /// Every third storage node has a journal of sixteen times the size.
     pub uneven_journals: bool,
@@ -118,6 +120,7 @@ impl Plan {
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
             snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
+            kept_cuts: KEPT_CUTS,
             limits: Limits::tiny(),
             uneven_journals: false,
             engine: ledgerline_engine::Config::default(),
@@ -186,6 +189,10 @@ impl Plan {
         plan.last_resorts = *rng.pick(&[0, 0, 1, 2]);
         plan.costs = rng.chance(COSTS_CHANCE).then_some(Costs::SMALL_MACHINES);
         plan.archive = (seed >= FIRST_ARCHIVE_SEED).then(|| ArchivePlan::draw(rng));
+        // So few that a node, a replica or the archive can miss them all in one fault.
+        if rng.chance(FEW_CUTS_CHANCE) {
+            plan.kept_cuts = 2;
+        }
         plan
     }
 
@@ -196,6 +203,7 @@ impl Plan {
 
 const PAGES_CHANCE: f64 = 0.4;
 const COSTS_CHANCE: f64 = 0.2;
+const FEW_CUTS_CHANCE: f64 = 0.25;
 
 fn draw_limits(rng: &mut Rng) -> Limits {
     let tiny = Limits::tiny();

@@ -102,7 +102,11 @@ async fn phases(chaos: &Chaos) {
     futures::join!(chaos.rage(), chaos.trouble_archive());
 
     // Heal all but a few nodes. The cluster must make progress without them.
-    let (absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
+    let (mut absent, absence) = (choose_absentees(chaos, &mut rng), *rng.pick(&Absence::ALL));
+    // Disks that have missed every kept cut are about to be condemned, which is loss enough.
+    if world.referee().has_forgotten_cuts() {
+        absent.clear();
+    }
     say(&format!("HEALED, but for {absent:?}: {absence:?}"));
     world.excuse(&absent);
     absent.iter().for_each(|node| absence.begin(chaos, node));

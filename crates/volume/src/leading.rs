@@ -173,6 +173,7 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         gauges: Gauges::new(&host.metrics),
         fleet_events: FleetEvents::default(),
     };
+    driver.leader.kept_cuts = config.kept_cuts;
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
     }

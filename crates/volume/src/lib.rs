@@ -64,6 +64,8 @@ pub struct Config {
     pub repair: RepairPolicy,
     /// While this node is the writer, a snapshot that holds back more log than this is ended.
     pub snapshot_log_bytes: u64,
+    /// How many cuts the history keeps: at least two, and the same on every node for the volume's whole life.
+    pub kept_cuts: usize,
     /// The size of the node's page cache, which bounds the log that it keeps for replicas.
     pub cache_bytes: usize,
 }

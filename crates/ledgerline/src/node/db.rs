@@ -14,6 +14,7 @@ use ledgerline_host::real::descriptors;
 use ledgerline_host::{Host, Metrics};
 use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
+use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_protocol::layout::COPIES;
 use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::retention;
@@ -369,6 +370,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         },
         repair,
         cache_bytes: cache_bytes(cluster),
+        kept_cuts: KEPT_CUTS,
         snapshot_log_bytes: (cluster.snapshot_log_mb)
             .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),
     }

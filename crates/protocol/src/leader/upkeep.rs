@@ -67,15 +67,9 @@ impl Leader {
                 let mut history = history.clone();
                 let digest = DurablePoint::of(recovery.cut().expect("it is to be recorded")).digest;
                 let (epoch, nonce) = (self.state.epoch, self.state.leader.nonce);
-                history.push(Cut {
-                    epoch,
-                    at,
-                    nonce,
-                    digest,
-                    is_torn: recovery.is_torn(),
-                    number: 0,
-                });
-                history.forget_old([]);
+                let cut = Cut { epoch, at, nonce, digest, is_torn: recovery.is_torn(), number: 0 };
+                history.push_keeping(cut, self.kept_cuts);
+                history.forget_old(self.kept_cuts, []);
                 self.roster.start_vouching();
                 self.propose(now, history, self.state.layout.clone());
             }

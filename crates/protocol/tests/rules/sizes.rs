@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_host::MAX_MESSAGE_BYTES;
 use ledgerline_log::{Epoch, Lsn};
 use ledgerline_protocol::History;
-use ledgerline_protocol::history::Cut;
+use ledgerline_protocol::history::{Cut, KEPT_CUTS};
 use ledgerline_protocol::leader::{Action, Leader};
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::relay::FanOut;
@@ -21,7 +21,7 @@ fn fences_with_a_long_history_reach_every_node_of_a_large_fleet() {
 #[test]
 fn a_fence_fits_a_message_after_any_number_of_failovers() {
     let mut history = history_of(2_000_000);
-    history.forget_old([]);
+    history.forget_old(KEPT_CUTS, []);
     fence(history, 6);
 }
 

@@ -125,6 +125,10 @@ impl Referee {
         self.opened.clear();
     }
 
+    pub fn has_forgotten_cuts(&self) -> bool {
+        self.recorded().is_some_and(|state| state.history.has_outrun(1))
+    }
+
     pub fn disks_of(&self, name: &str) -> &[NodeId] {
         self.disks.get(name).map_or(&[], Vec::as_slice)
     }

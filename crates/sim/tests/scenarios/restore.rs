@@ -154,6 +154,7 @@ fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
         repair: Default::default(),
         cache_bytes: usize::MAX,
         snapshot_log_bytes: u64::MAX,
+        kept_cuts: ledgerline_protocol::history::KEPT_CUTS,
     };
     let volume = Volume::new(host.clone(), Arc::new(embedded::Client::new(&host, META)), config);
     let opening = Arc::new(Opening::default());

@@ -181,7 +181,8 @@ impl StorageNode {
             hard_state.history.catch_up(longer);
             // A restart replays the journal, and must still know which of its slices to leave out.
             if !self.intake.unsaved {
-                hard_state.history.forget_old(self.store.ring.lock().highest_lsns());
+                let ring = self.store.ring.lock();
+                hard_state.history.forget_old(longer.cuts().len(), ring.highest_lsns());
             }
         }
         hard_state.first_claim = first_claim.or(hard_state.first_claim);
