@@ -151,6 +151,8 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
         texts.extend(table.triggers.iter().flat_map(|trigger| &trigger.when));
         named.extend(table.triggers.iter().map(|trigger| trigger.function));
         named.extend(table.foreign_keys.iter().map(|key| key.parent));
+        named.extend(table.partition_of.iter().map(|it| it.parent));
+        texts.extend(table.partition_key.iter().flat_map(|key| key.expressions()));
     }
     named.extend(texts.into_iter().flat_map(|sql| &sql.uses));
 }

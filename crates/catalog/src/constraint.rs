@@ -40,6 +40,9 @@ pub struct Index {
     pub comment: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub constraint_comment: Option<String>,
+    /// The index of the partitioned table to which this one is attached.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub inherits: Option<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +100,9 @@ pub struct ForeignKey {
     pub initially_deferred: bool,
     pub validated: bool,
     pub comment: Option<String>,
+    /// The foreign key of the partitioned table, if this is a partition's copy of that.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub inherits: Option<Oid>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +134,9 @@ pub struct Trigger {
     pub when: Option<StoredSql>,
     pub enabled: bool,
     pub comment: Option<String>,
+    /// The trigger of the partitioned table, if this is a partition's copy of that.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub inherits: Option<Oid>,
 }
 
 /// What `CREATE CONSTRAINT TRIGGER` adds.

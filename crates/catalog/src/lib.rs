@@ -17,6 +17,7 @@ mod names;
 mod object;
 mod oids;
 pub mod parse;
+mod partition;
 mod password;
 pub mod predefined;
 mod privilege;
@@ -41,6 +42,9 @@ pub use names::Namer;
 pub use names::schema_and_name;
 pub use object::{Database, EnumLabel, EnumType, Object, Schema};
 pub use oids::Position;
+pub use partition::{
+    ColumnMap, Datum, PartitionBound, PartitionKey, PartitionMap, PartitionOf, Strategy,
+};
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use relation::{

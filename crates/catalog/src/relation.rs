@@ -4,7 +4,10 @@ use ledgerline_value::{Result, Type, bail, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::is_default;
-use crate::{Acl, Check, ForeignKey, Index, KeySource, Oid, TreeId, Trigger};
+use crate::{
+    Acl, Check, ForeignKey, Index, IndexKey, KeySource, Oid, PartitionKey, PartitionOf, TreeId,
+    Trigger,
+};
 
 /// A column's position in [`Relation::columns`]. It never changes and is never reused, because a
 /// dropped column keeps its place. PostgreSQL's `attnum` is one more.
@@ -115,6 +118,11 @@ pub struct Table {
     pub options: Vec<String>,
     pub on_commit: OnCommit,
     pub materialized: Option<Materialized>,
+    /// Set if the table is partitioned. Its trees and those of its indexes are then empty.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub partition_key: Option<PartitionKey>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub partition_of: Option<PartitionOf>,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -315,13 +323,16 @@ impl Relation {
         if let RelationKind::Table(table) = &mut self.kind {
             all.extend(table.checks.iter_mut().map(|check| &mut check.expression));
             all.extend(table.triggers.iter_mut().filter_map(|trigger| trigger.when.as_mut()));
+            let mut keys: Vec<_> =
+                table.partition_key.iter_mut().flat_map(|it| &mut it.parts).collect();
             for index in table.primary_key.iter_mut().chain(&mut table.indexes) {
                 all.extend(&mut index.predicate);
-                all.extend(index.keys.iter_mut().filter_map(|key| match &mut key.source {
-                    KeySource::Expression(expression) => Some(expression),
-                    KeySource::Column(_) => None,
-                }));
+                keys.extend(&mut index.keys);
             }
+            all.extend(keys.into_iter().filter_map(|key| match &mut key.source {
+                KeySource::Expression(expression) => Some(expression),
+                KeySource::Column(_) => None,
+            }));
         }
         all
     }
@@ -350,6 +361,8 @@ impl Table {
             options: Vec::new(),
             on_commit: OnCommit::Preserve,
             materialized: None,
+            partition_key: None,
+            partition_of: None,
         }
     }
 
@@ -368,5 +381,12 @@ impl Table {
 
     pub fn all_indexes_mut(&mut self) -> impl Iterator<Item = &mut Index> {
         self.primary_key.iter_mut().chain(&mut self.indexes)
+    }
+
+    /// Returns the keys of its indexes, and the parts of its partition key.
+    pub(crate) fn keys_mut(&mut self) -> impl Iterator<Item = &mut IndexKey> {
+        let indexes = self.primary_key.iter_mut().chain(&mut self.indexes);
+        let parts = self.partition_key.iter_mut().flat_map(|key| &mut key.parts);
+        indexes.flat_map(|index| &mut index.keys).chain(parts)
     }
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxBuildHasher;
 use crate::amend::Sources;
 use crate::changes::Changes;
 use crate::load::Stored;
+use crate::partition::Siblings;
 use crate::store::{Header, Origin};
 use crate::{
     Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
@@ -92,6 +93,8 @@ pub struct Catalog {
     index_tables: SharedMap<Oid, Oid>,
     /// For each parent table, the child of each foreign key that refers to it.
     children: SharedMap<Oid, Vec<Oid>>,
+    /// By the oid of their partitioned table.
+    pub(crate) partitions: SharedMap<Oid, Siblings>,
 }
 
 macro_rules! by_oid {
@@ -407,6 +410,7 @@ impl Catalog {
             }
             Object::Relation(relation) => {
                 self.names_mut(relation.schema).relations.insert(relation.name.clone(), oid);
+                self.note_partition(relation, true);
                 for index in relation.indexes() {
                     self.names_mut(relation.schema).relations.insert(index.name.clone(), index.oid);
                     self.index_tables.insert(index.oid, oid);
@@ -431,6 +435,7 @@ impl Catalog {
             }
             Some(Object::Relation(relation)) => {
                 self.names_mut(relation.schema).relations.remove(&relation.name);
+                self.note_partition(relation, false);
                 for index in relation.indexes() {
                     self.names_mut(relation.schema).relations.remove(&index.name);
                     self.index_tables.remove(&index.oid);

@@ -137,6 +137,7 @@ impl Catalog {
         if newest.relation(table) == seen.relation(table)
             && schema.is_none_or(|it| newest.schema_name(it) == seen.schema_name(it))
             && newest.references_to(table) == seen.references_to(table)
+            && seen.has_same_partitions(newest, table)
             && !seen.relation(table).is_some_and(|it| self.has_enum(it, has_swapped_labels))
         {
             return Ok(());
@@ -198,7 +199,8 @@ impl Catalog {
             let indexes = table.indexes().filter(|index| index.valid).map(|index| index.tree);
             indexes.chain(table.table().map(|table| table.tree)).collect()
         };
-        for table in tables.iter().filter_map(|&oid| self.relation(oid)) {
+        let tables: Vec<_> = tables.iter().flat_map(|&oid| self.partition_tree(oid)).collect();
+        for table in tables {
             let then = read_relation(txn, snapshot, table.oid).await?;
             let then = then.as_deref().map(readable).unwrap_or_default();
             if !readable(table).iter().all(|tree| then.contains(tree) || emptied.contains(tree)) {

@@ -80,6 +80,8 @@ impl Object {
         match self {
             Object::Relation(relation) => {
                 let keys = relation.indexes().flat_map(|index| &index.keys).map(|key| &key.ty);
+                let parts = relation.partition_key().into_iter().flat_map(|key| &key.parts);
+                let keys = keys.chain(parts.map(|part| &part.ty));
                 relation.columns.iter().map(|column| &column.ty).chain(keys).collect()
             }
             Object::Function(function) => {
@@ -97,8 +99,7 @@ impl Object {
                     visit(&mut column.ty);
                 }
                 if let RelationKind::Table(table) = &mut relation.kind {
-                    let keys = table.all_indexes_mut().flat_map(|index| &mut index.keys);
-                    for key in keys {
+                    for key in table.keys_mut() {
                         visit(&mut key.ty);
                     }
                 }

@@ -6,6 +6,7 @@ mod env;
 pub mod expr;
 pub mod logical;
 pub mod moment;
+pub mod partitions;
 pub mod plan;
 mod statement;
 mod variables;

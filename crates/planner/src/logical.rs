@@ -126,10 +126,13 @@ pub struct Table {
     /// The ids that this mention gives the table's columns, indexed by
     /// [`ledgerline_catalog::ColumnId`].
     pub columns: Vec<ColId>,
-    /// Holds the row's key in the table's tree, as a `bytea`.
+    /// Holds the row's key in the table's tree, as a `bytea`. For a partitioned table it also says
+    /// which leaf has the row, so no two rows of any table share one.
     pub key: ColId,
     /// The primary key first, if there is one.
     pub indexes: Vec<BoundIndex>,
+    /// Set if the table is partitioned, and was named without `ONLY`.
+    pub partitions: Option<Arc<crate::partitions::Partitions>>,
 }
 
 #[derive(Clone)]
@@ -675,6 +678,8 @@ pub type Assignments = Vec<(ledgerline_catalog::ColumnId, Expr)>;
 pub struct OnConflict {
     /// The trees of the unique indexes whose conflicts it takes.
     pub arbiters: Vec<TreeId>,
+    /// Whether it names no index, and so takes the conflicts in a partition's own indexes too.
+    pub takes_any: bool,
     pub update: Option<ConflictUpdate>,
 }
 

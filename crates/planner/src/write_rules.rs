@@ -1,15 +1,21 @@
 //! A table's rules, compiled for one kind of write. `bind/write_rules.rs` makes them, and the
 //! executor follows them for each row.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use ledgerline_catalog::row_format::Layout;
-use ledgerline_catalog::{ColumnId, ForeignKey, Relation, RowLock, TreeId, Trigger};
-use ledgerline_value::Type;
+use ledgerline_catalog::row_format::{Layout, split_leaf_key};
+use ledgerline_catalog::{ColumnId, ColumnMap, ForeignKey, Relation, RowLock, TreeId, Trigger};
 use ledgerline_value::key::Order;
+use ledgerline_value::{Type, Value};
 
 use crate::Command;
 use crate::expr::Expr;
+use crate::partitions::Partitions;
+
+/// The name in [`Target::checks`] of the condition that a row belongs in its partition. No user's
+/// constraint can have it.
+pub const PARTITION_CHECK: &str = "";
 
 /// The rules that one write to a table must obey. It holds only what that write can affect: an
 /// update of one column skips the checks, indexes and foreign keys of the others. Expressions are
@@ -38,6 +44,31 @@ pub struct Target {
     pub assigns_key: bool,
     /// What to take on a row before changing it.
     pub lock: RowLock,
+    /// Set if the table is partitioned. No row is then written by these rules, and `parents` and
+    /// `children` only tell which other tables the leaves' rules involve.
+    pub routes: Option<Box<Routes>>,
+    /// Its position in [`Routes::leaves`], if it is one of those.
+    pub leaf: Option<usize>,
+    /// Set if it is one of those, and this update may take a row to another.
+    pub moves: Option<Box<Moves>>,
+}
+
+pub struct Routes {
+    pub partitions: Arc<Partitions>,
+    /// The rules of each of [`Partitions::leaves`], over the partitioned table's row.
+    pub leaves: Vec<Target>,
+}
+
+/// How an update takes a row out of one leaf and into another.
+pub struct Moves {
+    /// The leaf's `BEFORE UPDATE` triggers, which fire before it is known where the row belongs.
+    pub before_row: Vec<Arc<TriggerRule>>,
+    /// The rules for a delete from the leaf, without the `followers`.
+    pub departure: Target,
+    /// The foreign keys that refer to a table above the leaf.
+    pub followers: Vec<ForeignKey>,
+    /// The rules for an insert into the partitioned table.
+    pub arrivals: Arc<Target>,
 }
 
 /// A secondary index.
@@ -66,9 +97,37 @@ pub struct TriggerRule {
     pub event: Command,
     /// The trigger's condition, over the old row followed by the new.
     pub condition: Option<Expr>,
+    /// Where the relation's columns are in the written row, if that is a partitioned table's.
+    pub columns: Option<ColumnMap>,
+}
+
+impl TriggerRule {
+    /// Returns a written row as the trigger's function takes it.
+    pub fn own_row<'a>(&self, row: &'a [Value]) -> Cow<'a, [Value]> {
+        self.columns.as_ref().map_or(row.into(), |columns| columns.gather(row).into())
+    }
 }
 
 impl Target {
+    pub fn leaves(&self) -> &[Target] {
+        self.routes.as_ref().map_or(&[], |routes| &routes.leaves)
+    }
+
+    /// Returns the rules for the row to which a scan gave this key, and the row's key in its tree.
+    #[inline]
+    pub fn of_row<'k>(&self, key: &'k [u8]) -> (&Target, &'k [u8]) {
+        let Some(routes) = &self.routes else { return (self, key) };
+        let (leaf, key) = split_leaf_key(key);
+        (&routes.leaves[leaf], key)
+    }
+
+    /// Returns these rules for the table that `other` writes, which is another kind of write of the
+    /// same statement.
+    #[inline]
+    pub fn beside(&self, other: &Target) -> &Target {
+        other.leaf.map_or(self, |leaf| &self.leaves()[leaf])
+    }
+
     /// Whether writing a row involves more than the table's own tree.
     #[inline]
     pub fn has_dependents(&self) -> bool {

@@ -88,11 +88,11 @@ impl CommutativeFormat {
         let mut columns = Vec::new();
         let mut absent = Vec::new();
         for (position, id) in layout.stored_columns().enumerate() {
-            let column = &relation.columns[id];
-            if column.commutative == Some(true) && !column.dropped {
+            let column = relation.columns.get(id);
+            if let Some(column) = column.filter(|it| it.commutative == Some(true) && !it.dropped) {
                 columns.extend(CommutativeColumn::new(id, position as u16, column));
             }
-            absent.push(column.missing.clone().unwrap_or_else(|| {
+            absent.push(column.and_then(|it| it.missing.clone()).unwrap_or_else(|| {
                 let mut null = Vec::new();
                 row::encode(&mut null, &Value::Null);
                 null

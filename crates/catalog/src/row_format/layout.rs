@@ -14,7 +14,7 @@ use ledgerline_value::{Result, SqlError, Type, Value, row};
 
 use super::Rows;
 use super::long_key::encode_key_part;
-use crate::{Column, ColumnId, Relation};
+use crate::{Column, ColumnId, ColumnMap, Relation};
 
 pub struct Layout {
     pub tree: TreeId,
@@ -57,6 +57,17 @@ impl Layout {
         })
     }
 
+    /// Returns a partition's layout for rows of a table above it, which have `width` columns. The
+    /// partition's dropped columns then have ids beyond the end of the row.
+    pub fn renumbered(mut self, columns: &ColumnMap, width: usize) -> Layout {
+        columns.apply(&mut self.key);
+        let in_key = self.from_key.iter_mut().flatten().map(|(id, _)| id);
+        for id in in_key.chain(self.from_value.iter_mut().map(|(id, _)| id)) {
+            *id = columns.get(*id);
+        }
+        Layout { width, ..self }
+    }
+
     /// Returns the columns that a value holds, in order, dropped ones included.
     pub fn stored_columns(&self) -> impl Iterator<Item = ColumnId> {
         self.from_value.iter().map(|(id, _)| *id)
@@ -75,10 +86,11 @@ impl Layout {
     #[inline]
     pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
         out.clear();
-        let stored = self.from_value.iter().rposition(|(id, _)| !row[*id].is_null());
+        let value = |id: &ColumnId| row.get(*id).unwrap_or(&Value::Null);
+        let stored = self.from_value.iter().rposition(|(id, _)| !value(id).is_null());
         for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1).max(self.missing.len())]
         {
-            row::encode(out, &row[*id]);
+            row::encode(out, value(id));
             if out.len() > MAX_VALUE_BYTES {
                 let (what, limit) = ("the size of a row", MAX_VALUE_BYTES);
                 return Err(crate::engine_error(Error::TooLarge { what, limit }));
@@ -140,7 +152,7 @@ impl Layout {
             steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         }
         let missing = self.missing.clone();
-        (Decoder { table: self.tree, index, key, value, missing, with_key }, given)
+        (Decoder { table: self.tree, index, key, value, missing, with_key, leaf: None }, given)
     }
 }
 
@@ -153,9 +165,54 @@ pub struct Decoder {
     missing: Vec<Value>,
     /// Whether the row's key follows its columns.
     with_key: bool,
+    leaf: Option<Box<Leaf>>,
+}
+
+/// What makes a partition's rows look like those of the partitioned table that is being read.
+struct Leaf {
+    /// The partition's position among that table's leaves. It ends each row's key, since two
+    /// partitions may have the same key in their trees.
+    position: [u8; 4],
+    /// The exchanges that put a row's columns in that table's order.
+    swaps: Vec<(usize, usize)>,
+}
+
+/// Splits the key of a partitioned table's row into its leaf's position and its key in that leaf.
+pub fn split_leaf_key(key: &[u8]) -> (usize, &[u8]) {
+    let (key, position) = key.split_last_chunk().expect("a leaf's decoder made it");
+    (u32::from_be_bytes(*position) as usize, key)
 }
 
 impl Decoder {
+    /// Adapts a decoder that gives the columns `decoded` to a partitioned table whose scan gives the
+    /// same ones in the order `wanted`.
+    pub fn for_leaf(
+        self,
+        position: usize,
+        mut decoded: Vec<ColumnId>,
+        wanted: &[ColumnId],
+    ) -> Decoder {
+        let mut swaps = Vec::new();
+        for (to, id) in wanted.iter().enumerate() {
+            let from = to + decoded[to..].iter().position(|it| it == id).expect("it has them all");
+            decoded.swap(from, to);
+            swaps.extend((from != to).then_some((from, to)));
+        }
+        let position = (position as u32).to_be_bytes();
+        Decoder { leaf: Some(Box::new(Leaf { position, swaps })), ..self }
+    }
+
+    fn end_leaf_row(&self, leaf: &Leaf, key: &[u8], out: &mut Rows) {
+        if self.with_key {
+            out.push_value(Value::Bytea(key.iter().copied().chain(leaf.position).collect()));
+        }
+        out.end_row();
+        let row = out.row_mut(out.len() - 1);
+        for &(from, to) in &leaf.swaps {
+            row.swap(from, to);
+        }
+    }
+
     pub fn reads_index(&self) -> bool {
         self.index.is_some()
     }
@@ -208,6 +265,10 @@ impl Decoder {
                 None if value.is_empty() => {}
                 None => drop(row::skip(&mut value)?),
             }
+        }
+        if let Some(leaf) = &self.leaf {
+            self.end_leaf_row(leaf, whole_key, out);
+            return Ok(());
         }
         if self.with_key {
             out.push_value(Value::Bytea(whole_key.into()));

@@ -7,5 +7,5 @@ pub mod long_key;
 mod rows;
 
 pub use commutative::{CommutativeColumn, CommutativeFormat, integer_range};
-pub use layout::{Decoder, Layout};
+pub use layout::{Decoder, Layout, split_leaf_key};
 pub use rows::{Rows, row_bytes};

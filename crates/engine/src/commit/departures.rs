@@ -35,7 +35,8 @@ impl RowName {
 /// A row's leaving its key.
 pub(crate) struct Departure {
     from: RowName,
-    /// Its new key in the same tree, or `None` if it was deleted.
+    /// Its new key in the same tree, or `None` if it was deleted. It is empty if the row went to
+    /// another tree.
     to: Option<Box<[u8]>>,
 }
 
@@ -196,6 +197,7 @@ impl Departures {
             None => Fate::Stayed,
             Some(Note { to: None, .. }) => Fate::Deleted,
             Some(_) if may_miss_deletion => Fate::Unknown,
+            Some(Note { to: Some(to), .. }) if to.is_empty() => Fate::Unknown,
             Some(Note { commit, to: Some(to) }) => Fate::Moved { commit: *commit, to: to.clone() },
         }
     }

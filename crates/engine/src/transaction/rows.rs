@@ -429,6 +429,12 @@ impl Transaction {
         self.insert(tree, to, value).await
     }
 
+    /// Deletes a row that goes on in another tree. Nobody can follow it there, so a transaction that
+    /// tries gets [`Error::ConcurrentUpdate`], and does not take the row for deleted.
+    pub async fn move_row_out(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        self.vacate(tree, key, Some(&[])).await
+    }
+
     /// Deletes the row at `key`, and records for other transactions that it is gone or has moved
     /// `to` another key.
     async fn vacate(&mut self, tree: TreeId, key: &[u8], to: Option<&[u8]>) -> Result<()> {

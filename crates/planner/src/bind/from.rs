@@ -13,7 +13,8 @@ use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, ExprContext, Item, Query, each, inner, malformed, naming, required, strings};
 use crate::expr::{ColId, Expr, Kind};
-use crate::logical::{JoinKind, LockTarget, Logical, SetCall, Table};
+use crate::logical::{BoundIndex, JoinKind, LockTarget, Logical, SetCall, Table};
+use crate::partitions::Partitions;
 
 /// Part of a `FROM`, and the names that it brings into scope. The last item has all its columns.
 struct Source {
@@ -188,7 +189,7 @@ impl Binder<'_> {
                     relation.require_populated()?;
                 }
                 let mode = if lock.is_some() { LockMode::RowShare } else { LockMode::AccessShare };
-                let table = self.table(&relation, alias, mode)?;
+                let table = self.table(&relation, alias, mode, name.inh)?;
                 if let Some((mode, when_busy)) = lock {
                     self.found.modifies.get_or_insert("SELECT FOR UPDATE");
                     self.volatile_calls += 1;
@@ -219,7 +220,11 @@ impl Binder<'_> {
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }
-        Ok((query, Item { mention: Some(name.location), ..self.relation_item(&relation, &ids) }))
+        let table = if let Logical::Scan(table) = &query { Some(table.clone()) } else { None };
+        Ok((
+            query,
+            Item { mention: Some(name.location), table, ..self.relation_item(&relation, &ids) },
+        ))
     }
 
     pub(super) fn relation_item(&self, relation: &Relation, ids: &[ColId]) -> Item {
@@ -233,6 +238,7 @@ impl Binder<'_> {
         relation: &Arc<Relation>,
         alias: &str,
         mode: LockMode,
+        with_partitions: bool,
     ) -> Result<Arc<Table>> {
         self.note_lock(relation.oid, mode);
         let columns: Vec<_> =
@@ -245,7 +251,15 @@ impl Binder<'_> {
             .map(|index| self.index(relation, index, &columns));
         let indexes = indexes.collect::<Result<_>>();
         self.checks_execute = checked;
-        let indexes = indexes?;
+        let mut indexes: Vec<BoundIndex> = indexes?;
+        let partitions = if with_partitions { Partitions::bind(self.env, relation)? } else { None };
+        let mut of_leaves = partitions.iter().flat_map(|it| &it.leaves).flat_map(|it| it.indexes());
+        if of_leaves.any(|index| self.env.catalog.is_withheld(index)) {
+            for index in &mut indexes {
+                index.withheld |= !index.primary;
+            }
+        }
+        drop(of_leaves);
         let key = self.new_column("row key");
         let table = Arc::new(Table {
             relation: relation.clone(),
@@ -253,6 +267,7 @@ impl Binder<'_> {
             columns,
             key,
             indexes,
+            partitions,
         });
         self.found.tables.push(table.clone());
         Ok(table)

@@ -17,6 +17,7 @@ mod merged_keys;
 mod naming;
 mod operator;
 mod parameterize;
+mod partitions;
 mod pulled_up;
 mod scope;
 mod select;
@@ -49,6 +50,7 @@ pub use coerce::involves_time;
 pub use deparse::{deparse, deparse_stored};
 pub use naming::output_name;
 pub use parameterize::{Candidate, Parameterization};
+pub use partitions::bind_partition_check;
 pub use scope::ExprContext;
 pub use select::Query;
 pub use stored_sql::{

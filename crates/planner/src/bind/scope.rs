@@ -81,6 +81,8 @@ pub(super) struct Item {
     pub is_join: bool,
     /// The item's `tableoid`, if it is a relation.
     pub oid: Option<Oid>,
+    /// The mention, if the item is a table. A partitioned one has a `tableoid` for each leaf.
+    pub table: Option<std::sync::Arc<crate::logical::Table>>,
     /// A column that is null when the whole row is, if the item is on the nullable side of an outer
     /// join.
     pub presence: Option<ColId>,
@@ -99,7 +101,12 @@ impl Item {
         match (found.next(), found.next()) {
             (_, Some(_)) => Err(ambiguous(name)),
             (None, None) if name == "tableoid" => {
-                Ok(self.oid.map(|oid| self.unless_absent(Expr::constant(oid, Type::Oid))))
+                let of_leaf = self
+                    .table
+                    .as_ref()
+                    .and_then(|it| Some(it.partitions.as_ref()?.table_oid(0, &it.columns)));
+                let oid = of_leaf.or(self.oid.map(|oid| Expr::constant(oid, Type::Oid)));
+                Ok(oid.map(|oid| self.unless_absent(oid)))
             }
             (None, None) if name == "xmax" => Ok(self.xmax.map(|id| Expr::column(id, Type::Xid))),
             (first, None) => Ok(first.map(|(_, expr)| expr.clone())),

@@ -2,7 +2,8 @@
 
 use ledgerline_catalog::parse::{parse, parse_expression, too_deep};
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, ColumnId, Index, KeySource, Relation, SearchPath, StoredSql, View,
+    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Relation, SearchPath, StoredSql,
+    View,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{Coercion, Result, SqlError, Type};
@@ -213,6 +214,25 @@ pub fn bind_default(env: PlanEnv<'_>, relation: &Relation, id: ColumnId) -> Resu
 
 pub fn bind_index(env: PlanEnv<'_>, relation: &Relation, index: &Index) -> Result<BoundIndex> {
     over_row(env, relation, |binder, ids| binder.index(relation, index, &ids))
+}
+
+/// Binds the partition key of `table` over the row of `other`, which is above or below it.
+pub(super) fn bind_partition_key(
+    env: PlanEnv<'_>,
+    table: &Relation,
+    other: &Relation,
+) -> Result<Vec<Expr>> {
+    let columns = ColumnMap::new(table, other);
+    over_row(env, other, |binder, ids| {
+        let parts = table.partition_key().into_iter().flat_map(|key| &key.parts);
+        let parts = parts.map(|part| match &part.source {
+            KeySource::Column(id) => Ok(Expr::column(ids[columns.get(*id)], part.ty.clone())),
+            KeySource::Expression(stored) => {
+                binder.stored_expr(stored, vec![item_of(other, &table.name, &ids)])
+            }
+        });
+        parts.collect()
+    })
 }
 
 /// Binds a trigger's condition, over the old row followed by the new.

@@ -18,7 +18,7 @@ use super::pulled_up::Moved;
 use super::select::has_effects;
 use super::shared_keys::varies;
 use super::write_rules::affected_generated;
-use super::{Binder, ExprContext, each, inner, naming, required, subquery};
+use super::{Binder, ExprContext, Item, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::expr::{ColumnSet, Expr, Kind, implies};
 use crate::logical::{
@@ -210,9 +210,9 @@ impl Binder<'_> {
         }
         self.found.modifies = Some(word);
         let alias = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname);
-        let table = self.table(&relation, alias, LockMode::RowExclusive)?;
+        let table = self.table(&relation, alias, LockMode::RowExclusive, name.inh)?;
         let item = aliased(self.relation_item(&relation, &table.columns), name.alias.as_ref())?;
-        self.level().items.push(item);
+        self.level().items.push(Item { table: Some(table.clone()), ..item });
         Ok(table)
     }
 
@@ -228,7 +228,7 @@ impl Binder<'_> {
         let mut assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
         let generated = table.relation.live_columns().filter(|(_, it)| is_clause && it.generated);
         assigned.extend(generated.map(|(id, _)| id));
-        let target = Target::compile(self.env, &table.relation, event, &assigned)?;
+        let target = Target::with_partitions(self.env, &table.relation, event, &assigned)?;
         for key in &target.parents {
             self.note_lock(key.parent, LockMode::RowShare);
         }
@@ -567,7 +567,7 @@ impl Binder<'_> {
             }
         };
         if !updates {
-            return Ok(OnConflict { arbiters, update: None });
+            return Ok(OnConflict { arbiters, takes_any: clause.infer.is_none(), update: None });
         }
         let relation = &table.relation;
         self.require(relation, Privileges::UPDATE.with(Privileges::SELECT))?;
@@ -582,6 +582,7 @@ impl Binder<'_> {
         let target = self.write_target(table, Command::Update, Some(&assignments), true)?;
         Ok(OnConflict {
             arbiters,
+            takes_any: clause.infer.is_none(),
             update: Some(ConflictUpdate { target, excluded, assignments, condition }),
         })
     }

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Layout;
-use ledgerline_catalog::{ColumnId, ForeignKey, Index, Relation, RowLock, StoredSql, Trigger};
+use ledgerline_catalog::{
+    ColumnId, ColumnMap, ForeignKey, Index, Relation, RowLock, StoredSql, Trigger,
+};
 use ledgerline_value::{Result, Volatility};
 
-use super::{bind_index, bind_stored, bind_trigger_condition};
+use super::{bind_index, bind_partition_check, bind_stored, bind_trigger_condition};
 use crate::expr::{Expr, lower_over_table};
-use crate::write_rules::{IndexRule, Target, TriggerRule};
+use crate::write_rules::{IndexRule, PARTITION_CHECK, Target, TriggerRule};
 use crate::{Command, PlanEnv};
 
 impl Target {
@@ -20,7 +22,16 @@ impl Target {
         event: Command,
         assigned: &[ColumnId],
     ) -> Result<Target> {
-        let layout = Layout::of(relation)?;
+        Target::with_layout(env, relation, Layout::of(relation)?, event, assigned)
+    }
+
+    pub(super) fn with_layout(
+        env: PlanEnv<'_>,
+        relation: &Arc<Relation>,
+        layout: Layout,
+        event: Command,
+        assigned: &[ColumnId],
+    ) -> Result<Target> {
         let table = relation.table().expect("it has a layout");
         let lower = |stored: &StoredSql| -> Result<Expr> {
             Ok(lower_over_table(env, &bind_stored(env, relation, stored)?))
@@ -47,6 +58,7 @@ impl Target {
                 row_type: relation.row_type(),
                 event,
                 condition,
+                columns: None,
             }));
         }
 
@@ -84,14 +96,27 @@ impl Target {
                     checks.push((check.name.clone(), condition));
                 }
             }
+            if let Some(belongs) = bind_partition_check(env, relation)?
+                && belongs.columns().iter().any(|id| touches(id.0))
+            {
+                // PostgreSQL tests this first for an update, and last for an insert.
+                let at = if event == Command::Update { 0 } else { checks.len() };
+                checks.insert(at, (PARTITION_CHECK.to_owned(), lower_over_table(env, &belongs)));
+            }
             parents.extend(table.foreign_keys.iter().filter(|k| touches_any(&k.columns)).cloned());
         }
 
         // An old row may be the parent of other tables' rows.
         let mut children = Vec::new();
         if event != Command::Insert {
-            let all = env.catalog.references_to(relation.oid).into_iter();
-            children.extend(all.filter(|key| touches_any(&key.parent_columns)).cloned());
+            for mut key in env.catalog.keys_into(relation.oid).into_iter().cloned() {
+                if let Some(parent) =
+                    table.partition_of.as_ref().and(env.catalog.relation(key.parent))
+                {
+                    ColumnMap::new(parent, relation).apply(&mut key.parent_columns);
+                }
+                children.extend(touches_any(&key.parent_columns).then_some(key));
+            }
         }
         // PostgreSQL takes keys in the order in which they were made.
         parents.sort_by_key(|key: &ForeignKey| key.oid);
@@ -129,6 +154,9 @@ impl Target {
             moves_rows,
             assigns_key,
             lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
+            routes: None,
+            leaf: None,
+            moves: None,
         })
     }
 }

@@ -277,6 +277,7 @@ impl Expr {
                 )?;
                 array.into()
             }
+            Kind::Partition(map) => map.oid_for(args).into(),
             Kind::SetJsonPath => {
                 set_json_path(&args[0], &args[1..args.len() - 1], &args[args.len() - 1])?
             }

@@ -105,6 +105,8 @@ pub enum Kind {
     SetSlice(bool, bool),
     /// `[jsonb, subscript…, value]`.
     SetJsonPath,
+    /// The oid of the partition that takes the key in its arguments, or zero if none does.
+    Partition(Arc<ledgerline_catalog::PartitionMap>),
     Routine(Arc<ledgerline_catalog::Function>),
     System(&'static crate::SystemFunction),
     /// The operands that it is compared with, then a value for each of [`Subquery::params`].
@@ -380,6 +382,7 @@ impl Expr {
             (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
             (Is(a), Is(b)) => a == b,
             (Among(a), Among(b)) => a == b,
+            (Partition(a), Partition(b)) => a == b,
             (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
             (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,
             (Distinct(a), Distinct(b)) | (Call(a), Call(b)) | (Int(_, a), Int(_, b)) => {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::Direction;
 use ledgerline_catalog::row_format::Layout;
+use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result, Type, Volatility};
 
 use super::key_match::{End, Matcher};
@@ -171,13 +172,27 @@ impl Planner<'_> {
         })
     }
 
-    /// Builds an index's range from equalities for as many leading keys as have them, and then
+    fn key_range(&mut self, index: &BoundIndex, matcher: &mut Matcher<'_>) -> KeyRange {
+        let range = self.range_over(&index.keys, matcher);
+        // A unique index may hold any number of nulls, unless it was declared otherwise.
+        let has_null = range.equal.iter().any(|term| matches!(term, KeyTerm::Null));
+        let exact = index.unique
+            && range.equal.len() == index.keys.len()
+            && (index.nulls_not_distinct || !has_null);
+        KeyRange { exact, ..range }
+    }
+
+    /// Builds a range of keys from equalities for as many leading keys as have them, and then
     /// bounds on the next. Only one of the equalities may be a list, since the scan seeks once for
     /// each combination of their values.
-    fn key_range(&mut self, index: &BoundIndex, matcher: &mut Matcher<'_>) -> KeyRange {
+    pub(super) fn range_over(
+        &mut self,
+        keys: &[(Expr, Order)],
+        matcher: &mut Matcher<'_>,
+    ) -> KeyRange {
         let mut equal = Vec::new();
         let mut has_list = false;
-        for (key, _) in &index.keys {
+        for (key, _) in keys {
             if let Some(term) = matcher.take_equality(key) {
                 equal.push(term);
             } else if !has_list && let Some(list) = matcher.take_list(key, self.next_id) {
@@ -188,18 +203,13 @@ impl Planner<'_> {
                 break;
             }
         }
-        // A unique index may hold any number of nulls, unless it was declared otherwise.
-        let exact = index.unique
-            && equal.len() == index.keys.len()
-            && (index.nulls_not_distinct
-                || !equal.iter().any(|term| matches!(term, KeyTerm::Null)));
-        let later = &index.keys[equal.len()..];
+        let later = &keys[equal.len()..];
         KeyRange {
-            orders: index.keys.iter().map(|(_, order)| *order).collect(),
+            orders: keys.iter().map(|(_, order)| *order).collect(),
             low: matcher.bound(later, End::Low),
             high: matcher.bound(later, End::High),
             equal,
-            exact,
+            exact: false,
         }
     }
 
@@ -220,7 +230,11 @@ impl Planner<'_> {
         let Access { index, range, rest, direction, rows, cost } = self.choose_access(table, need);
 
         // Decode only the columns that the parent or a remaining filter reads.
-        let wanted = need.columns.and_read_by(&rest);
+        let mut wanted = need.columns.and_read_by(&rest);
+        // The rows of several partitions are in order only once they have been merged.
+        let is_merged = table.partitions.is_some() && direction.is_some();
+        let merged_by = if is_merged { &need.order[..] } else { &[] };
+        wanted.extend(merged_by.iter().map(|(id, _)| *id));
         let position =
             |key: &Expr| table.columns.iter().position(|id| Some(*id) == key.as_column());
         let secondary = index.filter(|index| !index.primary).map(|index| {
@@ -250,7 +264,7 @@ impl Planner<'_> {
             }
         }
 
-        let scan = Scan {
+        let mut scan = Scan {
             table: table.clone(),
             index: index.map(|index| index.name.clone()),
             tree: index.map_or(decoder.table, |index| index.tree),
@@ -259,7 +273,9 @@ impl Planner<'_> {
             decoder,
             invariants,
             filter: self.lower_condition(&quick, &layout)?,
+            partitions: None,
         };
+        scan.partitions = self.scan_partitions(&scan, need, merged_by, &given, &layout)?;
         let node = PlanNode::new(Op::Scan(Box::new(scan)), layout, rows, cost, direction.is_some());
         Ok(PlanNode { rows, ..self.filter(node, &waiting)? })
     }

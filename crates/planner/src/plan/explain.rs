@@ -205,6 +205,18 @@ impl<'p> Explain<'p> {
                     self.give_name(*id, text);
                 }
                 self.condition("Filter", scan.filter.as_ref(), &row);
+                if let Some((plan, all)) =
+                    scan.partitions.as_ref().zip(scan.table.partitions.as_ref())
+                {
+                    let kept =
+                        all.leaves.iter().zip(&plan.scans).filter(|(_, scan)| scan.is_some());
+                    let mut names: Vec<_> = kept.map(|(leaf, _)| leaf.name.clone()).collect();
+                    names.extend(names.is_empty().then(|| "none".to_owned()));
+                    self.detail("Partitions", names, ", ");
+                    let late = plan.pruning.operands.iter().filter(|it| it.as_constant().is_none());
+                    let late = late.map(|operand| self.show(operand, &[])).collect();
+                    self.detail("Pruned By", late, ", ");
+                }
             }
             Op::Filter(_, condition) => self.condition("Filter", Some(condition), &row),
             Op::Project(_, exprs) => {
@@ -321,6 +333,7 @@ impl<'p> Explain<'p> {
                 format!("(SubPlan {})", subplan.id)
             }
             Kind::Case | Kind::Let => call("CASE"),
+            Kind::Partition(_) => "tableoid".into(),
             Kind::Coalesce => call("COALESCE"),
             Kind::Greatest => call("GREATEST"),
             Kind::Least => call("LEAST"),

@@ -96,6 +96,7 @@ fn needs_new_row(target: &Target, assigned: &[ColumnId]) -> bool {
     let any_assigned = |columns: &[ColumnId]| columns.iter().any(|id| assigned.contains(id));
     let generated = target.relation.live_columns().filter(|(_, column)| column.generated);
     !target.before_row.is_empty()
+        || target.moves.is_some()
         || !target.after_row.is_empty()
         || target.relation.indexes().any(|index| assigned.iter().any(|&id| index.reads(id)))
         || generated.flat_map(|(_, column)| &column.default).any(|it| any_assigned(&it.columns))

@@ -175,6 +175,8 @@ fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
             && !trees.contains(&scan.decoder.table)
         {
             trees.push(scan.decoder.table);
+            let leaves = scan.partitions.iter().flat_map(|it| it.scans.iter().flatten());
+            trees.extend(leaves.map(|leaf| leaf.decoder.table));
         }
         pending.extend(node.inputs());
     }

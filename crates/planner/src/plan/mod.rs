@@ -23,6 +23,7 @@ mod key_match;
 mod late;
 mod lower;
 mod node;
+mod partitions;
 mod recheck;
 mod row_identity;
 mod write;
@@ -32,7 +33,7 @@ use std::sync::atomic::Ordering;
 
 use ledgerline_catalog::parse::too_deep;
 use ledgerline_catalog::row_format::Layout;
-use ledgerline_catalog::{Relation, RowLock};
+use ledgerline_catalog::{ColumnMap, Relation, RowLock};
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Result, Value, bail};
 use rustc_hash::FxHashMap;
@@ -46,6 +47,7 @@ pub use explain::{Actual, Explain, Step, Subject};
 pub(crate) use fence::is_limited;
 pub use increments::{Bound, Increments, Sum};
 pub use node::*;
+pub use partitions::{PartitionScans, Pruning};
 pub use recheck::Recheck;
 pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
@@ -626,18 +628,26 @@ impl<'c> Planner<'c> {
         let locks = targets.iter().map(|LockTarget { table, mode, when_busy }| {
             let slot = |id: &ColId| node.layout.iter().position(|other| other == id);
             let columns = table.columns.iter().enumerate();
-            let unique_columns = match (mode, table.relation.table()) {
-                (RowLock::KeyShare, Some(stored)) => {
+            let (mut tables, mut unique_columns) = (Vec::new(), Vec::new());
+            let leaves = table.partitions.as_ref().map(|it| &it.leaves[..]);
+            for stored in leaves.unwrap_or(std::slice::from_ref(&table.relation)) {
+                let ids = ColumnMap::new(stored, &table.relation);
+                tables.push((
+                    stored.name.clone(),
+                    Layout::of(stored)?.renumbered(&ids, table.columns.len()),
+                ));
+                if let (RowLock::KeyShare, Some(stored)) = (mode, stored.table()) {
                     let keys = stored.indexes.iter().filter_map(|index| index.candidate_key());
-                    keys.flatten().collect()
+                    unique_columns.extend(keys.flatten().map(|id| ids.get(id)));
                 }
-                _ => Vec::new(),
-            };
+            }
+            unique_columns.sort_unstable();
+            unique_columns.dedup();
             Ok(RowLocks {
                 unique_columns,
                 notices_any_write,
-                table: table.relation.name.clone(),
-                layout: Layout::of(&table.relation)?,
+                tables,
+                is_partitioned: leaves.is_some(),
                 mode: *mode,
                 when_busy: *when_busy,
                 key: node.slot(table.key),

@@ -143,17 +143,18 @@ pub struct Scan {
     pub invariants: Vec<(ColId, Expr)>,
     /// The condition that each row must pass. It never has to wait ([`Expr::waits`]).
     pub filter: Option<Expr>,
+    pub partitions: Option<Box<super::PartitionScans>>,
 }
 
 impl Scan {
-    /// Whether it reads at most one entry.
+    /// Whether it reads at most one entry, of its own tree.
     pub fn is_one_key(&self) -> bool {
-        self.range.is_single_key()
+        self.range.is_single_key() && self.partitions.is_none()
     }
 }
 
 /// The part of a tree that a scan reads: equalities on its leading columns, and then bounds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KeyRange {
     /// The sort order of each of the index's key columns.
     pub orders: Vec<Order>,
@@ -181,6 +182,7 @@ impl KeyRange {
     }
 }
 
+#[derive(Clone)]
 pub enum KeyTerm {
     Value(Expr),
     Null,
@@ -188,6 +190,7 @@ pub enum KeyTerm {
     Any(Expr),
 }
 
+#[derive(Clone)]
 pub struct KeyBound {
     /// The bound's value. There are several only for a comparison of rows.
     pub values: Vec<Expr>,
@@ -287,8 +290,9 @@ pub struct Window {
 }
 
 pub struct RowLocks {
-    pub table: String,
-    pub layout: Layout,
+    /// The name and the layout of the table or, if it `is_partitioned`, of each of its leaves.
+    pub tables: Vec<(String, Layout)>,
+    pub is_partitioned: bool,
     pub mode: RowLock,
     pub when_busy: WhenBusy,
     pub key: usize,

@@ -28,8 +28,10 @@ impl WritePlan {
     pub(crate) fn may_fire_triggers(&self) -> bool {
         let acts =
             |action| !matches!(action, ReferentialAction::NoAction | ReferentialAction::Restrict);
-        [&self.target].into_iter().chain(self.other_targets()).any(|target| {
-            target.relation.table().is_some_and(|table| !table.triggers.is_empty())
+        let named = [&self.target].into_iter().chain(self.other_targets());
+        named.flat_map(|it| it.leaves().iter().chain([it])).any(|target| {
+            target.moves.is_some()
+                || target.relation.table().is_some_and(|table| !table.triggers.is_empty())
                 || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
         })
     }
@@ -83,9 +85,18 @@ pub struct Insert {
     pub order: Vec<ColumnId>,
     /// The unique indexes whose conflicts `ON CONFLICT` handles.
     pub arbiters: Vec<TreeId>,
+    /// The same for each of [`Target::leaves`].
+    leaf_arbiters: Vec<Vec<TreeId>>,
     pub update: Option<ConflictUpdate>,
     /// Whether nothing in the statement can read the table.
     pub is_plain_load: bool,
+}
+
+impl Insert {
+    #[inline]
+    pub fn arbiters_in(&self, target: &Target) -> &[TreeId] {
+        target.leaf.map_or(&self.arbiters, |leaf| &self.leaf_arbiters[leaf])
+    }
 }
 
 /// An `UPDATE` or a `DELETE`.
@@ -97,9 +108,21 @@ pub struct Change {
     pub assignments: Option<Assignments>,
     /// The assignments as increments, if they only add to commutative columns.
     pub increments: Option<Increments>,
+    /// The same for each of [`Target::leaves`], or for none.
+    leaf_increments: Vec<Option<Increments>>,
     /// Whether nothing else in the statement reads the snapshot. A row that is named by its key may
     /// then be newer than that, as if the statement had begun later.
     pub is_alone: bool,
+}
+
+impl Change {
+    #[inline]
+    pub fn increments_in(&self, target: &Target) -> Option<&Increments> {
+        match target.leaf {
+            Some(leaf) => self.leaf_increments.get(leaf)?.as_ref(),
+            None => self.increments.as_ref(),
+        }
+    }
 }
 
 /// How the rows to update or delete are found.
@@ -161,8 +184,10 @@ impl Planner<'_> {
                 let input = source.as_ref().map_or(&[][..], |source| &source.layout);
                 let rows =
                     rows.iter().map(|row| self.lower_once(row, input)).collect::<Result<_>>()?;
-                let (arbiters, mut update) =
-                    on_conflict.map(|on| (on.arbiters, on.update)).unwrap_or_default();
+                let (arbiters, takes_any, mut update) = on_conflict
+                    .map(|on| (on.arbiters, on.takes_any, on.update))
+                    .unwrap_or_default();
+                let leaf_arbiters = self.leaf_arbiters(&target, &arbiters, takes_any)?;
                 if let Some(update) = &mut update {
                     let both = [&layout[..], &update.excluded].concat();
                     self.lower_assignments(&mut update.assignments, &both)?;
@@ -171,6 +196,7 @@ impl Planner<'_> {
                 let is_plain_load =
                     !(company.other_mentions || company.other_writes || company.routines)
                         && arbiters.is_empty()
+                        && target.routes.is_none()
                         && target.before_row.is_empty()
                         && !self.rules_may_read(&table.relation);
                 WriteAction::Insert(Box::new(Insert {
@@ -178,6 +204,7 @@ impl Planner<'_> {
                     rows,
                     order,
                     arbiters,
+                    leaf_arbiters,
                     update,
                     is_plain_load,
                 }))
@@ -212,11 +239,20 @@ impl Planner<'_> {
                 let recheck = self.lower_condition(&recheck, &layout)?;
                 let is_alone =
                     !(company.other_reads || company.routines || target.has_statement_triggers);
-                let mut change =
-                    Change { victims, recheck, assignments, increments: None, is_alone };
+                let mut change = Change {
+                    victims,
+                    recheck,
+                    assignments,
+                    increments: None,
+                    leaf_increments: Vec::new(),
+                    is_alone,
+                };
                 // An increment does not learn its row's new value, so it cannot serve `RETURNING`.
                 if returning.is_none() {
                     change.increments = Increments::of(&target, &change);
+                    let leaves = target.leaves().iter();
+                    change.leaf_increments =
+                        leaves.map(|leaf| Increments::of(leaf, &change)).collect();
                 }
                 WriteAction::Change(Box::new(change))
             }
@@ -273,6 +309,10 @@ impl Planner<'_> {
     fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
         let Logical::Filter { input, terms } = source else { return Ok(None) };
         if !matches!(**input, Logical::Scan(_)) || terms.iter().any(Expr::has_calls) {
+            return Ok(None);
+        }
+        // With `ONLY`, the key must not lead to a partition.
+        if table.relation.is_partitioned() && table.partitions.is_none() {
             return Ok(None);
         }
         let mut filters = terms.clone();

@@ -247,6 +247,7 @@ impl TableBuilder {
             options: Vec::new(),
             comment: None,
             constraint_comment: None,
+            inherits: None,
         }
     }
 

@@ -83,6 +83,13 @@ fn source_plan(cx: &Context, copy: &CopyStmt) -> Result<Plan> {
     let query = match (&copy.relation, copy.query.as_ref().and_then(|query| query.node.as_ref())) {
         (Some(name), _) => {
             let (table, ids) = resolve(cx, copy, name)?;
+            if table.is_partitioned() {
+                let error = error!(
+                    WRONG_OBJECT_TYPE,
+                    "cannot copy from partitioned table \"{}\"", table.name
+                );
+                return Err(error.with_hint("Try the COPY (SELECT ...) TO variant."));
+            }
             let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
             let columns: Vec<_> = ids.iter().map(|&id| quoted(&table.columns[id].name)).collect();
             let schema = quoted(cx.catalog.schema_name(table.schema));

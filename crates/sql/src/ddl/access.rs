@@ -20,6 +20,9 @@ pub(super) const MAX_NAME_BYTES: usize = 63;
 
 const NOT_A_RELATION: &str = "making this object temporary";
 
+/// A table, the mode of the claim on its definition, and the mode of the lock on its rows.
+type TableLock = (Oid, LockMode, LockMode);
+
 impl Context {
     /// Returns the first of `count` consecutive oids. A rollback does not give them back.
     pub(super) fn new_oids(&mut self, count: u32) -> Result<Oid> {
@@ -76,22 +79,48 @@ impl Context {
 
     /// Locks a relation's rows. Its definition is claimed first, so that it cannot change during the
     /// wait, and so that no writer queues behind a statement that is itself waiting for other DDL.
+    ///
+    /// A statement locks only the table that it names. So to keep writers out, this locks the table's
+    /// partitions and its ancestors too. Readers of the ancestors go on, with their snapshots.
     pub(super) async fn lock_object(&mut self, oid: Oid, mode: LockMode) -> Result<()> {
         let claim = match mode {
             LockMode::AccessExclusive => RESHAPE,
             LockMode::AccessShare | LockMode::RowShare | LockMode::RowExclusive => REFER,
             _ => AMEND,
         };
-        let claim = Claim::on(oid, claim);
-        let rows = LockName::Object(oid.into());
-        let mut must_wait = !self.try_lock(claim.name, claim.mode).await?;
-        self.take_claim(claim).await?;
-        must_wait |= !self.try_lock(rows, mode).await?;
-        if must_wait {
-            self.lock_rows(oid, mode).await?;
-            self.repeat_if_overtaken().await?;
+        let (mut tables, mut ancestors) = (vec![(oid, claim, mode)], Vec::new());
+        if mode >= LockMode::Share {
+            tables.extend(self.catalog.descendants(oid).into_iter().map(|it| (it, claim, mode)));
+            let claim = if claim == RESHAPE { RESHAPE } else { REFER };
+            let mode = mode.min(LockMode::Exclusive);
+            ancestors.extend(self.catalog.ancestors(oid).map(|it| (it.oid, claim, mode)));
         }
-        Ok(())
+        self.lock_all(&tables, &ancestors).await
+    }
+
+    /// Locks a partitioned table that is to gain a partition. Its other partitions stay free.
+    pub(super) async fn lock_members(&mut self, oid: Oid) -> Result<()> {
+        let tables = [oid].into_iter().chain(self.catalog.ancestors(oid).map(|it| it.oid));
+        let tables: Vec<_> = tables.map(|oid| (oid, RESHAPE, LockMode::Exclusive)).collect();
+        self.lock_all(&[], &tables).await
+    }
+
+    /// Takes claims from the top down, so that DDL on one hierarchy takes turns. The ancestors' rows
+    /// come last, so that their writers do not wait while one partition is busy.
+    async fn lock_all(&mut self, tables: &[TableLock], ancestors: &[TableLock]) -> Result<()> {
+        let mut has_waited = false;
+        for &(oid, claim, _) in ancestors.iter().rev().chain(tables) {
+            let claim = Claim::on(oid, claim);
+            has_waited |= !self.try_lock(claim.name, claim.mode).await?;
+            self.take_claim(claim).await?;
+        }
+        for &(oid, _, mode) in tables.iter().chain(ancestors) {
+            if !self.try_lock(LockName::Object(oid.into()), mode).await? {
+                self.lock_rows(oid, mode).await?;
+                has_waited = true;
+            }
+        }
+        if has_waited { self.repeat_if_overtaken().await } else { Ok(()) }
     }
 
     /// Takes a lock without waiting, and returns false if it is not free.

@@ -6,6 +6,7 @@ use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ConstrType, Constraint, DropBehavior, Node,
+    PartitionCmd,
 };
 
 use super::access::{plain_table_of, table_mut, table_of};
@@ -14,13 +15,31 @@ use super::constraint::Contents;
 use super::dependency::Item;
 use super::syntax::{Name, each, refuse, required};
 use super::table::storage_options;
-use super::{column, constraint, drop, owner, retype, stored_sql, target, view};
+use super::{column, constraint, drop, owner, partition, retype, stored_sql, target, view};
 use crate::Context;
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
     let name = Name::of(required(&statement.relation)?)?;
     let found = cx.look_up(|cx| target::class(cx, name, statement.objtype()));
     let Some(item) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
+    if let Some((kind, command)) = partition_command(statement) {
+        use AlterTableType::{AtAttachPartition, AtDetachPartition};
+        return match (kind, item) {
+            (AtAttachPartition, Item::Relation(oid)) => {
+                Box::pin(partition::attach(cx, oid, command)).await
+            }
+            (AtAttachPartition, Item::Index(_, oid)) if command.bound.is_none() => {
+                Box::pin(partition::attach_index(cx, oid, command)).await
+            }
+            (AtDetachPartition, Item::Relation(oid)) => {
+                Box::pin(partition::detach(cx, oid, command)).await
+            }
+            (_, Item::Relation(_)) => {
+                bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "there is no pending concurrent detach")
+            }
+            _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", name.name),
+        };
+    }
     let mut commands: Vec<&AlterTableCmd> =
         each!(statement.cmds, AlterTableCmd).map(|command| &**command).collect();
     let Item::Relation(oid) = item else {
@@ -35,10 +54,11 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
     commands.sort_by_key(|command| pass(command));
     retype::confirm_independent(cx, &cx.draft(oid)?, &commands)?;
     let before = cx.catalog.clone();
+    let recurses = required(&statement.relation)?.inh;
     let (early, late) = commands.split_at(commands.partition_point(|it| pass(it) < Pass::Rules));
     let mut of_new_columns = NewColumns::default();
     for together in early.chunk_by(|a, b| [pass(a), pass(b)] == [Pass::Types; 2]) {
-        Box::pin(apply(cx, oid, together, &mut of_new_columns)).await?;
+        Box::pin(apply_throughout(cx, oid, recurses, together, &mut of_new_columns)).await?;
     }
     if !of_new_columns.constraints.is_empty() {
         let mut table = cx.draft(oid)?;
@@ -49,14 +69,48 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
             Contents::Unknown,
         ))
         .await?;
+        Box::pin(partition::pass_down(cx, oid)).await?;
     }
     for command in late {
-        Box::pin(apply(cx, oid, &[command], &mut NewColumns::default())).await?;
+        Box::pin(apply_throughout(cx, oid, recurses, &[command], &mut NewColumns::default()))
+            .await?;
     }
     stored_sql::follow_changes(cx, &before).await
 }
 
-fn constraint_of(command: &AlterTableCmd) -> Option<&Constraint> {
+/// Returns the statement's `ATTACH PARTITION` or `DETACH PARTITION`, which is then its only command.
+pub(super) fn partition_command(
+    statement: &AlterTableStmt,
+) -> Option<(AlterTableType, &PartitionCmd)> {
+    let command = each!(statement.cmds, AlterTableCmd).next()?;
+    let NodeEnum::PartitionCmd(partition) = command.def.as_ref()?.node.as_ref()? else {
+        return None;
+    };
+    Some((command.subtype(), partition))
+}
+
+/// Applies commands to a table and to its partitions.
+async fn apply_throughout(
+    cx: &mut Context,
+    oid: Oid,
+    recurses: bool,
+    commands: &[&AlterTableCmd],
+    new_columns: &mut NewColumns,
+) -> Result<()> {
+    let (old, mut partitions) = (cx.draft(oid)?, Vec::new());
+    for command in commands {
+        partitions = partition::partitions_to_alter(cx, &old, command, recurses)?;
+    }
+    for oid in partitions.into_iter().chain([oid]) {
+        apply(cx, oid, commands, new_columns).await?;
+    }
+    if !recurses {
+        partition::settle_new_indexes(cx, &old).await?;
+    }
+    partition::pass_down(cx, oid).await
+}
+
+pub(super) fn constraint_of(command: &AlterTableCmd) -> Option<&Constraint> {
     match command.def.as_ref()?.node.as_ref()? {
         NodeEnum::Constraint(constraint) => Some(constraint),
         _ => None,
@@ -226,6 +280,9 @@ fn set_timing(table: &mut Relation, command: &AlterTableCmd) -> Result<()> {
     let Some(key) = table_mut(table)?.foreign_keys.iter_mut().find(|key| key.name == *name) else {
         bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not a foreign key constraint");
     };
+    if key.inherits.is_some() {
+        bail!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot alter inherited constraint \"{name}\"");
+    }
     key.deferrable = change.deferrable;
     key.initially_deferred = change.initdeferred;
     Ok(())

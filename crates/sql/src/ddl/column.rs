@@ -74,7 +74,7 @@ pub(super) async fn add(
 
 /// Gives the existing rows their values for a new column. The table is rewritten only if those may
 /// differ from row to row.
-async fn fill_new_column(
+pub(super) async fn fill_new_column(
     cx: &mut Context,
     old: &Relation,
     table: &mut Relation,

@@ -116,8 +116,14 @@ async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
     let mut table = Relation::clone(table);
     let name =
         cx.choose_name(&Relation { name: original.name.clone(), ..table.clone() }, &[], "ccnew");
-    let twin =
-        Index { name, valid: false, deletes_only: true, constraint: None, ..original.clone() };
+    let twin = Index {
+        name,
+        valid: false,
+        deletes_only: true,
+        constraint: None,
+        inherits: None,
+        ..original.clone()
+    };
     index::add(cx, &mut table, twin, false, Contents::Empty).await?;
     Ok(Some(required(&table_of(&table)?.indexes.last())?.oid))
 }
@@ -153,6 +159,42 @@ async fn next_transaction(cx: &mut Context) -> Result<()> {
 /// It also asks for the table, which may never be free. That ends the wait promptly, shows it in
 /// `pg_locks`, and finds a deadlock with this session's advisory locks.
 async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
+    // A partition's writers may have named any table above it.
+    let above: Vec<_> = cx.catalog.ancestors(table).map(|it| it.oid).collect();
+    for table in [table].into_iter().chain(above) {
+        outwait_lockers(cx, table).await?;
+    }
+    Ok(())
+}
+
+/// Locks a partition, and then keeps writers out of its `ancestors`. It does not keep them waiting for
+/// long behind a transaction that is slow to end.
+pub(super) async fn lock_partition(cx: &mut Context, table: Oid, ancestors: &[Oid]) -> Result<()> {
+    let mut patience = SHORTEST_WAIT;
+    loop {
+        cx.lock_rows(table, LockMode::AccessExclusive).await?;
+        let lock_ancestors = async {
+            for &oid in ancestors {
+                cx.lock_rows(oid, LockMode::Exclusive).await?;
+            }
+            Ok(())
+        };
+        if let Ok(locked) = tokio::time::timeout(patience, lock_ancestors).await {
+            return locked;
+        }
+        next_transaction(cx).await?;
+        for &oid in ancestors {
+            let writers = cx.txn.rivals(LockName::Object(oid.into()), LockMode::Exclusive);
+            while writers.remain() {
+                cx.session.check_interrupt()?;
+                tokio::time::sleep(SHORTEST_WAIT).await;
+            }
+        }
+        patience = LONGEST_WAIT.min(patience * 2);
+    }
+}
+
+async fn outwait_lockers(cx: &mut Context, table: Oid) -> Result<()> {
     next_transaction(cx).await?;
     let writers = cx.txn.rivals(LockName::Object(table.into()), LockMode::Share);
     let mut patience = SHORTEST_WAIT;

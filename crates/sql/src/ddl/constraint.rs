@@ -83,7 +83,7 @@ fn merge_like_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
     merged
 }
 
-fn name_or(
+pub(super) fn name_or(
     cx: &Context,
     given: &str,
     table: &Relation,
@@ -271,6 +271,7 @@ async fn add_foreign_key(
         match_full: constraint.fk_matchtype == "f",
         deferrable: constraint.deferrable,
         initially_deferred: constraint.initdeferred,
+        inherits: None,
         validated: contents == Contents::Empty || !constraint.skip_validation,
         comment: None,
     };
@@ -303,7 +304,7 @@ fn check_actions(key: &ForeignKey, child: &Relation) -> Result<()> {
 fn referenced_key(parent: &Relation, columns: Vec<ColumnId>) -> Result<(&Index, Vec<ColumnId>)> {
     let name = &parent.name;
     if columns.is_empty() {
-        let Some(key) = &table_of(parent)?.primary_key else {
+        let Some(key) = table_of(parent)?.primary_key.as_ref().filter(|key| key.valid) else {
             bail!(UNDEFINED_OBJECT, "there is no primary key for referenced table \"{name}\"");
         };
         return Ok((key, key.key_columns().unwrap_or_default()));

@@ -2,7 +2,7 @@
 //! cannot fall out of step with them.
 
 use ledgerline_catalog::{
-    Catalog, ColumnId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
+    Catalog, ColumnId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql, Table,
 };
 use ledgerline_value::Type;
 
@@ -30,6 +30,8 @@ pub(crate) enum Link {
     Automatic,
     /// Goes only with `CASCADE`.
     Normal,
+    /// A partition's copy of a part of its parent, which goes with that.
+    Inherited,
 }
 
 /// One item that depends on another.
@@ -100,9 +102,34 @@ impl Item {
     }
 }
 
-/// Returns what depends directly on `item`.
+/// Returns the part of a partitioned table of which this part of a partition is a copy.
+pub(crate) fn original_of(catalog: &Catalog, part: Item) -> Option<Item> {
+    let relation = catalog.relation(part.relation()?)?;
+    let (table, parent) = (relation.table()?, catalog.parent_of(relation)?);
+    Some(match part {
+        Item::Column(_, id) => {
+            Item::Column(parent.oid, parent.column_id(&relation.columns[id].name)?)
+        }
+        Item::Index(_, oid) => Item::Index(parent.oid, catalog.index(oid)?.1.inherits?),
+        Item::Check(_, oid) => {
+            let name = &table.checks.iter().find(|it| it.oid == oid)?.name;
+            Item::Check(parent.oid, parent.table()?.checks.iter().find(|it| it.name == *name)?.oid)
+        }
+        Item::ForeignKey(_, oid) => {
+            let key = table.foreign_keys.iter().find(|it| it.oid == oid)?;
+            Item::ForeignKey(parent.oid, key.inherits?)
+        }
+        Item::Trigger(_, oid) => {
+            Item::Trigger(parent.oid, table.triggers.iter().find(|it| it.oid == oid)?.inherits?)
+        }
+        _ => return None,
+    })
+}
+
+/// Returns what depends directly on `item`, other than its copies in partitions.
 pub(super) fn dependents(catalog: &Catalog, item: Item) -> Vec<(Item, Link)> {
-    let edges = edges(catalog).into_iter().filter(|edge| edge.on == item);
+    let edges =
+        edges(catalog).into_iter().filter(|edge| edge.on == item && edge.link != Link::Inherited);
     edges.map(|edge| (edge.dependent, edge.link)).collect()
 }
 
@@ -176,6 +203,33 @@ impl Graph<'_> {
         }
     }
 
+    fn partitioning(&mut self, relation: &Relation, table: &Table) {
+        let (oid, whole) = (relation.oid, Item::Relation(relation.oid));
+        if let Some(key) = &table.partition_key {
+            self.columns(whole, oid, &key.columns().collect::<Vec<_>>(), Link::Normal);
+            for expression in key.expressions() {
+                self.sql(whole, expression);
+            }
+        }
+        for key in table.foreign_keys.iter().filter(|key| key.inherits.is_none()) {
+            for partition in self.catalog.descendants(key.parent) {
+                self.add(Item::ForeignKey(oid, key.oid), Item::Relation(partition), Link::Normal);
+            }
+        }
+        let Some(place) = &table.partition_of else { return };
+        self.add(whole, Item::Relation(place.parent), Link::Automatic);
+        let parts = (relation.live_columns().map(|(id, _)| Item::Column(oid, id)))
+            .chain(table.all_indexes().map(|it| Item::Index(oid, it.oid)))
+            .chain(table.checks.iter().map(|it| Item::Check(oid, it.oid)))
+            .chain(table.foreign_keys.iter().map(|it| Item::ForeignKey(oid, it.oid)))
+            .chain(table.triggers.iter().map(|it| Item::Trigger(oid, it.oid)));
+        for part in parts {
+            if let Some(original) = original_of(self.catalog, part) {
+                self.add(part, original, Link::Inherited);
+            }
+        }
+    }
+
     fn relation(&mut self, relation: &Relation) {
         // Add the dependencies of the relation as a whole, and those of a composite type or a view.
         let oid = relation.oid;
@@ -200,6 +254,7 @@ impl Graph<'_> {
         }
         // Each column, index, constraint and trigger of a table has dependencies of its own.
         let Some(table) = relation.table() else { return };
+        self.partitioning(relation, table);
         for (id, column) in relation.live_columns() {
             self.ty(Item::Column(oid, id), &column.ty);
             if let Some(default) = &column.default {

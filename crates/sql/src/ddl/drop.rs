@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, index, rewrite, sequence, stored_sql, target, view_rows};
+use super::{extension, index, partition, rewrite, sequence, stored_sql, target, view_rows};
 use crate::session::Severity;
 use crate::{Context, routine};
 
@@ -40,6 +40,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         }
         let Some(item) = cx.or_skip(statement.missing_ok, found)? else { continue };
         check_droppable(cx, kind, item)?;
+        partition::check_own(cx, item)?;
         if !owns_schema_of(cx, item) {
             target::claim(cx, item, LockMode::AccessExclusive).await?;
         }
@@ -240,7 +241,7 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
         }
         // A parent's writers read the child to enforce the key, with plans that name its trees.
         for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
-            if goes(&gone, Item::ForeignKey(relation.oid, key.oid)) {
+            if goes(&gone, Item::ForeignKey(relation.oid, key.oid)) && key.inherits.is_none() {
                 cx.lock_object(key.parent, LockMode::AccessExclusive).await?;
             }
         }
@@ -310,6 +311,9 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             if let Some(sequence) = relation.sequence() {
                 cx.txn.drop_counter(sequence.counter).await.sql()?;
             }
+            if let Some(place) = relation.partition_of() {
+                partition::note_new_members(cx, place.parent).await?;
+            }
             cx.erase(oid).await
         }
         part => {
@@ -348,7 +352,11 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
 pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
     let mut tables: Vec<Oid> = Vec::new();
     for name in each!(statement.relations, RangeVar) {
-        let oid = cx.look_up_relation(Name::of(name)?)?.oid;
+        let table = cx.look_up_relation(Name::of(name)?)?;
+        if table.is_partitioned() && !name.inh {
+            bail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
+        }
+        let oid = table.oid;
         tables.extend((!tables.contains(&oid)).then_some(oid));
     }
     let mut next = 0;
@@ -357,11 +365,19 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
         let table = cx.draft(oid)?;
         refuse_system_relation(&table)?;
         plain_table_of(&table)?;
-        cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
-        let children: Vec<Oid> =
-            cx.catalog.references_to(oid).iter().map(|key| key.child).collect();
+        // The right to empty a table covers its partitions.
+        let is_covered = |cx: &Context, tables: &[Oid], oid| {
+            cx.catalog.ancestors(oid).any(|it| tables.contains(&it.oid))
+        };
+        if !is_covered(cx, &tables, oid) {
+            cx.catalog.require(cx.path.role, &table, Privileges::TRUNCATE)?;
+        }
+        for partition in cx.catalog.partitions(oid) {
+            tables.extend((!tables.contains(&partition.oid)).then_some(partition.oid));
+        }
+        let children: Vec<Oid> = cx.catalog.keys_into(oid).iter().map(|key| key.child).collect();
         for child in children {
-            if !tables.contains(&child) {
+            if !tables.contains(&child) && !is_covered(cx, &tables, child) {
                 add_child(cx, &table, &cx.draft(child)?, statement.behavior())?;
                 tables.push(child);
             }
@@ -386,7 +402,7 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
 
 /// A `BEFORE TRUNCATE` trigger may have added a foreign key, whose rows would lose their parents.
 fn refuse_new_children(cx: &Context, tables: &[Oid]) -> Result<()> {
-    let mut keys = tables.iter().flat_map(|&oid| cx.catalog.references_to(oid));
+    let mut keys = tables.iter().flat_map(|&oid| cx.catalog.keys_into(oid));
     if let Some(key) = keys.find(|key| !tables.contains(&key.child)) {
         bail!(
             FEATURE_NOT_SUPPORTED,

@@ -11,7 +11,7 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{concurrently, rewrite, stored_sql};
+use super::{concurrently, partition, rewrite, stored_sql};
 use crate::Context;
 use crate::exec::modify::build_index;
 use crate::scalar::Scalar;
@@ -37,6 +37,7 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         options: Vec::new(),
         comment: None,
         constraint_comment: None,
+        inherits: None,
     }
 }
 
@@ -98,6 +99,16 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     cx.require_idle(&found, "CREATE INDEX")?;
     table_of(&found)?;
     cx.require_create_in(found.schema)?;
+    if statement.concurrent && found.is_partitioned() {
+        let name = &found.name;
+        let error = error!(
+            FEATURE_NOT_SUPPORTED,
+            "cannot create index on partitioned table \"{name}\" concurrently"
+        );
+        return Err(
+            error.with_hint("Build one on each partition first. CREATE INDEX attaches those.")
+        );
+    }
     let mut table = Relation::clone(&found);
 
     // Define the index. One that is built concurrently is not valid until the build ends.
@@ -127,6 +138,10 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     // Add the index. A concurrent build adds it empty, and fills it afterwards.
     let contents = if statement.concurrent { Contents::Empty } else { Contents::Unknown };
     add(cx, &mut table, index, false, contents).await?;
+    if !required(&statement.relation)?.inh {
+        partition::settle_new_indexes(cx, &found).await?;
+    }
+    partition::pass_down(cx, table.oid).await?;
     if statement.concurrent {
         concurrently::build(cx, table.oid, required(&table_of(&table)?.indexes.last())?.oid)
             .await?;
@@ -147,7 +162,7 @@ pub(super) fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
     Ok(())
 }
 
-fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> {
+pub(super) fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> {
     refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
     let key = match element.expr.as_deref() {
         None => column_key(table, column(table, &element.name)?),
@@ -242,6 +257,7 @@ pub(super) async fn add(
     contents: Contents,
 ) -> Result<()> {
     check_ordered(&index)?;
+    partition::check_index(table, &index)?;
     if index.keys.len() + index.include.len() > MAX_KEYS {
         bail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_KEYS} columns in an index");
     }

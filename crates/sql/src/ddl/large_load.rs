@@ -52,7 +52,7 @@ pub(crate) async fn prepare(
     // Triggers and foreign keys queue work for the end of the statement, which must not end early.
     let queues_work = !definition.triggers.is_empty()
         || !definition.foreign_keys.is_empty()
-        || !cx.catalog.references_to(table.oid).is_empty();
+        || !cx.catalog.keys_into(table.oid).is_empty();
     // A rewrite would show an older snapshot newer rows, and a savepoint needs the old writes.
     let needs_old_trees =
         cx.txn.isolation() != Isolation::ReadCommitted || cx.session.has_savepoint;
@@ -62,7 +62,13 @@ pub(crate) async fn prepare(
     let is_read = has_snapshot && cx.exec.unread_load != Some(table.oid);
     // Under a snapshot that could read them, even the transaction's own trees take no spills.
     let spills_already = cx.txn.owns(definition.tree) && !has_snapshot;
-    if queues_work || needs_old_trees || may_fail || is_read || spills_already {
+    if table.is_partitioned()
+        || queues_work
+        || needs_old_trees
+        || may_fail
+        || is_read
+        || spills_already
+    {
         return Ok(false);
     }
     let pages = cx.txn.tree_size(definition.tree).await.sql()?.pages;
@@ -72,8 +78,10 @@ pub(crate) async fn prepare(
 
     // Waiting could end in a deadlock with another load, where buffering would have succeeded.
     let (start, claim) = (cx.txn.retry_point(), Claim::on(table.oid, RESHAPE));
-    let rows = (LockName::Object(table.oid.into()), LockMode::Exclusive);
-    for (name, mode) in [(claim.name, claim.mode), rows] {
+    let tables = cx.catalog.ancestors(table.oid).map(|it| it.oid).chain([table.oid]);
+    let rows: Vec<_> =
+        tables.map(|oid| (LockName::Object(oid.into()), LockMode::Exclusive)).collect();
+    for (name, mode) in [(claim.name, claim.mode)].into_iter().chain(rows) {
         if !cx.try_lock(name, mode).await? {
             // Nothing has been written since, so this only gives the first lock back.
             cx.txn.rollback_to(start);

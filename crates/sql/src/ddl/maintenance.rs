@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::{EngineResult, Oid, Privileges, Relation, denied};
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
-use ledgerline_value::{Result, bail};
+use ledgerline_value::{Result, SqlError, bail};
 use pg_query::protobuf::{LockStmt, ObjectType, ReindexObjectType, ReindexStmt, VacuumStmt};
 
 use super::access::{column_of, table_mut, table_of};
@@ -41,7 +41,14 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
             }
             // This checks the rights, on the last pass too: they may be revoked during the wait.
-            let oids = relations_to_lock(cx, &relation, sufficient)?;
+            let mut oids = Vec::new();
+            for oid in relations_to_lock(cx, &relation, sufficient)? {
+                // A statement locks only the table that it names, which may be above or below this one.
+                let above = cx.catalog.ancestors(oid).filter(|_| mode >= Share);
+                oids.extend(
+                    cx.catalog.partition_tree(oid).into_iter().chain(above).map(|it| it.oid),
+                );
+            }
             if locked.replace(relation.oid) == Some(relation.oid) {
                 break;
             }
@@ -127,6 +134,10 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
     };
     let name = Name::of(required(&statement.relation)?)?;
     let item = cx.look_up(|cx| target::class(cx, name, kind))?;
+    if cx.draft(*required(&item.relation())?)?.is_partitioned() {
+        return Err(SqlError::unsupported("REINDEX of a partitioned table or index")
+            .with_hint("Reindex each partition."));
+    }
     if !options.is_empty() {
         target::claim(cx, item, LockMode::ShareUpdateExclusive).await?;
         return concurrently::rebuild(cx, item).await;

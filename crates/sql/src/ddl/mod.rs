@@ -27,6 +27,7 @@ pub(crate) mod meaning;
 pub(crate) mod nested;
 mod old_snapshot;
 mod owner;
+mod partition;
 mod pin;
 mod rename;
 mod retype;
@@ -63,6 +64,11 @@ pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
         NodeEnum::IndexStmt(index) if index.concurrent => Some("CREATE INDEX CONCURRENTLY"),
         NodeEnum::ReindexStmt(it) if !it.params.is_empty() => Some("REINDEX CONCURRENTLY"),
         NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
+        NodeEnum::AlterTableStmt(it)
+            if alter::partition_command(it).is_some_and(|it| it.1.concurrent) =>
+        {
+            Some("ALTER TABLE ... DETACH CONCURRENTLY")
+        }
         _ => None,
     }
 }

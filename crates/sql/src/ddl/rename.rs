@@ -13,7 +13,7 @@ use super::access::{table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{extension, function, role, schema, stored_sql, target, view};
+use super::{extension, function, partition, role, schema, stored_sql, target, view};
 use crate::Context;
 
 /// Finds the object that a statement names. The grammar puts a relation's name in one field, and
@@ -80,12 +80,20 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             relocate(cx, item, None, Some(new)).await?;
         }
         part => {
-            let mut table = cx.draft(*required(&part.relation())?)?;
+            let table = cx.draft(*required(&part.relation())?)?;
             if matches!(kind, ObjectIndex | ObjectTable) {
                 cx.require_create_in(table.schema)?;
             }
-            rename_part(cx, &mut table, part, new)?;
-            cx.save(table).await?;
+            let recurses = statement.relation.as_ref().is_none_or(|it| it.inh);
+            for part in partition::check_rename(cx, part, old, recurses)?.into_iter().chain([part])
+            {
+                let mut table = cx.draft(*required(&part.relation())?)?;
+                rename_part(cx, &mut table, part, new)?;
+                cx.save(table).await?;
+            }
+            if matches!(part, Item::Trigger(..)) {
+                partition::pass_down(cx, table.oid).await?;
+            }
         }
     }
     // Stored SQL that mentions the old name must follow.

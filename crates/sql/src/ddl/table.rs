@@ -14,10 +14,10 @@ use pg_query::protobuf::{
     OnCommitAction, RangeVar, TableLikeClause, TypeName,
 };
 
-use super::access::table_mut;
+use super::access::{column_of, table_mut};
 use super::constraint::{self, Contents};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{enums, index, sequence, stored_sql};
+use super::{enums, index, partition, sequence, stored_sql};
 use crate::Context;
 use crate::exec::modify::TableWriter;
 use crate::statement::{Arguments, Outcome, Plan, compile, execute};
@@ -102,8 +102,8 @@ pub(super) fn refuse_placement(tablespace: &str, access_method: &str) -> Result<
 }
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<()> {
-    refuse(statement.partspec.is_some() || statement.partbound.is_some(), "partitioning")?;
-    refuse(!statement.inh_relations.is_empty(), "table inheritance")?;
+    let parent = each!(statement.inh_relations, RangeVar).next();
+    refuse(parent.is_some() && statement.partbound.is_none(), "table inheritance")?;
     refuse(statement.of_typename.is_some(), "a typed table")?;
     refuse_placement(&statement.tablespacename, &statement.access_method)?;
     let target = required(&statement.relation)?;
@@ -114,11 +114,23 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
         return Ok(());
     };
 
+    let parent = match parent {
+        Some(name) => Some(partition::start_partition(cx, &mut table, name).await?),
+        None => None,
+    };
+
     // All columns come first, since a constraint or a generated column may name a later one.
     let mut definitions = Vec::new();
     let mut models = Vec::new();
     for element in &statement.table_elts {
         match &element.node {
+            Some(NodeEnum::ColumnDef(definition)) if parent.is_some() => {
+                use ConstrType::{ConstrGenerated, ConstrIdentity};
+                let mut kinds = each!(definition.constraints, Constraint).map(|it| it.contype());
+                let is_computed = kinds.any(|it| matches!(it, ConstrGenerated | ConstrIdentity));
+                refuse(is_computed, "GENERATED on a partition's column")?;
+                definitions.push((column_of(&table, &definition.colname)?, definition));
+            }
             Some(NodeEnum::ColumnDef(definition)) => {
                 definitions.push((declare_column(cx, &mut table, definition)?, definition));
             }
@@ -128,6 +140,10 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
             _ => {}
         }
     }
+    if let Some(spec) = &statement.partspec {
+        let key = partition::key(cx, &table, spec)?;
+        table_mut(&mut table)?.partition_key = Some(key);
+    }
     cx.save(table.clone()).await?;
     let mut constraints = Vec::new();
     for (id, definition) in definitions {
@@ -136,6 +152,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
     constraints.extend(each!(statement.table_elts, Constraint).map(|c| Constraint::clone(c)));
     for (model, what) in models {
         copy_constraints(cx, &mut table, &model, what).await?;
+    }
+    if let Some((parent, bound)) = parent.zip(statement.partbound.as_ref()) {
+        cx.save(table.clone()).await?;
+        Box::pin(partition::join(cx, parent, table.oid, bound)).await?;
+        table = cx.draft(table.oid)?;
     }
     constraint::add_all(cx, &mut table, constraints, Contents::Empty).await?;
     cx.save(table).await
@@ -399,7 +420,7 @@ async fn copy_constraints(
         table_mut(table)?.checks.push(check);
     }
     for original in source.all_indexes().filter(|_| includes(including::INDEXES)) {
-        let mut copy = Index { name: String::new(), ..original.clone() };
+        let mut copy = Index { name: String::new(), inherits: None, ..original.clone() };
         copy.mark_valid();
         for id in &mut copy.include {
             *id = ids[*id];

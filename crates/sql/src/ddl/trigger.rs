@@ -61,6 +61,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         update_columns: columns.collect::<Result<_>>()?,
         when: None,
         enabled: true,
+        inherits: None,
         comment: None,
     };
     if let Some(node) = &statement.when_clause {
@@ -72,7 +73,11 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let triggers = &mut table_mut(&mut table)?.triggers;
     match triggers.binary_search_by(|other| other.name.cmp(&trigger.name)) {
         Err(at) => triggers.insert(at, trigger),
-        Ok(at) if statement.replace && triggers[at].constraint.is_none() => {
+        Ok(at)
+            if statement.replace
+                && triggers[at].constraint.is_none()
+                && triggers[at].inherits.is_none() =>
+        {
             let Trigger { oid, comment, .. } = triggers[at].clone();
             triggers[at] = Trigger { oid, comment, ..trigger };
         }
@@ -82,7 +87,9 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
             trigger.name
         ),
     }
-    cx.save(table).await
+    let oid = table.oid;
+    cx.save(table).await?;
+    super::partition::pass_down(cx, oid).await
 }
 
 /// Returns the function that a new trigger names, which the current role must be allowed to call.

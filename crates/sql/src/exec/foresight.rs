@@ -13,7 +13,7 @@ use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Value, Volatility, key};
 
 use super::Run;
-use super::modify::{Entry, foreign_key, index_entry_at_once};
+use super::modify::{Entry, foreign_key, index_entry_at_once, route};
 use crate::statement::MAX_KEY_TEMPLATES;
 
 /// A statement looks at most this many rows ahead.
@@ -95,6 +95,7 @@ fn known(run: &Run<'_>, expr: &Expr, row: &[Value]) -> Option<Value> {
 /// Foresees the insert of a row, with its index entries and its parents. A null in its primary key is
 /// a value that is not known yet.
 pub fn foresee_insert(run: &mut Run<'_>, target: &Target, row: &[Value]) {
+    let Ok(target) = route(target, run, row) else { return };
     let layout = &target.layout;
     let mut key = Vec::new();
     if !layout.key.is_empty() && layout.key.iter().all(|&id| !row[id].is_null()) {
@@ -135,7 +136,8 @@ pub fn foresee_dependents(
         if !old.is_some_and(is_same)
             && let Ok(Some(values)) = foreign_key::reference(run.cx, &target.relation, key, new)
             && let Some(parent) = run.cx.catalog.relation(key.parent)
-            && let Ok((tree, bytes)) = foreign_key::locate_parent(parent, key, &values)
+            && let Ok(([_, tree], bytes)) =
+                foreign_key::locate_parent(&run.cx.catalog, parent, key, &values)
         {
             run.cx.txn.foresee(Purpose::Read, tree, &bytes);
         }
@@ -197,6 +199,7 @@ fn is_in_a_key(target: &Target, column: ColumnId) -> bool {
     let is_column = |part: &Expr| matches!(part.kind, Kind::Slot(id) if id == column);
     let reads_it = |expr: &Expr| expr.find(&is_column).is_some();
     target.layout.key.contains(&column)
+        || target.routes.as_ref().is_some_and(|it| it.partitions.columns.contains(&column))
         || target.parents.iter().any(|key| key.columns.contains(&column))
         || (target.indexes.iter())
             .any(|index| index.keys.iter().map(|it| &it.0).chain(&index.predicate).any(reads_it))

@@ -11,6 +11,7 @@ use ledgerline_catalog::row_format::{CommutativeColumn, integer_range};
 use ledgerline_engine::{Amount, Increment, Incremented, MAX_UNITS};
 use ledgerline_planner::expr::Expr;
 use ledgerline_planner::plan::{Bound, Change, Increments, Sum};
+use ledgerline_planner::write_rules::Target;
 use ledgerline_value::{Comparison, Numeric, Result, Value};
 use smallvec::SmallVec;
 
@@ -24,10 +25,11 @@ impl Writer<'_> {
     pub(super) async fn increment(
         &mut self,
         run: &mut Run<'_>,
+        target: &Target,
         change: &Change,
         plan: &Increments,
     ) -> Result<bool> {
-        let (layout, Scratch { writing, old, .. }) = (&self.plan.target.layout, &mut *self.scratch);
+        let (layout, Scratch { writing, old, .. }) = (&target.layout, &mut *self.scratch);
         let tree = layout.tree;
         let key = &writing.key[..];
         let mut basis = None;
@@ -55,7 +57,7 @@ impl Writer<'_> {
                 self.wrote(run, false).await.map(|()| true)
             }
             Incremented::OutOfBounds => {
-                Box::pin(self.fail_at_once(run, change)).await.map(|()| false)
+                Box::pin(self.fail_at_once(run, target, change)).await.map(|()| false)
             }
             Incremented::NeedsLock => Ok(false),
         }
@@ -63,8 +65,13 @@ impl Writer<'_> {
 
     /// Raises the error that the update meets on the snapshot's version of the row, as PostgreSQL
     /// does before it waits for a lock. If that version passes, only the newest can tell.
-    async fn fail_at_once(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
-        let (target, Scratch { writing, old, new, .. }) = (&self.plan.target, &mut *self.scratch);
+    async fn fail_at_once(
+        &mut self,
+        run: &mut Run<'_>,
+        target: &Target,
+        change: &Change,
+    ) -> Result<()> {
+        let Scratch { writing, old, new, .. } = &mut *self.scratch;
         let layout = &target.layout;
         let key = &writing.key;
         let seen = run.cx.txn.get(run.state.snapshot(), layout.tree, key).await.sql()?;

@@ -6,7 +6,7 @@
 //! one lock that conflicts with it, which a change of a unique value takes, and so does `FOR UPDATE`.
 
 use ledgerline_catalog::EngineResult;
-use ledgerline_catalog::row_format::Rows;
+use ledgerline_catalog::row_format::{Layout, Rows, split_leaf_key};
 use ledgerline_engine::{Error, Followed, Isolation, RowLock, Wait};
 use ledgerline_planner::expr::identical;
 use ledgerline_planner::logical::WhenBusy;
@@ -61,8 +61,11 @@ impl<'p> Locker<'p> {
         let mut earlier = None;
         for target in self.targets {
             let Value::Bytea(seen) = &row[target.key] else { continue };
-            let tree = target.layout.tree;
-            seen[..].clone_into(key);
+            let (at, seen) =
+                if target.is_partitioned { split_leaf_key(seen) } else { (0, &seen[..]) };
+            let (name, layout) = &target.tables[at];
+            let tree = layout.tree;
+            seen.clone_into(key);
             let wait = if target.when_busy == WhenBusy::Wait { Wait::Block } else { Wait::No };
             let (snapshot, txn) = (run.state.snapshot(), &mut run.cx.txn);
             let found = if target.mode == RowLock::KeyShare
@@ -76,11 +79,9 @@ impl<'p> Locker<'p> {
                 Err(Error::LockNotAvailable) if target.when_busy == WhenBusy::Skip => {
                     return Ok(false);
                 }
-                Err(Error::LockNotAvailable) => bail!(
-                    LOCK_NOT_AVAILABLE,
-                    "could not obtain lock on row in relation \"{}\"",
-                    target.table
-                ),
+                Err(Error::LockNotAvailable) => {
+                    bail!(LOCK_NOT_AVAILABLE, "could not obtain lock on row in relation \"{name}\"")
+                }
                 other => other.sql()?,
             };
             let has_moved = seen[..] != key[..];
@@ -89,13 +90,13 @@ impl<'p> Locker<'p> {
                 Followed::Rewritten => return Ok(false),
                 Followed::Gone => return self.early_writes.allow_change().map(|()| false),
             };
-            newest.resize(target.layout.width, Value::Null);
-            target.layout.decode(key, &value, newest)?;
+            newest.resize(layout.width, Value::Null);
+            layout.decode(key, &value, newest)?;
             if target.mode == RowLock::KeyShare {
                 if run.cx.txn.isolation() != Isolation::ReadCommitted {
-                    Box::pin(confirm_no_key_update(run, target, key, newest)).await?;
+                    Box::pin(confirm_no_key_update(run, target, layout, key, newest)).await?;
                 }
-                if !has_moved && keeps_seen_version(run, target, key, row, newest)? {
+                if !has_moved && keeps_seen_version(run, target, layout, key, row, newest)? {
                     continue;
                 }
             }
@@ -124,13 +125,14 @@ impl<'p> Locker<'p> {
 fn keeps_seen_version(
     run: &Run<'_>,
     target: &RowLocks,
+    layout: &Layout,
     key: &[u8],
     row: &[Value],
     newest: &[Value],
 ) -> Result<bool> {
     let mut changed =
         target.columns.iter().filter(|&&(column, at)| !identical(&row[at], &newest[column]));
-    let (snapshot, tree) = (run.state.snapshot(), target.layout.tree);
+    let (snapshot, tree) = (run.state.snapshot(), layout.tree);
     if changed.clone().next().is_none() {
         // A sort key's function may read a column that `row` does not have.
         return Ok(!target.notices_any_write
@@ -177,23 +179,24 @@ async fn recheck(
 async fn confirm_no_key_update(
     run: &mut Run<'_>,
     target: &RowLocks,
+    layout: &Layout,
     key: &[u8],
     seen: &[Value],
 ) -> Result<()> {
-    let tree = target.layout.tree;
+    let tree = layout.tree;
     let compared = match run.cx.txn.has_key_update_since(run.state.snapshot(), tree, key).sql()? {
         Some(true) => return Err(Error::ConcurrentUpdate).sql(),
         // A unique index may be newer than the write that changed its column.
         Some(false) => target.unique_columns.clone(),
-        None => (0..target.layout.width).collect(),
+        None => (0..layout.width).collect(),
     };
     if compared.is_empty() {
         return Ok(());
     }
     let value = run.cx.txn.newest_of_locked(tree, key).await.sql()?;
     let value = value.ok_or(Error::ConcurrentUpdate).sql()?;
-    let mut newest = vec![Value::Null; target.layout.width];
-    target.layout.decode(key, &value, &mut newest)?;
+    let mut newest = vec![Value::Null; layout.width];
+    layout.decode(key, &value, &mut newest)?;
     if compared.iter().all(|&column| identical(&seen[column], &newest[column])) {
         return Ok(());
     }

@@ -16,7 +16,7 @@ use super::Run;
 use super::key_change::lock_for;
 use super::unfenced::EarlyWrites;
 use super::write::{FoundRows, Scratch, Writer};
-use crate::exec::modify::{insert_row, may_change, prepare_row};
+use crate::exec::modify::{insert_row, may_change, prepare_row, route};
 
 /// Finds the first `WHEN MATCHED` or `WHEN NOT MATCHED` clause whose condition `row` meets, and
 /// gives its action. `None` if there is no such clause, or it says `DO NOTHING`.
@@ -82,9 +82,11 @@ impl Writer<'_> {
             return Ok(true);
         };
         early_writes.note(writes, &run.cx.exec);
+        let (leaf, key) = target.of_row(key);
+        target = leaf;
         let assignments = if let MergeStep::Update(it) = step { Some(it) } else { None };
         let lock = lock_for(target, run, assignments, key, &old[target.layout.width..]).await?;
-        let (snapshot, layout) = (run.state.snapshot(), &self.plan.target.layout);
+        let (snapshot, layout) = (run.state.snapshot(), &leaf.layout);
         key.clone_into(&mut writing.key);
         let (txn, key) = (&mut run.cx.txn, &mut writing.key);
         let found = txn.follow_and_lock(snapshot, layout.tree, key, lock, Wait::Block);
@@ -112,7 +114,7 @@ impl Writer<'_> {
                 }
             }
             let Some(chosen) = choose_clause(merge, run, true, old).await? else { return Ok(true) };
-            (step, target) = chosen;
+            (step, target) = (chosen.0, chosen.1.beside(leaf));
         }
         match step {
             MergeStep::Update(assignments) => self.update(run, target, assignments).await?,
@@ -130,6 +132,7 @@ impl Writer<'_> {
         for (value, expr) in new.iter_mut().zip(row) {
             *value = run.eval(expr, old).await?;
         }
+        let target = route(target, run, new)?;
         if prepare_row(target, run, None, new).await? {
             insert_row(target, run, writing, new, &[], false).await?;
             self.wrote(run, true).await?;

@@ -30,6 +30,7 @@ mod lock;
 mod memory;
 mod merge;
 pub mod modify;
+mod partitions;
 mod pipe;
 mod recursive;
 mod row_file;
@@ -175,7 +176,10 @@ pub struct Source<'p> {
 impl<'p> Source<'p> {
     pub fn open(node: &'p PlanNode) -> Source<'p> {
         let mut source = ledgerline_value::stack::with_stack(|| match &node.op {
-            Op::Scan(scan) => Source::of(scan::Scanning::new(scan)),
+            Op::Scan(scan) => match &scan.partitions {
+                Some(plan) => Source::of(partitions::ScanningPartitions::new(scan, plan)),
+                None => Source::of(scan::Scanning::new(scan)),
+            },
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
             Op::Cte(query) => Source::of(cte::CteRows::new(query)),

@@ -88,7 +88,11 @@ pub(super) struct Merging<'p> {
 
 impl<'p> Merging<'p> {
     pub fn new(branches: &'p [PlanNode], keys: &'p [SlotOrder]) -> Self {
-        let branches = branches.iter().map(|branch| (Reader::open(branch), Vec::new())).collect();
+        Merging::over(branches.iter().map(Reader::open).collect(), keys)
+    }
+
+    pub fn over(readers: Vec<Reader<'p>>, keys: &'p [SlotOrder]) -> Self {
+        let branches = readers.into_iter().map(|reader| (reader, Vec::new())).collect();
         Merging { branches, keys }
     }
 }

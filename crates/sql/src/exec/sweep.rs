@@ -46,6 +46,7 @@ pub(super) fn sweepable_assignments<'a>(
         && plan.returning.is_none()
         && change.increments.is_none()
         && !target.moves_rows
+        && target.routes.is_none()
         && !target.has_dependents()
         && !exprs.any(|expr: &Expr| expr.waits);
     is_plain.then_some(assignments)

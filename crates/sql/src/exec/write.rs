@@ -24,7 +24,7 @@ use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
     AfterQueue, Conflict, Writing, delete_row, fire_before_statement, insert_row, may_change,
-    prepare_row, queue_after_statement, spill_load, update_row,
+    prepare_row, queue_after_statement, route, spill_load, update_row,
 };
 
 /// The buffers that a statement needs.
@@ -237,7 +237,7 @@ impl<'a> Writer<'a> {
                 let before = self.count;
                 ahead = RowsAhead::default();
                 if self.sweep_inserts(run, insert, source)? == Swept::WithRowToStore {
-                    self.store(run, insert).await?;
+                    self.store(run, insert, &self.plan.target).await?;
                 }
                 run.cx.spend((self.count - before) as usize * SWEPT_ROW).await?;
             } else {
@@ -264,13 +264,13 @@ impl<'a> Writer<'a> {
         input: &[Value],
         drawn: Option<&[(ColumnId, Value)]>,
     ) -> Result<()> {
-        let target = &self.plan.target;
         for &id in &insert.order {
             self.scratch.new[id] = eval!(run, &exprs[id], input)?;
         }
         for (id, value) in drawn.unwrap_or_default() {
             self.scratch.new[*id] = value.clone();
         }
+        let target = route(&self.plan.target, run, &self.scratch.new)?;
         if !prepare_row(target, run, None, &mut self.scratch.new).await? {
             return Ok(());
         }
@@ -282,22 +282,21 @@ impl<'a> Writer<'a> {
         {
             foresee_insert(run, target, &self.scratch.new);
         }
-        self.store(run, insert).await
+        self.store(run, insert, target).await
     }
 
     /// Stores the new row, which has been prepared.
     #[inline]
-    async fn store(&mut self, run: &mut Run<'_>, insert: &Insert) -> Result<()> {
-        let target = &self.plan.target;
+    async fn store(&mut self, run: &mut Run<'_>, insert: &Insert, target: &Target) -> Result<()> {
         loop {
             let Scratch { writing, new, .. } = self.scratch;
             let skips = insert.update.is_none();
             let Some(conflict) =
-                insert_row(target, run, writing, new, &insert.arbiters, skips).await?
+                insert_row(target, run, writing, new, insert.arbiters_in(target), skips).await?
             else {
                 return self.wrote(run, true).await;
             };
-            if Box::pin(self.resolve(run, &conflict, insert.update.as_ref())).await? {
+            if Box::pin(self.resolve(run, target, &conflict, insert.update.as_ref())).await? {
                 return Ok(());
             }
         }
@@ -308,12 +307,13 @@ impl<'a> Writer<'a> {
     async fn resolve(
         &mut self,
         run: &mut Run<'_>,
+        inserted: &Target,
         conflict: &Conflict,
         update: Option<&ConflictUpdate>,
     ) -> Result<bool> {
         let txn = &mut run.cx.txn;
         let snapshot = run.state.snapshot();
-        let layout = &self.plan.target.layout;
+        let layout = &inserted.layout;
         let own = txn.wrote_since(snapshot, layout.tree, &conflict.row_key).sql()?;
         // Above READ COMMITTED, a conflict with a row that the snapshot does not show is a
         // serialization failure.
@@ -335,7 +335,7 @@ impl<'a> Writer<'a> {
             }
             // An update counts even if it left every value as it was. But PostgreSQL rewrites a table
             // to change a column's type, and then takes all its rows for the transaction's own.
-            let table = self.plan.target.relation.oid;
+            let table = inserted.relation.oid;
             if !has_changed && update.is_none() && !run.cx.catalog.has_widened_a_column(table) {
                 has_changed =
                     txn.is_known_to_be_rewritten(layout.tree, &conflict.row_key).await.sql()?;
@@ -358,6 +358,7 @@ impl<'a> Writer<'a> {
                  duplicate constrained values.",
             ));
         }
+        let target = target.beside(inserted);
         // As in PostgreSQL, the lock goes by the columns that are assigned, and not by their values.
         let lock = if target.assigns_key { RowLock::Update } else { target.lock };
         let locked = txn.lock_row(layout.tree, &conflict.row_key, lock, Wait::Block);
@@ -389,7 +390,13 @@ impl<'a> Writer<'a> {
         change: &Change,
         key: &KeyRange,
     ) -> Result<()> {
-        let target = &self.plan.target;
+        let mut target = &self.plan.target;
+        if let Some(routes) = &target.routes {
+            let Some(leaf) = Box::pin(self.leaf_with_key(run, routes, key)).await? else {
+                return Ok(());
+            };
+            target = leaf;
+        }
         let (layout, Scratch { writing, old, .. }) = (&target.layout, &mut *self.scratch);
         if !encode_exact_key(key, run, &mut writing.key).await? {
             return Ok(());
@@ -405,8 +412,8 @@ impl<'a> Writer<'a> {
         }
         old.resize_with(layout.width, Value::default);
         // An update that only adds to columns may be able to do without queueing for the row (R15).
-        if let Some(increments) = &change.increments
-            && Box::pin(self.increment(run, change, increments)).await?
+        if let Some(increments) = change.increments_in(target)
+            && Box::pin(self.increment(run, target, change, increments)).await?
         {
             return Ok(());
         }
@@ -445,7 +452,7 @@ impl<'a> Writer<'a> {
                 return Ok(());
             }
         }
-        self.change(run, change).await
+        self.change(run, target, change).await
     }
 
     /// Updates or deletes the rows that `source` finds. Each of its rows has the key, then the
@@ -457,8 +464,7 @@ impl<'a> Writer<'a> {
         Found { tested, .. }: &Found,
         found: &mut FoundRows<'_>,
     ) -> Result<()> {
-        let target = &self.plan.target;
-        let layout = &target.layout;
+        let named = &self.plan.target;
         let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
         let mut foreseen = Foreseen::default();
         while !self.is_paused() && found.has_row(run).await? {
@@ -475,21 +481,24 @@ impl<'a> Writer<'a> {
             }
             for ahead in foreseen.advance(run, if self.pauses { 1 } else { source.remaining() }) {
                 if let Value::Bytea(key) = &source.row_ahead(ahead)[0] {
-                    foresee_read(run, layout.tree, key);
+                    let (target, key) = named.of_row(key);
+                    foresee_read(run, target.layout.tree, key);
                 }
             }
             source.advance();
             run.cx.maybe_yield().await?;
             let (seen, others) = source.batch.row(source.at - 1).split_at(1 + tested.len());
             let Value::Bytea(key) = &seen[0] else { continue };
+            let (target, key) = named.of_row(key);
+            let layout = &target.layout;
             let Scratch { writing, old, .. } = self.scratch;
             key[..].clone_into(&mut writing.key);
             if let Some(increments) =
-                change.increments.as_ref().filter(|_| !early_writes.has_happened)
+                change.increments_in(target).filter(|_| !early_writes.has_happened)
             {
                 old.resize(layout.width, Value::Null);
                 old.extend_from_slice(others);
-                if Box::pin(self.increment(run, change, increments)).await? {
+                if Box::pin(self.increment(run, target, change, increments)).await? {
                     continue;
                 }
             }
@@ -521,15 +530,14 @@ impl<'a> Writer<'a> {
                 early_writes.allow_change()?;
             }
             if same || run.passes(change.recheck.as_ref(), old).await? {
-                self.change(run, change).await?;
+                self.change(run, target, change).await?;
             }
         }
         Ok(())
     }
 
     /// Updates or deletes the locked row in `old`.
-    async fn change(&mut self, run: &mut Run<'_>, change: &Change) -> Result<()> {
-        let target = &self.plan.target;
+    async fn change(&mut self, run: &mut Run<'_>, target: &Target, change: &Change) -> Result<()> {
         if let Some(assignments) = &change.assignments {
             return self.update(run, target, assignments).await;
         }
@@ -560,15 +568,20 @@ impl<'a> Writer<'a> {
         }
         // An assignment may have run a function, or another part of the statement, that wrote the
         // row. So may a trigger or a check.
-        if !may_change(target, run, &writing.key)?
+        if let Some(moves) = &target.moves {
+            if !Box::pin(self.update_or_move(run, target, moves)).await? {
+                return Ok(());
+            }
+        } else if !may_change(target, run, &writing.key)?
             || !prepare_row(target, run, Some(&old[..width]), new).await?
             || !may_change(target, run, &writing.key)?
         {
             return Ok(());
+        } else {
+            update_row(target, run, writing, &old[..width], new).await?;
         }
-        update_row(target, run, writing, &old[..width], new).await?;
         if self.plan.returning.is_some() {
-            old[..width].swap_with_slice(new);
+            self.scratch.old[..width].swap_with_slice(&mut self.scratch.new);
         }
         self.wrote(run, false).await
     }

@@ -28,10 +28,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
              relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
              relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
-             relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, \
+             relhastriggers bool, relhassubclass bool, relrowsecurity bool=f, \
              relforcerowsecurity bool=f, relispopulated bool, relreplident char, \
-             relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
-             relacl _aclitem, reloptions _text, relpartbound pg_node_tree=null",
+             relispartition bool, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
+             relacl _aclitem, reloptions _text, relpartbound pg_node_tree",
             classes,
         ),
         SystemRelation::new(
@@ -41,7 +41,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
              attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
              atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
-             attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=null, \
+             attislocal bool, attinhcount int4, attcollation oid, attacl _aclitem=null, \
              attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
             attributes,
         ),
@@ -82,6 +82,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 pub(super) fn relkind(relation: &Relation) -> &'static str {
     match relation.kind {
         _ if relation.materialized().is_some() => "m",
+        _ if relation.is_partitioned() => "p",
         RelationKind::Composite => "c",
         RelationKind::Sequence(_) => "S",
         RelationKind::View(_) => "v",
@@ -116,6 +117,7 @@ fn classes(cx: &Context) -> Vec<Row> {
         let persistence = if cx.catalog.is_temporary(relation.schema) { "t" } else { "p" };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
         let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
+        let partitions = || cx.catalog.partitions(relation.oid);
         rows.push(row![
             relation.oid,
             &*relation.name,
@@ -123,7 +125,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             if has_row_type { relation.oid + 1 } else { 0 },
             relation.owner,
             if matches!(kind, "r" | "m") { HEAP } else { 0 },
-            if matches!(kind, "v" | "c") { 0 } else { relation.oid },
+            if matches!(kind, "v" | "c" | "p") { 0 } else { relation.oid },
             relation.indexes().next().is_some(),
             persistence,
             kind,
@@ -131,10 +133,13 @@ fn classes(cx: &Context) -> Vec<Row> {
             table.map_or(0, |table| table.checks.len() as i64),
             relation.definition().is_some(),
             has_triggers(cx, relation),
+            partitions().next().is_some(),
             relation.require_populated().is_ok(),
             if table.is_some() { "d" } else { "n" },
+            relation.partition_of().is_some(),
             acl(&cx.catalog, &**relation),
             list(options.into_iter().flatten().map(String::as_str)),
+            super::partitions::bound_text(cx, relation),
         ]);
         // Each index has a row too, although here it is a part of its table.
         rows.extend(relation.indexes().map(|index| {
@@ -152,15 +157,18 @@ fn classes(cx: &Context) -> Vec<Row> {
                 oid,
                 false,
                 persistence,
-                "i",
+                if relation.is_partitioned() { "I" } else { "i" },
                 columns,
                 0,
                 false,
                 false,
+                partitions().any(|it| cx.catalog.attached_index(it, oid).is_some()),
                 true,
                 "n",
+                index.inherits.is_some(),
                 Value::Null,
-                list(index.options.iter().map(String::as_str))
+                list(index.options.iter().map(String::as_str)),
+                Value::Null
             ]
         }));
     }
@@ -182,21 +190,28 @@ fn attributes(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for relation in cx.catalog.relations() {
         let columns = relation.columns.iter().enumerate();
-        rows.extend(columns.map(|(id, column)| attribute(relation.oid, id, column)));
+        rows.extend(columns.map(|(id, column)| {
+            attribute(
+                relation.oid,
+                id,
+                column,
+                relation.partition_of().is_some() && !column.dropped,
+            )
+        }));
         for index in relation.indexes() {
             let sources = index.keys.iter().map(|key| (key.column(), &key.ty));
             let included = index.include.iter().map(|id| (Some(*id), &relation.columns[*id].ty));
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod))
+                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false)
             }));
         }
     }
     rows
 }
 
-fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
+fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
     let option =
         column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
@@ -221,6 +236,8 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column) -> Row {
         },
         if column.generated { "s" } else { "" },
         column.dropped,
+        !is_inherited,
+        i32::from(is_inherited),
         column.collation.map_or(collation, Collation::oid),
         list(option.as_deref()),
     ]

@@ -8,6 +8,7 @@ use pg_query::TriggerType;
 
 use super::classes::is_primary;
 use crate::Context;
+use crate::ddl::dependency::{Item, original_of};
 use crate::system_object::relation::{Row, attnum, list, vector};
 use crate::system_object::{SystemRelation, row};
 
@@ -21,8 +22,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "pg_constraint",
             "oid oid, conname name, connamespace oid, contype char, condeferrable bool, \
              condeferred bool, convalidated bool, conrelid oid, contypid oid=0, conindid oid, \
-             conparentid oid=0, confrelid oid, confupdtype char, confdeltype char, \
-             confmatchtype char, conislocal bool=t, coninhcount int4=0, connoinherit bool, \
+             conparentid oid, confrelid oid, confupdtype char, confdeltype char, \
+             confmatchtype char, conislocal bool, coninhcount int4, connoinherit bool, \
              conkey _int2, confkey _int2, conpfeqop _oid=null, conppeqop _oid=null, \
              conffeqop _oid=null, confdelsetcols _int2=null, conexclop _oid=null, \
              conbin pg_node_tree",
@@ -31,7 +32,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
         SystemRelation::new(
             PG_TRIGGER,
             "pg_trigger",
-            "oid oid, tgrelid oid, tgparentid oid=0, tgname name, tgfoid oid, tgtype int2, \
+            "oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, \
              tgenabled char, tgisinternal bool=f, tgconstrrelid oid=0, tgconstrindid oid=0, \
              tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, \
              tgattr int2vector, tgargs bytea, tgqual pg_node_tree, tgoldtable name=null, \
@@ -134,6 +135,15 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             Kind::Foreign(key) => ("f", key.validated, key.parent_index, None),
         };
         let key = constraint.foreign_key();
+        let parent = match constraint.kind {
+            Kind::Primary(index) | Kind::Unique(index) => {
+                index.inherits.and_then(|oid| cx.catalog.index(oid)?.1.constraint)
+            }
+            Kind::Foreign(key) => key.inherits,
+            Kind::Check(_) => None,
+        };
+        let as_check = Item::Check(constraint.table.oid, constraint.oid);
+        let is_inherited = parent.is_some() || original_of(&cx.catalog, as_check).is_some();
         row![
             constraint.oid,
             constraint.name,
@@ -144,11 +154,14 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             validated,
             constraint.table.oid,
             index,
+            parent.unwrap_or(0),
             key.map_or(0, |key| key.parent),
             key.map_or(" ", |key| spelling(key.on_update).0),
             key.map_or(" ", |key| spelling(key.on_delete).0),
             key.map_or(" ", |key| if key.match_full { "f" } else { "s" }),
-            code != "c",
+            !is_inherited,
+            i32::from(is_inherited),
+            code != "c" && !is_inherited,
             list(constraint.columns().into_iter().map(attnum)),
             list(key.into_iter().flat_map(|key| &key.parent_columns).map(|id| attnum(*id))),
             expression,
@@ -161,8 +174,26 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
         let named =
             row![it.oid, &*trigger.name, table.schema, "t", it.deferrable, it.initially_deferred];
         Some(
-            [named, row![true, table.oid, 0, 0, " ", " ", " ", true, null(), null(), null()]]
-                .concat(),
+            [
+                named,
+                row![
+                    true,
+                    table.oid,
+                    0,
+                    0,
+                    0,
+                    " ",
+                    " ",
+                    " ",
+                    true,
+                    0,
+                    true,
+                    null(),
+                    null(),
+                    null()
+                ],
+            ]
+            .concat(),
         )
     });
     all(&cx.catalog).iter().map(describe).chain(of_triggers).collect()
@@ -183,6 +214,7 @@ fn trigger_rows(cx: &Context) -> Vec<Row> {
         row![
             trigger.oid,
             table.oid,
+            trigger.inherits.unwrap_or(0),
             &*trigger.name,
             trigger.function,
             bits.iter().filter(|(set, _)| *set).map(|(_, bit)| *bit as i32).sum::<i32>(),

@@ -48,7 +48,6 @@ pub(super) fn functions() -> Vec<Builtin> {
         Stable "pg_get_function_sqlbody" [(Oid)] -> Text =
             cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(it));
         // No object has any of these.
-        Stable "pg_get_partkeydef" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef_columns" [(Oid)] -> Text = Value::Null;
@@ -97,7 +96,19 @@ fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
     if pretty { namer.relation(table) } else { namer.qualified(table.schema, &table.name) }
 }
 
-fn key_source(cx: &Context, table: &Relation, key: &IndexKey, pretty: bool) -> String {
+/// Writes a key of an index or a part of a partition key, without its order.
+pub(super) fn key_definition(
+    cx: &Context,
+    table: &Relation,
+    key: &IndexKey,
+    pretty: bool,
+) -> String {
+    let class = key.operator_class.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
+    let collation = key.collation.map(|it| format!(" COLLATE \"{}\"", it.name()));
+    format!("{}{}{class}", key_source(cx, table, key, pretty), collation.unwrap_or_default())
+}
+
+pub(super) fn key_source(cx: &Context, table: &Relation, key: &IndexKey, pretty: bool) -> String {
     let sql = match &key.source {
         KeySource::Column(id) => return column_list(table, &[*id]),
         KeySource::Expression(stored) => {
@@ -145,26 +156,23 @@ fn when(condition: bool, text: &str) -> &str {
 pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool) -> String {
     let namer = &cx.namer();
     let keys = index.keys.iter().map(|key| {
-        let class =
-            key.operator_class.as_ref().map(|class| format!(" {class}")).unwrap_or_default();
         let order = match (key.descending, key.nulls_first) {
             (false, false) => "",
             (false, true) => " NULLS FIRST",
             (true, true) => " DESC",
             (true, false) => " DESC NULLS LAST",
         };
-        let collation =
-            key.collation.map(|it| format!(" COLLATE \"{}\"", it.name())).unwrap_or_default();
-        format!("{}{collation}{class}{order}", key_source(cx, table, key, pretty))
+        format!("{}{order}", key_definition(cx, table, key, pretty))
     });
     let predicate = index
         .predicate
         .as_ref()
         .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
-        "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}",
+        "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}{}",
         when(index.unique, "UNIQUE "),
         quote_ident(&index.name),
+        when(table.is_partitioned(), "ONLY "),
         table_name(namer, table, pretty),
         keys.collect::<Vec<_>>().join(", "),
         included(table, index),

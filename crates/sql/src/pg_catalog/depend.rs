@@ -39,6 +39,11 @@ fn address(item: Item) -> Address {
 
 /// Returns an edge as PostgreSQL records it, if it does.
 fn translate(catalog: &Catalog, edge: Edge) -> Option<(Address, Address, &'static str)> {
+    let is_on_own_key = edge.on.relation().map(Item::Relation) == Some(edge.dependent)
+        && matches!(edge.on, Item::Column(..));
+    if edge.link == Link::Inherited || is_on_own_key {
+        return None;
+    }
     let mut from = address(edge.dependent);
     let mut to = address(edge.on);
     let as_type = |it: Address| match catalog.relation(it.1) {

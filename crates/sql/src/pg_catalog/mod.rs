@@ -12,6 +12,7 @@ mod index_properties;
 mod info_functions;
 mod information_schema;
 mod objects;
+pub(crate) mod partitions;
 mod rights;
 mod routines;
 mod sets;
@@ -43,6 +44,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         depend::relations(),
         information_schema::relations(),
         objects::relations(),
+        partitions::relations(),
         crate::session::relations(),
         routines::relations(),
         summaries::relations(),
@@ -58,6 +60,7 @@ static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {
         index_properties::functions(),
         info_functions::functions(),
         information_schema::functions(),
+        partitions::functions(),
         rights::functions(),
         sets::functions(),
         crate::session::functions(),

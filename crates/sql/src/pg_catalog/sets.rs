@@ -30,10 +30,6 @@ pub(super) fn functions() -> Vec<Function> {
             Immutable "_pg_expandarray" [(AnyArray)] -> Record = numbered(&args[0], item_type(args));
         },
     );
-    let ancestors = builtins! { |cx, args|
-        Stable "pg_partition_ancestors" [(RegClass)] -> RegClass = Value::array([]);
-    };
-    all.extend(ancestors.into_iter().map(Function::returning_set));
     all
 }
 

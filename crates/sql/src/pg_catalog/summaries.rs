@@ -19,7 +19,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "schemaname name, tablename name, tableowner name, tablespace name=null, \
              hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",
             |cx| {
-                let tables = cx.catalog.relations().filter(|relation| relkind(relation) == "r");
+                let tables = cx
+                    .catalog
+                    .relations()
+                    .filter(|relation| matches!(relkind(relation), "r" | "p"));
                 let flags =
                     |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
                 tables.map(|table| [heading(cx, table), flags(table)].concat()).collect()

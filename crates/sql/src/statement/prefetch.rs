@@ -8,7 +8,9 @@ use std::sync::Arc;
 use ledgerline_engine::{KeyPrefetch, Purpose, TreeId};
 use ledgerline_planner::Body;
 use ledgerline_planner::expr::{Expr, Kind, Scope};
+use ledgerline_planner::partitions::Partitions;
 use ledgerline_planner::plan::{KeyRange, KeyTerm, Op, PlanNode, Victims, WriteAction, WritePlan};
+use ledgerline_planner::write_rules::Target;
 use ledgerline_value::Value;
 use ledgerline_value::key::{self, Order};
 
@@ -27,6 +29,27 @@ pub(super) struct KeyTemplate {
     columns: Vec<(Expr, Order)>,
     is_whole: bool,
     purpose: Purpose,
+    /// Set if the key is in one of the leaves of a partitioned table, and not in `tree`.
+    route: Option<Box<Route>>,
+}
+
+struct Route {
+    partitions: Arc<Partitions>,
+    /// The value of each of [`Partitions::columns`].
+    values: Vec<Expr>,
+    /// The tree of each leaf.
+    trees: Vec<TreeId>,
+}
+
+impl Route {
+    /// `row` is a buffer.
+    fn tree(&self, scope: &Scope<'_>, row: &mut Vec<Value>) -> Option<TreeId> {
+        for (&id, value) in self.partitions.columns.iter().zip(&self.values) {
+            row.resize(row.len().max(id + 1), Value::Null);
+            row[id] = value.eval(scope).ok()?;
+        }
+        Some(self.trees[self.partitions.route(&Scope { row, ..*scope }).ok()?.ok()?])
+    }
 }
 
 /// Gathers keys from one or more plans.
@@ -34,6 +57,7 @@ pub(super) struct KeyTemplate {
 pub struct KeysToPrefetch {
     keys: Box<KeyPrefetch>,
     buffer: Vec<u8>,
+    row: Vec<Value>,
 }
 
 impl KeysToPrefetch {
@@ -46,7 +70,13 @@ impl KeysToPrefetch {
                     Purpose::Insert if !is_whole => Purpose::UncheckedWrite,
                     purpose => purpose,
                 };
-                self.keys.add_for(purpose, template.tree, &self.buffer);
+                let tree = template
+                    .route
+                    .as_ref()
+                    .map_or(Some(template.tree), |it| it.tree(&scope, &mut self.row));
+                if let Some(tree) = tree {
+                    self.keys.add_for(purpose, tree, &self.buffer);
+                }
             }
         }
     }
@@ -77,7 +107,24 @@ impl KeyTemplate {
             columns: leading,
             is_whole,
             purpose: Purpose::Read,
+            route: None,
         })
+    }
+
+    /// Points a template for a primary key at the row's leaf, if the table is partitioned. `None` if
+    /// the values that decide which leaf that is are not known.
+    fn routed<'a>(
+        self,
+        target: &Target,
+        value_of: impl Fn(usize) -> Option<&'a Expr>,
+    ) -> Option<Self> {
+        let Some(routes) = &target.routes else { return Some(self) };
+        let partitions = routes.partitions.clone();
+        let values =
+            partitions.columns.iter().map(|&id| value_of(id).filter(|it| is_cheap(it)).cloned());
+        let values = values.collect::<Option<_>>()?;
+        let trees = routes.leaves.iter().map(|leaf| leaf.layout.tree).collect();
+        Some(Self { route: Some(Box::new(Route { partitions, values, trees })), ..self })
     }
 
     /// Says whether the whole key is known. A null is a variable that has not been set yet.
@@ -127,12 +174,13 @@ pub(super) fn key_templates(writes: &[(usize, Arc<WritePlan>)], body: &Body) -> 
 
 fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
     let layout = &write.target.layout;
-    let indexes = &write.target.indexes;
+    let indexes = if write.target.routes.is_some() { &[] } else { &write.target.indexes[..] };
     match &write.action {
         WriteAction::Insert(insert) if insert.source.is_none() => {
             for row in insert.rows.iter().take(MAX_KEY_TEMPLATES) {
                 let row_key = || layout.key.iter().map(|&id| (row.get(id), Order::ASC));
-                let template = KeyTemplate::new(layout.tree, row_key(), true);
+                let template = KeyTemplate::new(layout.tree, row_key(), true)
+                    .and_then(|it| it.routed(&write.target, |id| row.get(id)));
                 key_templates
                     .extend(template.map(|it| KeyTemplate { purpose: Purpose::Insert, ..it }));
                 for index in indexes.iter().filter(|index| index.predicate.is_none()) {
@@ -151,7 +199,16 @@ fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
         }
         WriteAction::Insert(_) | WriteAction::Merge(_) => {}
         WriteAction::Change(change) => match &change.victims {
-            Victims::One(range) => key_templates.extend(of_range(layout.tree, range)),
+            Victims::One(range) => {
+                let value_of =
+                    |id| match &range.equal[layout.key.iter().position(|it| *it == id)?] {
+                        KeyTerm::Value(value) => Some(value),
+                        KeyTerm::Null | KeyTerm::Any(_) => None,
+                    };
+                key_templates.extend(
+                    of_range(layout.tree, range).and_then(|it| it.routed(&write.target, value_of)),
+                )
+            }
             Victims::Found(found) => of_query(&found.source, key_templates),
         },
     }

@@ -231,7 +231,10 @@ impl Plan {
             // An action changes the key's children, which may be parents in turn.
             if [key.on_delete, key.on_update].into_iter().any(acts) && !keys.contains(&key.oid) {
                 keys.push(key.oid);
-                pending.extend(catalog.references_to(key.child));
+                pending.extend(catalog.keys_into(key.child));
+                let partitions = catalog.partitions(key.child).filter_map(|it| it.table());
+                let theirs = partitions.flat_map(|table| &table.foreign_keys);
+                pending.extend(theirs.filter(|copy| copy.inherits == Some(key.oid)));
             }
         }
         keys

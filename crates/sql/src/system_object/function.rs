@@ -67,6 +67,13 @@ impl Function {
         self.returning_set()
     }
 
+    /// Does what [`Function::returning_set`] does, and names the one column.
+    pub(crate) fn set_named(mut self, name: &str) -> Self {
+        self.declaration.columns =
+            Arc::new([Field::new(name, self.declaration.signature.returns.clone())]);
+        self.returning_set()
+    }
+
     /// Makes it return a set of its type, which its body gives as an array.
     pub(crate) fn returning_set(mut self) -> Self {
         self.declaration.returns_set = true;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{EngineResult, Relation};
 use ledgerline_engine::{Blob, Direction, Error, KeyPrefetch, Snapshot, TreeId};
 use ledgerline_planner::Command;
-use ledgerline_planner::write_rules::{IndexRule, Target};
+use ledgerline_planner::write_rules::{IndexRule, PARTITION_CHECK, Target};
 use ledgerline_value::{Result, SqlError, Value, Volatility, state};
 
 use super::report::{Kind, Problem, show_columns, show_key, show_row, show_value};
@@ -181,11 +181,15 @@ impl Checker {
         }
         for (name, condition) in &self.rules.checks {
             let detail = match run.truth(condition, row).await {
+                Ok(Some(false)) if name == PARTITION_CHECK => {
+                    "the row is outside the bounds".to_owned()
+                }
                 Ok(Some(false)) => "the condition is false".to_owned(),
                 Ok(_) => continue,
                 Err(error) => blame_row(error)?,
             };
-            faults.push((Kind::Check, name.clone(), detail));
+            let name = if name == PARTITION_CHECK { "partition constraint" } else { name };
+            faults.push((Kind::Check, name.to_owned(), detail));
         }
         for (id, expression) in &self.rules.generated {
             let detail = match run.eval(expression, row).await {
@@ -233,12 +237,14 @@ impl Checker {
             let parent = cx.catalog.relation(key.parent);
             let parent = parent.ok_or_else(|| SqlError::internal("a foreign key has no parent"))?;
             let place = foreign_key::reference(cx, child, key, row).and_then(|values| {
-                let locate = |values: Vec<Value>| foreign_key::locate_parent(parent, key, &values);
+                let locate = |values: Vec<Value>| {
+                    foreign_key::locate_parent(&cx.catalog, parent, key, &values)
+                };
                 values.map(locate).transpose()
             });
             match place {
                 Ok(None) => {}
-                Ok(Some((tree, key))) => {
+                Ok(Some(([_, tree], key))) => {
                     self.seek(tree, key, row_key, Sought::Parent { foreign_key: at });
                 }
                 Err(error) => faults.push((Kind::ForeignKey, key.name.clone(), blame_row(error)?)),

@@ -85,7 +85,7 @@ pub(super) fn hash<Hash: Digest>(data: &[u8]) -> md5::digest::Output<Hash> {
 }
 
 /// Bob Jenkins's hash, seeded as PostgreSQL seeds it. Applications name advisory locks with it.
-fn lookup3(bytes: &[u8], seed: u64) -> u64 {
+pub(super) fn lookup3(bytes: &[u8], seed: u64) -> u64 {
     let mut state = [0x9e37_79b9u32.wrapping_add(bytes.len() as u32).wrapping_add(3_923_095); 3];
     let absorb = |state: &mut [u32; 3], block: &[u8; 12]| {
         for (word, bytes) in state.iter_mut().zip(block.as_chunks().0) {

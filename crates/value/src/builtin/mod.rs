@@ -17,6 +17,7 @@ mod json_read;
 mod missing;
 mod network;
 mod number_format;
+mod partition_hash;
 mod pattern;
 mod regex;
 mod regex_choice;
@@ -41,6 +42,7 @@ pub use integer::IntOp;
 pub(crate) use integer::{division_by_zero, out_of_range};
 pub(crate) use json_build::{json_list, json_object, jsonb_array, jsonb_object};
 pub(crate) use missing::is_missing;
+pub use partition_hash::PartitionHash;
 pub(crate) use registry::Registry;
 pub use send::send;
 

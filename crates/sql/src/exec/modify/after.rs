@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ledgerline_catalog::Oid;
 use ledgerline_catalog::row_format::row_bytes;
+use ledgerline_catalog::{ForeignKey, Oid};
 use ledgerline_memory::Charge;
 use ledgerline_planner::Command;
 use ledgerline_planner::write_rules::TriggerRule;
@@ -181,6 +181,20 @@ impl AfterQueue {
             self.bytes += size_of::<Step>() + obligation.heap_bytes();
             self.steps.push_back(Step::Key(obligation));
         }
+    }
+
+    /// Queues what these keys' children owe to a change of their parent. `new` is `None` for a delete.
+    pub fn push_parent_change(
+        &mut self,
+        cx: &Context,
+        keys: &[ForeignKey],
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        for key in keys {
+            self.push_key(Obligation::to_children(key, old, new));
+        }
+        self.charge(cx)
     }
 
     /// Queues an `AFTER` row trigger. Call it for a row's triggers in the order of their names.

@@ -16,7 +16,7 @@ use ledgerline_value::{Result, Value, Volatility, apply_typmod};
 
 use super::row::{
     Entry, can_insert_at_once, fire_before_statement, index_entry, index_values, insert_row,
-    insert_row_at_once, prepare_row, prepare_row_at_once, queue_after_statement,
+    insert_row_at_once, prepare_row, prepare_row_at_once, queue_after_statement, route,
 };
 use super::{InUse, Writing, foreign_key, violation};
 use crate::Context;
@@ -57,9 +57,11 @@ impl TableWriter {
             .try_for_each(|key| cx.catalog.confirm_unaltered(key.parent))?;
         // Only stable functions read with it, and a long load should keep none needlessly.
         let is_stable_call = |expr: &Expr| matches!(&expr.kind, Kind::Routine(it) if it.volatility == Volatility::Stable);
-        let checks = writer.target.checks.iter().map(|(_, check)| check);
+        let targets = || writer.target.leaves().iter().chain(std::slice::from_ref(&writer.target));
+        let checks = targets().flat_map(|it| &it.checks).map(|(_, check)| check);
         let mut expressions = writer.defaults.iter().map(|(_, default)| default).chain(checks);
-        let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
+        let mut triggers =
+            targets().filter_map(|it| it.relation.table()).flat_map(|table| &table.triggers);
         let is_stable = |function: &Arc<Function>| function.volatility != Volatility::Volatile;
         if expressions.any(|expr| expr.find(&is_stable_call).is_some())
             || triggers
@@ -84,6 +86,7 @@ impl TableWriter {
         if let Some(table) = bare.table_mut() {
             table.triggers.clear();
             table.foreign_keys.clear();
+            (table.partition_key, table.partition_of) = (None, None);
         }
         let mut writer = TableWriter::compile(cx, &bare, columns)?;
         writer.target.generated.retain(|(id, _)| !columns.contains(id));
@@ -99,7 +102,7 @@ impl TableWriter {
             ));
         }
         let target =
-            Target::compile(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[])?;
+            Target::with_partitions(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[])?;
         Ok(TableWriter {
             can_insert_at_once: can_insert_at_once(&target),
             target,
@@ -143,6 +146,7 @@ impl TableWriter {
         for (id, default) in &self.defaults {
             row[*id] = run.eval(default, &[]).await?;
         }
+        let target = route(target, run, row)?;
         if self.can_insert_at_once && run.cx.txn.is_loading(target.layout.tree) {
             prepare_row_at_once(target, run, row)?;
             if !insert_row_at_once(target, run, &mut self.writing, row)? {
@@ -299,11 +303,35 @@ pub async fn validate_foreign_key(
     let mut reader = TableReader::new(cx, child)?;
     while reader.advance(cx).await? {
         let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
-        let (tree, bytes) = foreign_key::locate_parent(parent, key, &values)?;
+        let ([_, tree], bytes) = foreign_key::locate_parent(&cx.catalog, parent, key, &values)?;
         if cx.txn.get(reader.cursor.snapshot(), tree, &bytes).await.sql()?.is_none() {
             return Err(violation::no_parent(cx, [child, parent], key, &values));
         }
         cx.maybe_yield().await?;
+    }
+    Ok(())
+}
+
+/// Fails if a row of `child` refers by `key` to a row in `partition`, which is about to leave the
+/// key's parent.
+pub async fn confirm_unreferenced(
+    cx: &mut Context,
+    [child, parent, partition]: [&Relation; 3],
+    key: &ForeignKey,
+) -> Result<()> {
+    let leaving = cx.catalog.partition_tree(partition.oid).into_iter();
+    let leaving: Vec<_> = leaving.filter_map(|it| Some(it.table()?.tree)).collect();
+    let mut reader = TableReader::new(cx, child)?;
+    while reader.advance(cx).await? {
+        let Ok(Some(values)) = foreign_key::reference(cx, child, key, &reader.row) else {
+            continue;
+        };
+        let ([rows, index], bytes) = foreign_key::locate_parent(&cx.catalog, parent, key, &values)?;
+        if leaving.contains(&rows)
+            && cx.txn.get(reader.cursor.snapshot(), index, &bytes).await.sql()?.is_some()
+        {
+            return Err(violation::partition_referenced(cx, [child, partition], key, &values));
+        }
     }
     Ok(())
 }

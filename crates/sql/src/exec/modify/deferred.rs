@@ -308,7 +308,11 @@ impl Context {
             } else if deferred && found.contains(&None) {
                 bail!(WRONG_OBJECT_TYPE, "constraint \"{name}\" is not deferrable");
             }
-            chosen.extend(found.into_iter().filter(Option::is_some));
+            chosen.extend(
+                with_copies(&self.catalog, found.into_iter().flatten().collect())
+                    .into_iter()
+                    .map(Some),
+            );
         }
         let timing = &mut self.exec.deferred.timing;
         timing.retain(|(which, _)| !chosen.contains(which));
@@ -387,4 +391,24 @@ impl Context {
 fn find_trigger(catalog: &Catalog, table: Oid, trigger: Oid) -> Option<(&Relation, &Trigger)> {
     let table = catalog.relation(table)?;
     Some((table, table.table()?.triggers.iter().find(|it| it.oid == trigger)?))
+}
+
+/// Adds the copies that partitions have of these constraints, whatever their names and schemas.
+fn with_copies(catalog: &Catalog, mut constraints: Vec<Oid>) -> Vec<Oid> {
+    let roots = catalog.relations().filter(|it| it.is_partitioned() && it.partition_of().is_none());
+    for table in roots.flat_map(|root| catalog.partition_tree(root.oid)).filter_map(|it| it.table())
+    {
+        let Some(place) = &table.partition_of else { continue };
+        let keys = table.foreign_keys.iter().filter_map(|key| Some((key.inherits?, key.oid)));
+        let triggers = table.triggers.iter().filter_map(|copy| {
+            let (_, original) = find_trigger(catalog, place.parent, copy.inherits?)?;
+            Some((original.constraint?.oid, copy.constraint?.oid))
+        });
+        for (original, copy) in keys.chain(triggers) {
+            if constraints.contains(&original) && !constraints.contains(&copy) {
+                constraints.push(copy);
+            }
+        }
+    }
+    constraints
 }

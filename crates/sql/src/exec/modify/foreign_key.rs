@@ -169,13 +169,15 @@ pub async fn find_parent(
     Ok(Some(Obligation { child: key.child, constraint: key.oid, values, cause }))
 }
 
-/// The tree and the key at which a parent with these values would be. A key joins only types that are
-/// encoded alike, so nothing is cast, which would cut a long text down to a `name`.
+/// The trees of the table and of the index in which a parent with these values would be, and its key
+/// in that index. A key joins only types that are encoded alike, so nothing is cast, which would cut a
+/// long text down to a `name`.
 pub fn locate_parent(
+    catalog: &Catalog,
     parent: &Relation,
     key: &ForeignKey,
     values: &[Value],
-) -> Result<(TreeId, Vec<u8>)> {
+) -> Result<([TreeId; 2], Vec<u8>)> {
     let broken = || SqlError::internal(format!("foreign key \"{}\" has no index", key.name));
     let index = parent.indexes().find(|index| index.oid == key.parent_index).ok_or_else(broken)?;
     let mut bytes = Vec::with_capacity(USUAL_KEY_BYTES);
@@ -185,7 +187,12 @@ pub fn locate_parent(
         let order = Order { descending: part.descending, nulls_first: part.nulls_first };
         key::encode(&mut bytes, &values[at], order);
     }
-    Ok((index.tree, bytes))
+    let home = catalog.home_of_parent(parent, key, values)?;
+    let index = match parent.is_partitioned() {
+        true => catalog.attached_index(home, index.oid).ok_or_else(broken)?,
+        false => index,
+    };
+    Ok(([home.table().ok_or_else(broken)?.tree, index.tree], bytes))
 }
 
 /// Takes `KEY SHARE` on the parent row with these values, and says whether it did. Only a parent
@@ -197,8 +204,7 @@ async fn lock_parent(
     wait: Wait,
 ) -> Result<bool> {
     let Some(parent) = cx.catalog.relation(key.parent) else { return Ok(false) };
-    let (tree, bytes) = locate_parent(parent, key, values)?;
-    let rows = parent.table().map_or(tree, |table| table.tree);
+    let ([rows, tree], bytes) = locate_parent(&cx.catalog, parent, key, values)?;
     let snapshot = cx.txn.statement().sql()?;
     let txn = &mut cx.txn;
     let found = match tree == rows {
@@ -273,8 +279,10 @@ pub async fn meet(
 ) -> Result<()> {
     cx.maybe_yield().await?;
     // A parent's writer has not locked the child yet, which may be renamed or altered until it does.
-    let lock = LockName::Object(obligation.child.into());
-    cx.txn.lock(lock, LockMode::RowShare, Wait::Block).await.sql()?;
+    if !matches!(obligation.cause, Cause::ChildWritten) {
+        let lock = LockName::Object(obligation.child.into());
+        cx.txn.lock(lock, LockMode::RowShare, Wait::Block).await.sql()?;
+    }
     cx.refresh_catalog().await?;
     let Some(child) = cx.catalog.relation(obligation.child).cloned() else { return Ok(()) };
     let mut keys = child.table().into_iter().flat_map(|table| &table.foreign_keys);
@@ -359,7 +367,9 @@ fn may_keep_old_key(
     cause: &Cause,
 ) -> bool {
     let mut triggers = child.table().into_iter().flat_map(|table| &table.triggers);
-    let may_be_overruled = triggers.any(|it| it.before && it.for_each_row && it.on_update);
+    // A partition may have triggers of its own.
+    let may_be_overruled =
+        child.is_partitioned() || triggers.any(|it| it.before && it.for_each_row && it.on_update);
     match (action, cause) {
         (ReferentialAction::Cascade, Cause::ParentUpdated(_)) => {
             may_be_overruled || may_cut_short(tables, key)

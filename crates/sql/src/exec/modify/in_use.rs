@@ -40,7 +40,8 @@ impl TablesInUse {
 impl Context {
     /// Fails if a statement or a cursor of this session has the table open.
     pub(crate) fn require_unused(&self, table: &Relation, command: &str) -> Result<()> {
-        if self.exec.tables_in_use.contains(table.oid) {
+        let above = self.catalog.ancestors(table.oid).map(|it| it.oid);
+        if above.chain([table.oid]).any(|oid| self.exec.tables_in_use.contains(oid)) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot {command} \"{}\" because it is being used by active queries in this session",
@@ -54,7 +55,9 @@ impl Context {
     /// still have deferred checks or triggers.
     pub(crate) fn require_idle(&self, table: &Relation, command: &str) -> Result<()> {
         self.require_unused(table, command)?;
-        if self.exec.deferred.has_pending_on(table.oid) {
+        // The checks for a parent's row are kept under the table that the key names.
+        let above = self.catalog.ancestors(table.oid).map(|it| it.oid);
+        if above.chain([table.oid]).any(|oid| self.exec.deferred.has_pending_on(oid)) {
             bail!(
                 OBJECT_IN_USE,
                 "cannot {command} \"{}\" because it has pending trigger events",

@@ -12,12 +12,15 @@ mod violation;
 
 pub use after::AfterQueue;
 pub use backfill::backfill_index;
-pub use bulk::{TableReader, TableWriter, build_index, spill_load, validate_foreign_key};
+pub use bulk::{
+    TableReader, TableWriter, build_index, confirm_unreferenced, spill_load, validate_foreign_key,
+};
 pub use deferred::{Deferred, DeferredMark};
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use row::{
-    Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_statement, index_entry,
-    index_entry_at_once, insert_row, insert_row_at_once, may_change, prepare_row,
-    prepare_row_at_once, queue_after_statement, update_row,
+    Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,
+    fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,
+    may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
+    update_row,
 };

@@ -1,5 +1,7 @@
 //! Writing one row: its triggers, constraints, indexes and foreign keys, in PostgreSQL's order.
 
+use std::sync::Arc;
+
 use futures::future::BoxFuture;
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::row_format::long_key::{
@@ -81,6 +83,22 @@ impl Writing {
     }
 }
 
+/// Returns the rules by which a new row is stored: those of its leaf, if the table is partitioned.
+#[inline]
+pub fn route<'t>(target: &'t Target, run: &Run<'_>, row: &[Value]) -> Result<&'t Target> {
+    let Some(routes) = &target.routes else { return Ok(target) };
+    let scope = run.scope(row);
+    for (name, condition) in &target.checks {
+        if !condition.holds(&scope)? {
+            return Err(violation::check(run.cx, &target.relation, name, row));
+        }
+    }
+    match routes.partitions.route(&scope)? {
+        Ok(leaf) => Ok(&routes.leaves[leaf]),
+        Err(level) => Err(violation::no_partition(run.cx, &level.relation, &level.key_of(&scope)?)),
+    }
+}
+
 /// Runs `BEFORE` triggers, computes generated columns and checks constraints. Returns false if a
 /// trigger skipped the row.
 pub async fn prepare_row(
@@ -90,7 +108,7 @@ pub async fn prepare_row(
     new: &mut [Value],
 ) -> Result<bool> {
     if !target.before_row.is_empty()
-        && !Box::pin(fire_before_row(target, run, old, Some(&mut *new))).await?
+        && !Box::pin(fire_before_row(target, &target.before_row, run, old, Some(&mut *new))).await?
     {
         return Ok(false);
     }
@@ -191,6 +209,7 @@ pub fn can_insert_at_once(target: &Target) -> bool {
         .chain(target.checks.iter().map(|(_, condition)| condition));
     target.before_row.is_empty()
         && !target.layout.key.is_empty()
+        && target.routes.is_none()
         && !target.has_dependents()
         && !exprs.any(|expr| expr.waits)
 }
@@ -303,7 +322,7 @@ pub async fn delete_row(
     old: &[Value],
 ) -> Result<bool> {
     if !target.before_row.is_empty() {
-        if !Box::pin(fire_before_row(target, run, Some(old), None)).await? {
+        if !Box::pin(fire_before_row(target, &target.before_row, run, Some(old), None)).await? {
             return Ok(false);
         }
         if !may_change(target, run, &writing.key)? {
@@ -317,6 +336,24 @@ pub async fn delete_row(
         Box::pin(propagate(target, run, writing, Some(old), None, &[])).await?;
     }
     Ok(true)
+}
+
+/// Does what [`delete_row`] does, for a row that goes on in another partition.
+pub async fn move_row_out(
+    target: &Target,
+    run: &mut Run<'_>,
+    writing: &mut Writing,
+    old: &[Value],
+) -> Result<bool> {
+    if !fire_before_row(target, &target.before_row, run, Some(old), None).await?
+        || !may_change(target, run, &writing.key)?
+    {
+        return Ok(false);
+    }
+    let first = run.cx.txn.next_stamp();
+    run.cx.txn.move_row_out(target.layout.tree, &writing.key).await.sql()?;
+    run.note_own_writes(first);
+    propagate(target, run, writing, Some(old), None, &[]).await.map(|()| true)
 }
 
 /// False if the statement has already changed this row of its snapshot. Fails if a function or
@@ -408,7 +445,8 @@ async fn propagate(
     }
     for rule in &target.after_row {
         if trigger_applies(target, run, rule, old, new).await? {
-            after.push_row(rule, [old, new], &mut keys);
+            let [old, new] = [old, new].map(|row| row.map(|row| rule.own_row(row)));
+            after.push_row(rule, [old.as_deref(), new.as_deref()], &mut keys);
         }
     }
     after.charge(run.cx)
@@ -417,10 +455,11 @@ async fn propagate(
 /// Keys to this table that it was not compiled with, as when a trigger or a function of the
 /// running statement has added one. Other transactions are kept from that by the table's lock.
 fn children_added<'c>(target: &Target, catalog: &'c Catalog) -> Vec<&'c ForeignKey> {
-    if !catalog.is_changed() {
+    // No key can be added to a partition that is in use.
+    if !catalog.is_changed() || target.relation.partition_of().is_some() {
         return Vec::new();
     }
-    let mut keys = catalog.references_to(target.relation.oid);
+    let mut keys = catalog.keys_into(target.relation.oid);
     keys.retain(|key| target.children.iter().all(|known| known.oid != key.oid));
     keys
 }
@@ -438,25 +477,29 @@ async fn trigger_applies(
     run.passes(Some(condition), &both).await
 }
 
-async fn fire_before_row(
+/// Returns false if one of the triggers skips the row.
+pub async fn fire_before_row(
     target: &Target,
+    rules: &[Arc<TriggerRule>],
     run: &mut Run<'_>,
     old: Option<&[Value]>,
     mut new: Option<&mut [Value]>,
 ) -> Result<bool> {
-    for rule in &target.before_row {
+    for rule in rules {
         if !trigger_applies(target, run, rule, old, new.as_deref()).await? {
             continue;
         }
-        let Some(result) = fire_trigger(rule, run, old, new.as_deref()).await? else {
+        let [was, is] = [old, new.as_deref()].map(|row| row.map(|row| rule.own_row(row)));
+        let Some(result) = fire_trigger(rule, run, was.as_deref(), is.as_deref()).await? else {
             return Ok(false);
         };
         if let Some(new) = new.as_deref_mut() {
-            if result.len() != new.len() {
+            if result.len() != rule.relation.columns.len() {
                 return Err(SqlError::internal("a trigger returned a row of another table"));
             }
-            for (id, column) in target.relation.live_columns() {
+            for (id, column) in rule.relation.live_columns() {
                 let value = result[id].clone();
+                let id = rule.columns.as_ref().map_or(id, |columns| columns.get(id));
                 new[id] = ledgerline_value::apply_typmod(value, &column.ty, column.typmod, false)?;
             }
         }

@@ -1,7 +1,8 @@
 //! The errors for broken constraints, in PostgreSQL's words.
 
-use ledgerline_catalog::{ColumnId, ForeignKey, Index, KeySource, Privileges, Relation};
+use ledgerline_catalog::{ColumnId, ForeignKey, Index, IndexKey, KeySource, Privileges, Relation};
 use ledgerline_planner::Command;
+use ledgerline_planner::write_rules::PARTITION_CHECK;
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{SqlError, Value, error, wire};
 
@@ -43,8 +44,8 @@ fn key_text(cx: &Context, names: impl Iterator<Item = String>, values: &[Value])
     format!("Key ({})=({})", names.collect::<Vec<_>>().join(", "), values.join(", "))
 }
 
-fn index_key(cx: &Context, table: &Relation, index: &Index, values: &[Value]) -> String {
-    let names = index.keys.iter().map(|key| match &key.source {
+fn index_key(cx: &Context, table: &Relation, keys: &[IndexKey], values: &[Value]) -> String {
+    let names = keys.iter().map(|key| match &key.source {
         KeySource::Column(id) => quote_ident(&table.columns[*id].name),
         KeySource::Expression(expression) => expression.sql.clone(),
     });
@@ -70,6 +71,13 @@ pub fn not_null(cx: &Context, table: &Relation, column: ColumnId, row: &[Value])
 
 #[cold]
 pub fn check(cx: &Context, table: &Relation, name: &str, row: &[Value]) -> SqlError {
+    if name == PARTITION_CHECK {
+        let error = error!(
+            CHECK_VIOLATION,
+            "new row for relation \"{}\" violates partition constraint", table.name
+        );
+        return with_failing_row(cx, table, row, error);
+    }
     let error = error!(
         CHECK_VIOLATION,
         "new row for relation \"{}\" violates check constraint \"{name}\"", table.name
@@ -84,7 +92,7 @@ pub fn duplicate(cx: &Context, table: &Relation, name: &str, key: &[Value]) -> S
     let mut error = about(cx, table, error).with_constraint(name);
     error.detail = (table.indexes().find(|index| index.name == name))
         .filter(|_| may_read(cx, table))
-        .map(|index| format!("{} already exists.", index_key(cx, table, index, key)));
+        .map(|index| format!("{} already exists.", index_key(cx, table, &index.keys, key)));
     error
 }
 
@@ -102,7 +110,7 @@ pub fn duplicate_row(cx: &Context, table: &Relation, row: &[Value]) -> SqlError 
 #[cold]
 pub fn not_unique(cx: &Context, table: &Relation, index: &Index, key: &[Value]) -> SqlError {
     let error = error!(UNIQUE_VIOLATION, "could not create unique index \"{}\"", index.name);
-    let detail = format!("{} is duplicated.", index_key(cx, table, index, key));
+    let detail = format!("{} is duplicated.", index_key(cx, table, &index.keys, key));
     about(cx, table, error).with_constraint(&index.name).with_detail(detail)
 }
 
@@ -162,6 +170,36 @@ pub fn still_referenced(
         child.name
     );
     let shown = column_key(cx, parent, &key.parent_columns, values);
+    let detail = format!("{shown} is still referenced from table \"{}\".", child.name);
+    about(cx, child, error).with_constraint(&key.name).with_detail(detail)
+}
+
+#[cold]
+pub fn no_partition(cx: &Context, table: &Relation, values: &[Value]) -> SqlError {
+    let error =
+        error!(CHECK_VIOLATION, "no partition of relation \"{}\" found for row", table.name);
+    let mut error = about(cx, table, error);
+    error.detail = table.partition_key().filter(|_| may_read(cx, table)).map(|key| {
+        let key = index_key(cx, table, &key.parts, values).replacen(")=(", ") = (", 1);
+        format!("Partition key of the failing row contains{}.", key.trim_start_matches("Key"))
+    });
+    error
+}
+
+#[cold]
+pub fn partition_referenced(
+    cx: &Context,
+    [child, partition]: [&Relation; 2],
+    key: &ForeignKey,
+    values: &[Value],
+) -> SqlError {
+    let error = error!(
+        FOREIGN_KEY_VIOLATION,
+        "removing partition \"{}\" violates foreign key constraint \"{}\"",
+        partition.name,
+        key.name
+    );
+    let shown = column_key(cx, child, &key.columns, values);
     let detail = format!("{shown} is still referenced from table \"{}\".", child.name);
     about(cx, child, error).with_constraint(&key.name).with_detail(detail)
 }

@@ -93,7 +93,7 @@ fn is_visible(cx: &Context, object: &dyn Secured) -> bool {
 
 /// The standard knows no materialized views, and counts sequences and row types apart.
 fn is_table_or_view(relation: &Relation) -> bool {
-    matches!(relkind(relation), "r" | "v")
+    matches!(relkind(relation), "r" | "p" | "v")
 }
 
 /// Lists the tables and views that the current role owns, or on which it has any of `privileges`.

@@ -91,7 +91,7 @@ fn schemata(cx: &Context) -> Vec<Row> {
 
 fn tables(cx: &Context) -> Vec<Row> {
     let describe = |table: &Arc<Relation>| {
-        let base = relkind(table) == "r";
+        let base = matches!(relkind(table), "r" | "p");
         let kind = match cx.catalog.is_temporary(table.schema) {
             true => "LOCAL TEMPORARY",
             false if base => "BASE TABLE",

@@ -1,0 +1,105 @@
+//! `DETACH PARTITION`.
+
+use ledgerline_catalog::parse::parse_expression;
+use ledgerline_catalog::{Oid, PartitionBound, Relation};
+use ledgerline_engine::LockMode;
+use ledgerline_value::{Result, bail};
+use pg_query::protobuf::{ConstrType, Constraint, PartitionCmd};
+
+use super::attach::{note_new_members, partitioned_table};
+use crate::Context;
+use crate::ddl::access::table_mut;
+use crate::ddl::constraint::{self, Contents};
+use crate::ddl::syntax::{Name, required};
+use crate::ddl::{attempt, concurrently};
+use crate::exec::modify::confirm_unreferenced;
+use crate::pg_catalog::partitions::bound_as_condition;
+
+/// Readers of the parent keep the partition in their snapshots, so one transaction is enough even
+/// with `CONCURRENTLY`, and no detach is ever left pending. That form only waits without a queue of
+/// writers behind it.
+pub(in crate::ddl) async fn detach(
+    cx: &mut Context,
+    parent: Oid,
+    command: &PartitionCmd,
+) -> Result<()> {
+    if !command.concurrent {
+        return run(cx, parent, command).await;
+    }
+    let table = find(cx, parent, command)?;
+    let above: Vec<_> = cx.catalog.ancestors(table.oid).map(|it| it.oid).collect();
+    concurrently::lock_partition(cx, table.oid, &above).await?;
+    let request = (parent, command.clone());
+    attempt::run(cx, &request, |cx, (parent, command)| Box::pin(run(cx, *parent, command))).await
+}
+
+fn find(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<Relation> {
+    let parent = partitioned_table(cx, parent)?;
+    if command.concurrent && cx.catalog.partition_map(&parent)?.default_oid().is_some() {
+        bail!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot detach partitions concurrently when a default partition exists"
+        );
+    }
+    let table = cx.look_up_relation(Name::of(required(&command.name)?)?)?;
+    if table.partition_of().is_none_or(|it| it.parent != parent.oid) {
+        let (name, parent) = (&table.name, &parent.name);
+        bail!(UNDEFINED_TABLE, "relation \"{name}\" is not a partition of relation \"{parent}\"");
+    }
+    Ok(Relation::clone(&table))
+}
+
+async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()> {
+    let mut relation = find(cx, parent, command)?;
+    cx.lock_object(relation.oid, LockMode::AccessExclusive).await?;
+    let catalog = cx.catalog.clone();
+    for table in catalog.partition_tree(relation.oid) {
+        cx.require_idle(table, "ALTER TABLE")?;
+    }
+    for above in catalog.ancestors(relation.oid).collect::<Vec<_>>() {
+        cx.catalog.confirm_unaltered(above.oid)?;
+        for key in catalog.references_to(above.oid) {
+            cx.lock_object(key.child, LockMode::RowShare).await?;
+            confirm_unreferenced(cx, [&cx.draft(key.child)?, above, &relation], key).await?;
+        }
+    }
+
+    let is_hashed =
+        matches!(required(&relation.partition_of())?.bound, PartitionBound::Hash { .. });
+    let condition = bound_as_condition(cx, &relation).filter(|_| command.concurrent && !is_hashed);
+    let table = table_mut(&mut relation)?;
+    table.partition_of = None;
+    table.triggers.retain(|trigger| trigger.inherits.is_none());
+    for index in table.all_indexes_mut() {
+        index.inherits = None;
+    }
+    for key in &mut table.foreign_keys {
+        key.inherits = None;
+    }
+    cx.save(relation.clone()).await?;
+    drop_orphaned_triggers(cx, relation.oid).await?;
+    note_new_members(cx, parent).await?;
+
+    // PostgreSQL leaves the bound behind as a check, which the rows are known to pass.
+    let Some(condition) = condition.filter(|_| !relation.is_partitioned()) else { return Ok(()) };
+    let check = Constraint {
+        contype: ConstrType::ConstrCheck.into(),
+        raw_expr: Some(Box::new(parse_expression(&condition)?)),
+        is_enforced: true,
+        ..Constraint::default()
+    };
+    constraint::add_all(cx, &mut relation, vec![check], Contents::Empty).await
+}
+
+/// Drops the copies, in a detached table's own partitions, of the triggers that it has lost.
+async fn drop_orphaned_triggers(cx: &mut Context, detached: Oid) -> Result<()> {
+    for oid in cx.catalog.descendants(detached) {
+        let mut partition = cx.draft(oid)?;
+        let parent = cx.catalog.parent_of(&partition).and_then(|it| it.table());
+        let originals = &required(&parent)?.triggers;
+        let remains = |oid| originals.iter().any(|it| it.oid == oid);
+        table_mut(&mut partition)?.triggers.retain(|it| it.inherits.is_none_or(remains));
+        cx.save(partition).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! Reading the leaves of a partitioned table, and moving rows between them.
+
+use ledgerline_catalog::EngineResult;
+use ledgerline_catalog::row_format::Rows;
+use ledgerline_engine::Isolation;
+use ledgerline_planner::plan::{KeyRange, KeyTerm, PartitionScans, Scan, WriteAction};
+use ledgerline_planner::write_rules::{Moves, Routes, Target};
+use ledgerline_value::{Result, Value, bail, error};
+
+use super::modify::{
+    fire_before_row, insert_row, may_change, move_row_out, prepare_row, route, update_row,
+};
+use super::scan::Scanning;
+use super::sort::Merging;
+use super::write::Writer;
+use super::{Operator, Reader, Run, Scratch, Source};
+
+pub(super) struct ScanningPartitions<'p> {
+    scan: &'p Scan,
+    plan: &'p PartitionScans,
+    /// The leaves that are still to be read, with the next one last. `None` until they are chosen.
+    pending: Option<Vec<&'p Scan>>,
+    current: Option<Source<'p>>,
+}
+
+impl<'p> ScanningPartitions<'p> {
+    pub fn new(scan: &'p Scan, plan: &'p PartitionScans) -> Self {
+        ScanningPartitions { scan, plan, pending: None, current: None }
+    }
+
+    async fn start(&mut self, run: &mut Run<'_>) -> Result<()> {
+        let PartitionScans { pruning, scans, order } = self.plan;
+        // The table's own tree is dropped when a partition comes or goes, which overwrites this read.
+        if run.cx.txn.isolation() == Isolation::Serializable {
+            run.cx.txn.get(run.state.snapshot(), self.scan.decoder.table, &[0]).await.sql()?;
+        }
+        let mut operands = Vec::with_capacity(pruning.operands.len());
+        for operand in &pruning.operands {
+            operands.push(Some(eval!(run, operand, &[])?));
+        }
+        let leaves = pruning.leaves(&operands, &run.cx.env).into_iter();
+        let mut chosen: Vec<_> = leaves.filter_map(|leaf| scans[leaf].as_ref()).collect();
+        if chosen.len() > 1 && !order.is_empty() {
+            let readers = chosen.drain(..).map(|it| Reader::over(Source::of(Scanning::new(it))));
+            self.current = Some(Source::of(Merging::over(readers.collect(), order)));
+        }
+        chosen.reverse();
+        self.pending = Some(chosen);
+        Ok(())
+    }
+}
+
+impl Operator for ScanningPartitions<'_> {
+    async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
+        if self.pending.is_none() {
+            self.start(run).await?;
+        }
+        loop {
+            if let Some(source) = &mut self.current
+                && source.pull(run, out, want).await?
+            {
+                return Ok(());
+            }
+            let Some(scan) = self.pending.as_mut().and_then(Vec::pop) else { return Ok(()) };
+            self.current = Some(Source::of(Scanning::new(scan)));
+        }
+    }
+}
+
+impl<'a> Writer<'a> {
+    /// Returns the leaf that would hold the row with this primary key, which has all the columns of
+    /// the partition keys.
+    pub(super) async fn leaf_with_key(
+        &mut self,
+        run: &mut Run<'_>,
+        routes: &'a Routes,
+        key: &KeyRange,
+    ) -> Result<Option<&'a Target>> {
+        let row = &mut self.scratch.new;
+        for (&id, term) in self.plan.target.layout.key.iter().zip(&key.equal) {
+            row[id] = match term {
+                KeyTerm::Value(value) => eval!(run, value, &[])?,
+                KeyTerm::Null | KeyTerm::Any(_) => Value::Null,
+            };
+        }
+        Ok(routes.partitions.route(&run.scope(row))?.ok().map(|leaf| &routes.leaves[leaf]))
+    }
+
+    /// Replaces the locked row in `scratch.old` by `scratch.new`, in whichever leaf that belongs.
+    /// Returns false if the row was skipped. As in PostgreSQL, a move is a delete and an insert to
+    /// triggers, and an update to the foreign keys that refer to the partitioned table.
+    pub(super) async fn update_or_move(
+        &mut self,
+        run: &mut Run<'_>,
+        target: &Target,
+        moves: &Moves,
+    ) -> Result<bool> {
+        let Scratch { writing, old, new, .. } = &mut *self.scratch;
+        let old = &old[..target.layout.width];
+        if !may_change(target, run, &writing.key)?
+            || !fire_before_row(target, &moves.before_row, run, Some(old), Some(new)).await?
+            || !may_change(target, run, &writing.key)?
+        {
+            return Ok(false);
+        }
+        let destination = route(&moves.arrivals, run, new);
+        if destination.as_ref().is_ok_and(|it| it.leaf == target.leaf) {
+            let stays = prepare_row(target, run, Some(old), new).await?
+                && may_change(target, run, &writing.key)?;
+            if stays {
+                update_row(target, run, writing, old, new).await?;
+            }
+            return Ok(stays);
+        }
+        if matches!(self.plan.action, WriteAction::Insert(_)) {
+            return Err(error!(FEATURE_NOT_SUPPORTED, "invalid ON UPDATE specification").with_detail(
+                "The result tuple would appear in a different partition than the original tuple.",
+            ));
+        }
+        let destination = destination?;
+        let root = moves.arrivals.relation.oid;
+        let is_below_root = |table| run.cx.catalog.ancestors(table).any(|it| it.oid == root);
+        if moves.followers.iter().any(|key| is_below_root(key.parent)) {
+            bail!(
+                FEATURE_NOT_SUPPORTED,
+                "cannot move tuple across partitions when a non-root ancestor of the source \
+                 partition is directly referenced in a foreign key"
+            );
+        }
+
+        if !move_row_out(&moves.departure, run, writing, old).await? {
+            return Ok(false);
+        }
+        let arrives = prepare_row(destination, run, None, new).await?;
+        if arrives {
+            insert_row(destination, run, writing, new, &[], false).await?;
+        }
+        writing.after.push_parent_change(run.cx, &moves.followers, old, arrives.then_some(new))?;
+        Ok(arrives)
+    }
+}
