@@ -11,10 +11,13 @@ use rand::{Rng, SeedableRng};
 
 use crate::action::{Action, Effect, Predicate, Row, Table};
 use crate::features::{self, BEGINNINGS, FEATURES, Feature, Place};
+use crate::partitions;
 use crate::schedule::{Block, Command, Handler, Level, MAX_SESSIONS, Step, session_name};
 
 /// One seed in this many makes a schedule of [`features::AROUND_AN_INDEX`].
 const SEEDS_PER_INDEX_SCHEDULE: u64 = 19;
+/// One seed in this many partitions both tables.
+const SEEDS_PER_PARTITIONED_SCHEDULE: u64 = 7;
 
 /// The source of a feature's choices. Values come from small ranges, so that sessions collide.
 pub struct Draw {
@@ -253,6 +256,11 @@ pub fn generate(seed: u64) -> Vec<Step> {
         Mix::draw(&mut draw)
     };
     let mut generator = Generator { draw, mix, open: [None; MAX_SESSIONS], steps: Vec::new() };
+    if seed.is_multiple_of(SEEDS_PER_PARTITIONED_SCHEDULE) && !generator.mix.is_around_an_index {
+        let actions = Table::BOTH.map(|table| partitions::partition(&mut generator.draw, table));
+        generator.push(0, Command::Statements(actions.into()));
+        generator.mix.features.push(&partitions::DDL);
+    }
     generator.begin(sessions);
     for _ in 0..12 + generator.draw.below(24) {
         if !generator.draw.chance(generator.mix.stay) {

@@ -9,6 +9,7 @@ mod check;
 mod features;
 mod generate;
 mod history;
+mod partitions;
 mod run;
 mod schedule;
 pub mod servers;

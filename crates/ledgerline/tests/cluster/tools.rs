@@ -266,3 +266,19 @@ async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
     assert_same(&expected, &contents(cluster).await);
     assert_same(&expected, &contents(&back).await);
 }
+
+#[tokio::test]
+async fn partitions_go_in_and_come_back_out_of_a_dump() {
+    let pair = Pair::start().await;
+    let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);
+    succeed(&mut strict_psql(original, &file("partitions.sql"))).await;
+    pair.copy(original, cluster).await;
+    let back = pair.postgres.create_database("back").await;
+    pair.copy(cluster, &back).await;
+    assert_same(&dump(original, &[]).await, &dump(&back, &[]).await);
+
+    let script = pair.cluster.site.path("describe.sql");
+    std::fs::write(&script, "\\d+ payments\n\\d+ february\n\\d refunds\n\\d notes\n\\dP\n")
+        .unwrap();
+    pair.agree(|dsn| transcript(dsn, &script)).await;
+}

@@ -86,3 +86,4 @@ scripts!(removed_parents);
 scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
+scripts!(partitions);

@@ -1,0 +1,13 @@
+create table payments (id bigint, day date, fare int check (fare > 0), primary key (id, day)) partition by range (day);
+create table january partition of payments for values from (minvalue) to ('2026-02-01');
+create table february partition of payments for values from ('2026-02-01') to ('2026-03-01') partition by hash (id);
+create table even partition of february for values with (modulus 2, remainder 0);
+create table odd partition of february for values with (modulus 2, remainder 1);
+create index on payments (fare);
+create table notes (kind text, id bigint, day date, foreign key (id, day) references payments) partition by list (lower(kind));
+create table refunds partition of notes for values in ('refund', 'void');
+create table other_notes partition of notes default;
+create function keep() returns trigger language plpgsql as $$begin return new; end$$;
+create trigger keep before insert on notes for each row execute function keep();
+insert into payments select i, date '2026-01-20' + i, i from generate_series(1, 30) i;
+insert into notes select (array['Refund', 'tip'])[1 + id % 2], id, day from payments;
