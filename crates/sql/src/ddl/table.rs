@@ -267,7 +267,9 @@ pub(super) async fn complete_column(
     use ConstrType::*;
     let name = &definition.colname;
     let place = format!("column \"{name}\" of table \"{}\"", table.name);
-    let (_, _, serial) = column_type(cx, name, required(&definition.type_name)?)?;
+    // A partition's column has its parent's type.
+    let ty = definition.type_name.as_ref().map(|ty| column_type(cx, name, ty)).transpose()?;
+    let serial = ty.is_some_and(|(_, _, serial)| serial);
     if serial {
         sequence::attach(cx, table, id, None, &[]).await?;
     }

@@ -32,6 +32,7 @@ pub(in crate::ddl) async fn start_partition(
         bail!(INVALID_OBJECT_DEFINITION, "\"{}\" is not partitioned", parent.name);
     }
     cx.require_idle(&parent, "CREATE TABLE .. PARTITION OF")?;
+    // Leaving the dropped columns out renumbers the others, in generated columns' expressions too.
     table.columns = parent.live_columns().map(|(_, column)| column.clone()).collect();
     table.columns = parent.numbered_like(table).columns.iter().map(copy_of_column).collect();
     cx.lock_members(parent.oid).await.map(|()| parent.oid)
