@@ -110,7 +110,8 @@ impl Layout {
         }
         for (at, (id, ty)) in self.from_value.iter().enumerate() {
             match ty {
-                _ if value.is_empty() => {
+                None if value.is_empty() => {}
+                Some(_) if value.is_empty() => {
                     row[*id] = self.missing.get(at).cloned().unwrap_or_default()
                 }
                 Some(ty) => row[*id] = row::decode(&mut value, ty)?,

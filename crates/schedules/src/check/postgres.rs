@@ -159,6 +159,12 @@ fn allowance(
                 && actions.iter().any(|own| own.table() == it.table())
         });
 
+    // A cursor keeps a whole partitioned table in use, and in PostgreSQL only the partitions that it reads.
+    let has_cursor_on_partitions = has_run(|it| it.sql.contains(" partition by "))
+        && history
+            .operations
+            .iter()
+            .any(|it| it.transaction == own && it.action.effect == Effect::OpensCursor);
     let allowances = [
         ("deadlock", (we_say("40P01") || they_say("40P01")) && may_be_in_cycle(requests, request)),
         ("not supported", we_say("0A000")),
@@ -169,6 +175,7 @@ fn allowance(
         ("PostgreSQL's check of an old balance", checked_old_balance),
         ("PostgreSQL's snapshot before a wait", snapshot_before_wait),
         ("a table in use", they_say("55006") || we_say("55006") && sql.contains("reindex ")),
+        ("a partitioned table in use", we_say("55006") && has_cursor_on_partitions),
         ("an index that is not built", we_say("23505") && build_unfinished),
         ("a failed index that is not rebuilt", rebuilds_failed_index),
         ("a foreign key that is not valid", they_say("23503") && has_old_orphans),

@@ -41,6 +41,9 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
         let Some(item) = cx.or_skip(statement.missing_ok, found)? else { continue };
         check_droppable(cx, kind, item)?;
         partition::check_own(cx, item)?;
+        if statement.concurrent && cx.draft(*required(&item.relation())?)?.is_partitioned() {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot drop a partitioned index concurrently");
+        }
         if !owns_schema_of(cx, item) {
             target::claim(cx, item, LockMode::AccessExclusive).await?;
         }

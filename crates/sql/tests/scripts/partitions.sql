@@ -99,6 +99,8 @@ alter table only r add y int;
 drop index r1_n_idx;
 select * from r3d order by id;
 alter table r drop z;
+update r set m = m + 1 where id = 22 returning *;
+select * from r3a order by id for update;
 drop table rd;
 alter table r detach partition r1 concurrently;
 insert into r1 values (10, 'a', 1);
