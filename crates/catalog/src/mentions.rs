@@ -11,7 +11,7 @@ use pg_query::protobuf::ScanToken;
 use serde_json::Value as Json;
 
 use crate::parse::{Mode, parse_with};
-use crate::{Namer, Oid, StoredSql};
+use crate::{Namer, Oid, Relation, StoredSql};
 
 /// Enough to walk the deepest tree that the parser lets through, in an unoptimised build.
 const WALK_STACK: usize = 64 << 20;
@@ -36,6 +36,8 @@ pub enum Kind {
     Relation {
         alias: Option<String>,
         renames_columns: bool,
+        /// Whether it follows `ONLY`, which is then part of the span.
+        only: bool,
     },
     /// A string that stands for a `regclass`, as in `nextval('s')`.
     ClassLiteral,
@@ -54,6 +56,13 @@ impl Mention {
     /// Whether it is the star that a join's alias implies, which names no column.
     pub fn is_join_alias(&self) -> bool {
         self.kind == Kind::Column && self.span.is_empty() && self.parts.len() == 2
+    }
+
+    /// Returns the text that replaces a mention of `relation`. `ONLY` matters to no other kind than a
+    /// partitioned table.
+    pub fn naming(&self, relation: &Relation, name: String) -> String {
+        let only = matches!(self.kind, Kind::Relation { only: true, .. });
+        if only && relation.is_partitioned() { format!("ONLY {name}") } else { name }
     }
 
     /// Returns the part before the name, or nothing.
@@ -130,8 +139,8 @@ pub fn translate(
     let (schema, name) = (mention.qualifier(), mention.name());
     Ok(match mention.kind {
         Kind::Relation { .. } => {
-            let oid = from.catalog.resolve_relation(&from.path, schema, name)?.oid;
-            to.class(oid).map(|name| (oid, name))
+            let relation = from.catalog.resolve_relation(&from.path, schema, name)?;
+            to.class(relation.oid).map(|name| (relation.oid, mention.naming(relation, name)))
         }
         Kind::ClassLiteral if name.bytes().all(|byte| byte.is_ascii_digit()) => None,
         Kind::ClassLiteral => {
@@ -252,9 +261,10 @@ impl Walk<'_> {
         let alias = node["alias"]["aliasname"].as_str().map(str::to_owned);
         let renames_columns = !names(&node["alias"]["colnames"]).is_empty()
             || node["location"].as_i64().is_some_and(|at| self.renamed.contains(&at));
-        self.add(Kind::Relation { alias, renames_columns }, parts, node);
-        // Without inheritance `ONLY` means nothing, and it could not precede a subquery.
-        if node["inh"] == false
+        let only = node["inh"] == false;
+        self.add(Kind::Relation { alias, renames_columns, only }, parts, node);
+        // `ONLY` is replaced with the name, since it could not precede a subquery.
+        if only
             && let Some(mention) = self.found.last_mut()
             && self.sql[..mention.span.start].ends_with("ONLY ")
         {

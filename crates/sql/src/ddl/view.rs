@@ -278,7 +278,7 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
     let all = mentions::find(&view.original, Mode::Statements)?;
     let mut aliased = Vec::new();
     let sql = mentions::rewrite(&view.original, Mode::Statements, |mention| {
-        let Kind::Relation { alias, renames_columns } = &mention.kind else { return Ok(None) };
+        let Kind::Relation { alias, renames_columns, .. } = &mention.kind else { return Ok(None) };
         let named = |s: &&ViewSource| s.schema == mention.qualifier() && s.name == mention.name();
         let source = *required(&view.sources.iter().find(named))?;
         let now = *required(&to.catalog.relation(source.relation))?;
@@ -303,7 +303,7 @@ pub(super) fn follow_changes(view: &mut View, from: &Namer, to: &Namer) -> Resul
                 Some(_) => takes_a_name || source.read.contains(&id),
             }
         });
-        let mut text = to.relation(now);
+        let mut text = mention.naming(now, to.relation(now));
         if noticed && view_groups::needs_aliases(view, now, &all, mention) {
             aliased.push((source, known_as.to_owned()));
         } else if noticed {

@@ -77,7 +77,7 @@ pub(super) fn confirm_dependent(cx: &Context, oid: Oid, table: Oid, doomed: &[It
         depends_on_all = true;
     }
     for mention in &mentions {
-        let Kind::Relation { alias, renames_columns } = &mention.kind else { continue };
+        let Kind::Relation { alias, renames_columns, .. } = &mention.kind else { continue };
         if mention.qualifier() != source.schema || mention.name() != source.name {
             continue;
         }
