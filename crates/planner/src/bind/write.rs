@@ -232,6 +232,12 @@ impl Binder<'_> {
         for key in &target.parents {
             self.note_lock(key.parent, LockMode::RowShare);
         }
+        // A partition that left the child before its check would take unchecked rows with it.
+        for key in &target.children {
+            if self.env.catalog.relation(key.child).is_some_and(|it| it.is_partitioned()) {
+                self.note_lock(key.child, LockMode::RowShare);
+            }
+        }
         Ok(target)
     }
 

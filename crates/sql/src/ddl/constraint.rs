@@ -253,6 +253,12 @@ async fn add_foreign_key(
         referenced_key(&parent, column_ids(&parent, &constraint.pk_attrs, role)?)?;
     cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
     cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
+    // A running write to a partition does not look for keys that are newer than its plan.
+    for partition in cx.catalog.partition_tree(parent.oid) {
+        if partition.partition_of().is_some() {
+            cx.require_unused(partition, "ALTER TABLE")?;
+        }
+    }
     if columns.len() != parent_columns.len() {
         let message = "number of referencing and referenced columns for foreign key disagree";
         bail!(INVALID_FOREIGN_KEY, "{message}");

@@ -8,7 +8,7 @@ use pg_query::protobuf::{ConstrType, Constraint, PartitionCmd};
 
 use super::attach::{note_new_members, partitioned_table};
 use crate::Context;
-use crate::ddl::access::table_mut;
+use crate::ddl::access::{table_mut, table_of};
 use crate::ddl::constraint::{self, Contents};
 use crate::ddl::syntax::{Name, required};
 use crate::ddl::{attempt, concurrently};
@@ -55,6 +55,12 @@ async fn run(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<()
     let catalog = cx.catalog.clone();
     for table in catalog.partition_tree(relation.oid) {
         cx.require_idle(table, "ALTER TABLE")?;
+    }
+    // A pending check of the partitioned table's foreign key would no longer read these rows.
+    for key in table_of(&relation)?.foreign_keys.iter().filter(|key| key.inherits.is_some()) {
+        for table in catalog.partition_tree(key.parent) {
+            cx.require_idle(table, "ALTER TABLE")?;
+        }
     }
     for above in catalog.ancestors(relation.oid).collect::<Vec<_>>() {
         cx.catalog.confirm_unaltered(above.oid)?;
