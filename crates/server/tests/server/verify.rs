@@ -150,6 +150,20 @@ async fn each_kind_of_bad_row_is_named() {
 }
 
 #[tokio::test]
+async fn a_row_in_the_wrong_partition_is_found_through_its_parent() {
+    let db = Damaged::with(
+        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE one PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE rest PARTITION OF t DEFAULT;
+        INSERT INTO t VALUES (1), (2)",
+    )
+    .await;
+    let (key, value) = db.entries("one").await.remove(0);
+    db.write("rest", &key, Some(&value)).await;
+    assert_eq!(problems(&db.client).await, ["check partition constraint (id)=(1)"]);
+}
+
+#[tokio::test]
 async fn a_row_that_does_not_decode_is_named_by_its_key() {
     let db = Damaged::with(SCHEMA).await;
     let (key, value) = db.entries("t").await.remove(2);

@@ -66,24 +66,33 @@ impl Position {
     }
 }
 
-/// Gives a row for each problem in the table, as of one snapshot.
+/// Gives a row for each problem in the table and its partitions, as of one snapshot.
 async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
     let (table, snapshot) = open(cx, &args[0]).await?;
-    let mut problems = check_definitions(cx, &table)?;
-    with_checker(cx, &table, snapshot, async |cx, checker| {
-        let mut next = Some(Position::default());
-        while let Some(position) = next {
-            next = advance(cx, checker, position, MAX_STEP_ENTRIES).await?;
-            if next.is_some() && checker.problems.len() >= MAX_PROBLEMS {
-                let detail = "there are too many problems to list; `ledgerline verify` lists all";
-                checker.problems.push(Problem::new(Kind::Incomplete, &table.name, None, detail));
-                break;
+    let (catalog, mut problems) = (cx.catalog.clone(), Vec::new());
+    for table in catalog.partition_tree(table.oid) {
+        problems.extend(check_definitions(cx, table)?);
+        with_checker(cx, table, snapshot.clone(), async |cx, checker| {
+            let mut next = Some(Position::default());
+            while let Some(position) = next {
+                next = advance(cx, checker, position, MAX_STEP_ENTRIES).await?;
+                if next.is_some() && problems.len() + checker.problems.len() >= MAX_PROBLEMS {
+                    let detail =
+                        "there are too many problems to list; `ledgerline verify` lists all";
+                    checker.problems.push(Problem::new(
+                        Kind::Incomplete,
+                        &table.name,
+                        None,
+                        detail,
+                    ));
+                    break;
+                }
             }
-        }
-        problems.append(&mut checker.problems);
-        Ok(())
-    })
-    .await?;
+            problems.append(&mut checker.problems);
+            Ok(())
+        })
+        .await?;
+    }
     let fields: Arc<[Field]> = problem_fields().into();
     let records = problems.into_iter().map(|it| Value::record(fields.clone(), it.row()));
     Ok(Value::array(records))
