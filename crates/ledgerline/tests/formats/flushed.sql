@@ -88,3 +88,12 @@ DROP TABLE dropped;
 UPDATE many SET word = upper(word) WHERE id % 100 = 1;
 UPDATE many SET word = word || ' grown' WHERE id % 100 = 2;
 DELETE FROM many WHERE id % 100 = 3;
+
+-- Each kind of partition. A row stays where its bound or its hash value put it.
+CREATE TABLE parted (day date, id integer, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+CREATE TABLE parted_old PARTITION OF parted FOR VALUES FROM (MINVALUE) TO ('2027-01-01') PARTITION BY LIST (id);
+CREATE TABLE parted_listed PARTITION OF parted_old FOR VALUES IN (1, 2, NULL);
+CREATE TABLE parted_new PARTITION OF parted DEFAULT PARTITION BY HASH (id);
+CREATE TABLE parted_0 PARTITION OF parted_new FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE parted_1 PARTITION OF parted_new FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+INSERT INTO parted VALUES ('2026-12-31', 1), ('2027-01-01', 2), ('2027-01-01', 3);
