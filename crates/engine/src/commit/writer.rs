@@ -23,6 +23,7 @@ use crate::cache::Base;
 use crate::counters::Counters;
 use crate::escrow::Escrow;
 use crate::spill::Spill;
+use crate::spin::LockSpinning;
 use crate::transaction::Sequences;
 use crate::tree::{
     Backlog, ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Shares, Watch,
@@ -402,7 +403,7 @@ impl Writer {
         };
         let changes_catalog = commit.changes_catalog;
 
-        let mut order = self.order.lock();
+        let mut order = self.order.lock_spinning();
         if order.refusing {
             return Err(Error::Deposed);
         }
