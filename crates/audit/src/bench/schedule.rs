@@ -15,6 +15,9 @@ use tokio::sync::Mutex;
 
 /// A thread wakes for arrivals no more often than this. The delay counts in the requests' waits.
 const MIN_TICK: Duration = Duration::from_micros(200);
+/// A thread with this many arrivals in a tick handles its replies on ticks too. Waking for each would
+/// cost more than the request does, on a machine that may be the database's. That delay counts as well.
+const BUSY_ARRIVALS_PER_TICK: f64 = 2.0;
 /// A request that was due before the end may still be sent for this long after it.
 pub(super) const LATE_SENDING: Duration = Duration::from_secs(1);
 
@@ -63,10 +66,26 @@ impl Schedule {
 
     /// The due time of the oldest request that nobody has taken.
     pub(super) fn take(&self, now: Instant) -> Option<Instant> {
-        if self.next.get() > now || self.is_over(now) {
+        if self.next.get() > self.horizon(now) || self.is_over(now) {
             return None;
         }
         Some(self.rate.map_or(now, |rate| self.advance(rate)))
+    }
+
+    fn is_busy(&self) -> bool {
+        self.rate.is_some_and(|rate| rate * MIN_TICK.as_secs_f64() >= BUSY_ARRIVALS_PER_TICK)
+    }
+
+    /// Returns the time up to which requests are sent. For a busy thread that is its last tick, or it
+    /// would find another request due after each that it sent, and would never rest.
+    fn horizon(&self, now: Instant) -> Instant {
+        if !self.is_busy() {
+            return now;
+        }
+        if now >= self.last_tick.get() + MIN_TICK {
+            self.last_tick.set(now);
+        }
+        self.last_tick.get()
     }
 
     fn advance(&self, rate: f64) -> Instant {
@@ -89,8 +108,15 @@ impl Schedule {
     pub(super) async fn turn(&self) {
         let timer = self.timer.lock().await;
         let next = self.next.get();
-        if next > Instant::now() && next < self.end.get() {
-            timer.until(next.max(self.last_tick.get() + MIN_TICK)).await;
+        if next > self.horizon(Instant::now()) && next < self.end.get() {
+            let tick = self.last_tick.get() + MIN_TICK;
+            if self.is_busy() && next <= tick {
+                // The replies that have gathered are read first. Then the thread is blocked on purpose.
+                tokio::task::yield_now().await;
+                std::thread::sleep(tick.saturating_duration_since(Instant::now()));
+            } else {
+                timer.until(next.max(tick)).await;
+            }
             self.last_tick.set(Instant::now());
         }
     }
@@ -118,5 +144,14 @@ mod tests {
         assert_eq!(due[0], start);
         assert!((9_000..11_000).contains(&due.len()));
         assert!((45_000..55_000).contains(&schedule.never_sent().count()));
+    }
+
+    #[tokio::test]
+    async fn a_busy_thread_holds_requests_for_its_tick_and_their_waits_include_that() {
+        let start = Instant::now();
+        let schedule = Schedule::new(Some(1e6), start, start + Duration::from_secs(60)).unwrap();
+        while schedule.take(start).is_some() {}
+        assert_eq!(schedule.take(start + MIN_TICK / 2), None);
+        assert!(schedule.take(start + MIN_TICK).unwrap() < start + MIN_TICK / 2);
     }
 }
