@@ -7,7 +7,7 @@ use ledgerline_log::PAGE_SIZE;
 use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
-use ledgerline_volume::{FanOut, RepairPolicy};
+use ledgerline_volume::{FanOut, RepairPolicy, StandbyPolicy};
 
 use crate::costs::Costs;
 
@@ -22,7 +22,7 @@ pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
 /// what it once found is run in the edition that found it.
-pub const EDITION: u32 = 3;
+pub const EDITION: u32 = 4;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,10 +138,15 @@ impl Plan {
     }
 
     pub fn draw(seed: u64) -> Self {
+        Self::draw_in(EDITION, seed)
+    }
+
+    pub fn draw_in(edition: u32, seed: u64) -> Self {
         let rng = &mut Rng::new(!seed);
         let seconds = |rng: &mut Rng, choices: &[u64]| Duration::from_secs(*rng.pick(choices));
         let per_zone = *rng.pick(&[2, 2, 2, 3, 3, 4]);
         let mut plan = Self {
+            edition,
             nodes_by_zone: [(); 3].map(|()| per_zone + usize::from(rng.chance(0.1))),
             databases: *rng.pick(&[1, 2, 2, 3, 3, 3, 4]),
             groups: *rng.pick(&[1, 2, 2, 3, 3, 5, 8, 16]),
@@ -149,6 +154,7 @@ impl Plan {
             repair: RepairPolicy {
                 away_grace: seconds(rng, &[1, 3, 30]),
                 slow_grace: seconds(rng, &[1, 120]),
+                ..RepairPolicy::default()
             },
             limits: draw_limits(rng),
             engine: draw_engine(seed, rng),
@@ -190,8 +196,11 @@ impl Plan {
         plan.costs = rng.chance(COSTS_CHANCE).then_some(Costs::SMALL_MACHINES);
         plan.archive = (seed >= FIRST_ARCHIVE_SEED).then(|| ArchivePlan::draw(rng));
         // So few that a node, a replica or the archive can miss them all in one fault.
-        if rng.chance(FEW_CUTS_CHANCE) {
+        if edition >= 4 && rng.chance(FEW_CUTS_CHANCE) {
             plan.kept_cuts = 2;
+        }
+        if edition >= 4 && rng.chance(PERMANENT_STANDBYS_CHANCE) {
+            plan.repair.standbys = StandbyPolicy::Always;
         }
         plan
     }
@@ -202,6 +211,7 @@ impl Plan {
 }
 
 const PAGES_CHANCE: f64 = 0.4;
+const PERMANENT_STANDBYS_CHANCE: f64 = 0.35;
 const COSTS_CHANCE: f64 = 0.2;
 const FEW_CUTS_CHANCE: f64 = 0.25;
 

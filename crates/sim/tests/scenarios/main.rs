@@ -34,6 +34,7 @@ mod room;
 mod seeds;
 mod snapshots;
 mod stage;
+mod standbys;
 mod stewardship;
 mod storms;
 mod witnesses;
