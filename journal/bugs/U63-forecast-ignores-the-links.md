@@ -17,4 +17,4 @@ bounds, and cannot be told from fast links that carry little. And the three spar
 A link is full for a moment, about once an hour.
 
 ## Test
-The outside check's `forecast-slow-links`, which slows each storage node's link. The test before it slowed one loopback that all nodes shared.
+The outside check's `forecast-slow-links`, which slows each storage node's link. `checks/known-bugs/U63-forecast-ignores-the-links.py` slows one loopback that all nodes share, and is expected to fail.

@@ -538,9 +538,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let step = now.since(std::mem::replace(&mut self.due.last_tick, now));
-        self.roster.listen(step.min(2 * TICK), self.rounds.round_trip());
-        if step > PAUSE {
+        if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
             self.roster.resume_after_pause(now);
         }
         if self.yields_at.is_some_and(|at| now >= at)

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::layout::COPIES;
+use crate::repair::URGENT_GRACE;
 use crate::status::{StorageState, StorageStatus};
 
 /// The time allowed for noticing the loss, and for recording and promoting the learners.
@@ -49,14 +50,14 @@ pub fn after_zone_and_node(fleet: &[StorageStatus]) -> Outlook {
         let each = lost.health.live_bytes / u64::from(lost.filled.max(1));
         let bytes = each * u64::from(lost.without_standby).div_ceil(heirs.len() as u64);
         let copying = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
-        waits.push((OVERHEAD + copying, &lost.name, bytes, bytes_per_second));
+        waits.push((URGENT_GRACE + OVERHEAD + copying, &lost.name, bytes, bytes_per_second));
     }
     let groups = fleet.iter().map(|node| node.segments).sum::<u32>() / COPIES as u32;
     if let Some(node) = up().find(|node| groups > 0 && node.segments == groups) {
         return Outlook::NoWitnesses { node: node.name.clone() };
     }
     if up().any(|node| node.standbys > 0) && up().all(|node| node.without_standby == 0) {
-        return Outlook::Standbys { time: OVERHEAD };
+        return Outlook::Standbys { time: URGENT_GRACE + OVERHEAD };
     }
     waits.into_iter().max().map_or(Outlook::Unmeasured, |(time, node, bytes, bytes_per_second)| {
         Outlook::Wait { time, node: node.clone(), bytes, bytes_per_second }
@@ -106,18 +107,18 @@ mod tests {
 
     #[test]
     fn the_wait_falls_with_more_nodes_until_each_takes_one_segment() {
-        assert_eq!(seconds(&fleet(4, GB)), 1 + 670);
-        assert_eq!(seconds(&fleet(33, GB)), 1 + 10);
-        assert_eq!(seconds(&fleet(333, GB)), 1 + 10);
+        assert_eq!(seconds(&fleet(4, GB)), 3 + 670);
+        assert_eq!(seconds(&fleet(33, GB)), 3 + 10);
+        assert_eq!(seconds(&fleet(333, GB)), 3 + 10);
     }
 
     #[test]
     fn the_slowest_heir_counts_and_an_unmeasured_one_is_taken_for_typical() {
         let mut fleet = fleet(33, GB);
         fleet[0].health.copy_bytes_per_second = 0;
-        assert_eq!(seconds(&fleet), 1 + 10);
+        assert_eq!(seconds(&fleet), 3 + 10);
         fleet[1].health.copy_bytes_per_second = GB / 10;
-        assert_eq!(seconds(&fleet), 1 + 100);
+        assert_eq!(seconds(&fleet), 3 + 100);
     }
 
     #[test]
@@ -126,9 +127,12 @@ mod tests {
         for node in &mut fleet {
             (node.standbys, node.without_standby) = (100, 0);
         }
-        assert_eq!(after_zone_and_node(&fleet), Outlook::Standbys { time: OVERHEAD });
+        assert_eq!(
+            after_zone_and_node(&fleet),
+            Outlook::Standbys { time: URGENT_GRACE + OVERHEAD }
+        );
         fleet[0].without_standby = 4;
-        assert_eq!(seconds(&fleet), 1 + 20);
+        assert_eq!(seconds(&fleet), 3 + 20);
     }
 
     #[test]

@@ -16,8 +16,9 @@ use crate::standby::StandbyPolicy;
 use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
-/// After this long, a group that cannot commit gives a voter's seat away even if the copy that is to
-/// take it is not ready. Any group waits as long for a silent learner. It is longer than a restart takes.
+/// How long a group that cannot commit waits for its voters, and any group for a silent learner.
+/// It is longer than a restart takes, even beside a standby: a needless change of seats can leave a
+/// node in every group (R13).
 pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
@@ -140,9 +141,8 @@ impl Repair {
                         Condition::Away(time) => time > URGENT_GRACE,
                         Condition::Gone => true,
                     };
-                    let needless = usable(voter.node)
-                        && !roster.is_suspect(voter.node)
-                        && placer.load(new.node) >= placer.load(voter.node) + 2;
+                    let needless =
+                        usable(voter.node) && placer.load(new.node) >= placer.load(voter.node) + 2;
                     if lost || needless {
                         placer.shift(Some(new.node), voter.node);
                         next.groups[group][index].learner = None;

@@ -1,7 +1,7 @@
 //! Standbys: copies that stay caught up and have no vote, so that a group which is left with three
 //! voters need not wait for a fourth to be copied.
 //!
-//! A standby is never counted. It is seated by becoming the learner of a member in its zone, and then
+//! A standby is never counted. Repair makes it the learner of a member in its zone, and it is then seated
 //! as any learner is (R8). So all that this file decides can be wrong, and cost only time or room.
 
 mod room;
@@ -18,11 +18,8 @@ use crate::membership::Changes;
 use crate::placement::Placer;
 use crate::recovery::Facts;
 use crate::repair::Repair;
-use crate::roster::Condition;
+use crate::roster::{Condition, UP_WITHIN};
 use crate::{Layout, NodeId};
-
-/// How long a group that cannot commit waits for a silent voter, if a standby could take its seat.
-pub const SEAT_AFTER: Duration = Duration::from_millis(300);
 
 /// When groups have standbys. A group that cannot commit gets one in any case.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,8 +41,6 @@ enum Need {
     Keep,
     /// One is made, if a node has room to spare.
     Wanted,
-    /// Commits wait for it.
-    Urgent,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -54,8 +49,7 @@ pub struct Standbys {
 }
 
 impl Standbys {
-    /// Adds standbys to `next` and removes them, and makes learners of those that commits wait for.
-    /// A copy that has reached `recent` has caught up.
+    /// Adds standbys to `next` and removes them. A copy that has reached `recent` has caught up.
     pub fn plan(
         &mut self,
         now: Instant,
@@ -65,8 +59,9 @@ impl Standbys {
         changes: &Changes,
         recent: &Tails,
     ) {
-        let Facts { roster, quorum, .. } = facts;
-        let is_healthy = |it: &Member| it.standby.is_none() && roster.is_prompt(now, it.voter.node);
+        let roster = facts.roster;
+        let is_up = |node| roster.condition(now, node) == Condition::Up;
+        let is_healthy = |it: &Member| it.standby.is_none() && is_up(it.voter.node);
         if repair.policy().standbys != StandbyPolicy::Always
             && next.groups.iter().flatten().all(is_healthy)
         {
@@ -74,8 +69,7 @@ impl Standbys {
         }
         let usurpers = roster.usurpers(now, next);
         let may_hold = |node| !repair.is_leaving(now, roster, node) && !usurpers.contains(&node);
-        let mut placer =
-            Placer::for_standbys(next, |node| may_hold(node) && roster.is_prompt(now, node));
+        let mut placer = Placer::for_standbys(next, |node| may_hold(node) && is_up(node));
         let mut room = SpareRoom::new(now, next, facts, recent, &mut self.evictions);
 
         for group in (0..next.groups.len() as u32).map(GroupId).filter(|&it| !changes.contains(it))
@@ -86,12 +80,11 @@ impl Standbys {
             let zones = zones(next, &members);
             for &zone in &zones {
                 let need = judge.need(&members, &zones, zone);
-                let is_urgent = need == Need::Urgent;
                 let Some((at, standby)) =
                     zone.into_iter().find_map(|at| Some((at, members[at].standby?)))
                 else {
-                    let fits = |node| is_urgent || room.fits(node, group);
-                    if need >= Need::Wanted
+                    let fits = |node| room.fits(node, group);
+                    if need == Need::Wanted
                         && let Some(node) = placer.standby(next, &members, zone[0], fits)
                     {
                         placer.shift(None, node);
@@ -101,20 +94,12 @@ impl Standbys {
                     continue;
                 };
                 let is_lost = judge.has_been_away(standby.node, repair.policy().away_grace);
-                let is_unwelcome = !may_hold(standby.node);
                 if need == Need::None
                     || is_lost
-                    || !is_urgent && (is_unwelcome || room.evicts(standby.node, group))
+                    || !may_hold(standby.node)
+                    || room.evicts(standby.node, group)
                 {
                     members[at].standby = None;
-                } else if is_urgent
-                    && quorum.complete(standby.id) >= upto
-                    && roster.is_prompt(now, standby.node)
-                    && !usurpers.contains(&standby.node)
-                    && let Some(vacant) = (zone.into_iter())
-                        .find(|&it| roster.silence(members[it].voter.node) >= SEAT_AFTER)
-                {
-                    members[vacant].learner = members[at].standby.take();
                 }
             }
             next.groups[group.index()] = members;
@@ -142,7 +127,7 @@ impl Judge<'_> {
     fn need(&self, members: &Members, zones: &[Zone], zone: Zone) -> Need {
         let (roster, policy) = (self.facts.roster, self.repair.policy());
         let voters = || members.iter().map(|member| member.voter);
-        let is_prompt = |voter: &Segment| roster.is_prompt(self.now, voter.node);
+        let is_up = |voter: &Segment| roster.condition(self.now, voter.node) == Condition::Up;
         let is_current = |voter: &Segment| self.facts.quorum.complete(voter.id) >= self.upto;
         let has_learner = |zone: Zone| zone.iter().any(|&at| members[at].learner.is_some());
         let is_out = |&other: &Zone| {
@@ -150,16 +135,15 @@ impl Judge<'_> {
                 |&at: &usize| self.has_been_away(members[at].voter.node, policy.away_grace);
             other != zone && !has_learner(other) && other.iter().all(is_away)
         };
-        // With fewer than three voters no seat can change (R13).
-        let need = if voters().filter(is_prompt).count() == READ_QUORUM
-            && zone.iter().any(|&at| roster.is_suspect(members[at].voter.node))
-        {
-            Need::Urgent
-        } else if policy.standbys == StandbyPolicy::Always
+        // The copy begins before repair's grace is over. With fewer voters no seat can change (R13).
+        let is_awaited = voters().filter(is_up).count() == READ_QUORUM
+            && zone.iter().any(|&at| self.has_been_away(members[at].voter.node, UP_WITHIN));
+        let need = if is_awaited
+            || policy.standbys == StandbyPolicy::Always
             || self.repair.have_arrivals_settled(self.now) && zones.iter().any(is_out)
         {
             Need::Wanted
-        } else if voters().filter(is_prompt).filter(is_current).count() <= WRITE_QUORUM {
+        } else if voters().filter(is_up).filter(is_current).count() <= WRITE_QUORUM {
             Need::Keep
         } else {
             Need::None

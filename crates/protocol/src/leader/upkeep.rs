@@ -2,7 +2,6 @@
 //! the fleet that leads to it. Commits wait for none of this.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -22,8 +21,6 @@ use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
 const REVIEWS_KEPT: usize = 4;
-/// While a stall is this young, each step of a repair is taken at the next tick, and not the next review.
-const YOUNG_STALL: Range<Duration> = REVIEW..Duration::from_secs(1);
 /// How often the marks are recorded. A disk rolled back by more than this is caught even if the
 /// writer is lost too (R9).
 const MARKS: Duration = Duration::from_secs(1);
@@ -79,9 +76,6 @@ impl Leader {
         }
         if is_due(&mut self.due.review, now, REVIEW) {
             self.review(now);
-            self.revise_layout(now);
-        } else if YOUNG_STALL.contains(&self.stalled_for(now)) && self.lacks_voters(now) {
-            self.revise_layout(now);
         }
         // A successor would need the former voters for as long as they are recorded.
         let lists_former_voters = !self.state.former_voters.is_empty();
@@ -110,16 +104,6 @@ impl Leader {
             self.due.catch_up = true;
             self.note_who_has_caught_up(now);
         }
-    }
-
-    fn lacks_voters(&self, now: Instant) -> bool {
-        self.state.layout.groups.iter().any(|members| {
-            let prompt = members.iter().filter(|it| self.roster.is_prompt(now, it.voter.node));
-            prompt.count() < WRITE_QUORUM
-        })
-    }
-
-    fn revise_layout(&mut self, now: Instant) {
         if self.proposed.is_none() {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {

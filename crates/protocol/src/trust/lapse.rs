@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 
-use crate::standby::SEAT_AFTER;
+use crate::repair::URGENT_GRACE;
 
 /// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
 /// disk cannot make up for them.
-const OUT_OF_TOUCH: Duration = SEAT_AFTER;
-/// The metadata store's answer stands until the next is due, as a lease does.
-const STORE_ANSWER_LIFE: Duration = Duration::from_millis(500);
+const OUT_OF_TOUCH: Duration = URGENT_GRACE;
 
 #[derive(Clone, Debug)]
 pub struct Lapse {
@@ -33,7 +31,7 @@ impl Lapse {
     }
 
     pub fn handle_store_answer(&mut self, now: Instant) {
-        (self.has_lapsed, self.confirmed) = (self.has_lapsed(now), now + STORE_ANSWER_LIFE);
+        (self.has_lapsed, self.confirmed) = (self.has_lapsed(now), now);
     }
 
     /// Storage has confirmed `round`, which gives a lease `until` then.

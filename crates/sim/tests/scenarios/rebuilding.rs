@@ -11,6 +11,7 @@ use ledgerline_volume::status::Reason;
 
 use crate::recovery::witnesses;
 use crate::stage::{SECOND, Stage, disjoint_groups, play, spare_nodes};
+use crate::standbys::{await_ready, one_group};
 
 async fn rebuild_from(stage: &Stage, witnesses: &[Witness], lost: &[Node]) {
     rebuild_on_grounds(Grounds::Accounts, stage, witnesses, lost).await;
@@ -199,6 +200,36 @@ fn two_old_disks_and_a_former_voter_do_not_outvote_two_late_witnesses_after_a_re
 
         stage.power_off(&stage.all());
         rebuild_from(stage, &witnesses(stage).await, &[]).await;
+        stage.heal_and_audit().await;
+        assert!(stage.last_cut() >= acknowledged);
+    });
+}
+
+/// One voter is left with the last commit, and no standby has it.
+#[test]
+fn a_rebuild_beside_standbys_keeps_every_commit_after_a_zone_and_a_node() {
+    play(one_group, async |stage| {
+        stage.commit_many(20).await;
+        await_ready(stage, 3).await;
+        let seated = stage.voters(0);
+        let mut spare = stage.of_kind(Kind::Storage);
+        spare.retain(|node| !seated.contains(node));
+        let behind = [&seated[4..], &spare[1..]].concat();
+        let acknowledged = stage.commit_without(&behind).await;
+        let cuts = stage.recorded().unwrap().history.clone();
+        stage.power_off(&stage.all());
+
+        let lost = [stage.storage_in(0), vec![seated[2].clone()]].concat();
+        rebuild_from(stage, &witnesses(stage).await, &lost).await;
+        stage.wipe(&lost);
+        // A standby now has the lost voter's seat, so three voters lack the commit.
+        stage.restart(&[behind.clone(), stage.of_kind(Kind::Database)].concat());
+        let is_uncut = || stage.recorded().is_none_or(|state| state.history == cuts);
+        stage.always("no cut is made", 10 * SECOND, is_uncut).await;
+
+        stage.boot(&seated[3]);
+        stage.wait(2 * SECOND).await;
+        stage.vouch(&[&seated[3..], &spare[1..2]].concat()).await;
         stage.heal_and_audit().await;
         assert!(stage.last_cut() >= acknowledged);
     });

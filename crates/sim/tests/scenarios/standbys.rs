@@ -12,9 +12,17 @@ use crate::stage::{
     MILLISECOND, SECOND, Stage, carried, nine_nodes, play, play_times, spare_nodes,
 };
 
+/// Repair's grace of two seconds, a failover, and a few reviews.
+const STALL: Duration = Duration::from_millis(2700);
+
 fn permanent(plan: &mut Plan) {
     nine_nodes(plan);
     plan.repair.standbys = StandbyPolicy::Always;
+}
+
+pub fn one_group(plan: &mut Plan) {
+    permanent(plan);
+    spare_nodes(plan);
 }
 
 fn short_grace(plan: &mut Plan) {
@@ -53,13 +61,13 @@ async fn stall_after(stage: &Stage, lost: &[Node]) -> Duration {
 /// As [`stall_after`], and demands that every new voter was a standby before.
 async fn demand_seats_for_standbys(stage: &Stage, lost: &[Node]) {
     let (before, ready) = (voters(stage), standbys(stage));
-    assert!(stall_after(stage, lost).await < SECOND);
+    assert!(stall_after(stage, lost).await < STALL);
     let seated = Vec::from_iter(voters(stage).into_iter().filter(|it| !before.contains(it)));
     assert!(!seated.is_empty() && seated.iter().all(|it| ready.contains(it)), "{seated:?}");
 }
 
 #[test]
-fn a_small_volume_commits_within_a_second_of_losing_a_zone_and_a_node_with_the_writer_or_without() {
+fn a_small_volume_commits_soon_after_losing_a_zone_and_a_node_with_the_writer_or_without() {
     for (groups, zone_size, loses_writer) in
         [(3, 3, false), (3, 3, true), (400, 4, false), (400, 4, true), (400, 10, true)]
     {
@@ -71,13 +79,13 @@ fn a_small_volume_commits_within_a_second_of_losing_a_zone_and_a_node_with_the_w
             stage.commit_many(10).await;
             let mut lost = zone_and_node(stage);
             lost.extend(stage.writer().filter(|_| loses_writer));
-            assert!(stall_after(stage, &lost).await < SECOND);
+            assert!(stall_after(stage, &lost).await < STALL);
         });
     }
 }
 
 #[test]
-fn a_successor_seats_permanent_standbys_within_a_second() {
+fn a_successor_seats_permanent_standbys() {
     play(permanent, async |stage| {
         stage.commit_many(200).await;
         await_ready(stage, 9).await;
@@ -126,10 +134,6 @@ fn a_standby_that_lacks_earlier_records_is_not_seated() {
 
 #[test]
 fn three_voters_and_three_standbys_make_no_quorum() {
-    let one_group = |plan: &mut Plan| {
-        permanent(plan);
-        spare_nodes(plan);
-    };
     play(one_group, async |stage| {
         await_ready(stage, 3).await;
         let deprived = Vec::from_iter(stage.voters(0).iter().step_by(2).map(|node| node.id()));
@@ -147,10 +151,9 @@ fn a_copy_that_was_begun_on_a_false_suspicion_is_dropped_and_no_seat_changes() {
     play(nine_nodes, async |stage| {
         stage.commit_many(20).await;
         let (before, paused) = (voters(stage), zone_and_node(stage));
-        stage.lose(|sent| sent.is_between_peers());
         paused.iter().for_each(|node| node.pause());
-        assert!(stage.within(400 * MILLISECOND, || !standbys(stage).is_empty()).await);
-        stage.wait(SECOND).await;
+        assert!(stage.within(1300 * MILLISECOND, || !standbys(stage).is_empty()).await);
+        stage.wait(500 * MILLISECOND).await;
         paused.iter().for_each(|node| node.resume());
         stage.until("it is dropped", || standbys(stage).is_empty()).await;
         stage.heal_and_audit().await;
@@ -197,7 +200,7 @@ fn a_drained_node_gives_its_seats_to_standbys_and_keeps_none_itself() {
 }
 
 #[test]
-fn a_node_that_lost_its_seats_by_a_short_pause_regains_some_while_the_zone_is_still_out() {
+fn a_node_that_lost_its_seats_by_a_pause_regains_some_while_the_zone_is_still_out() {
     play(nine_nodes, async |stage| {
         stage.commit_many(20).await;
         stage.power_off(&stage.storage_in(0));
@@ -208,6 +211,31 @@ fn a_node_that_lost_its_seats_by_a_short_pause_regains_some_while_the_zone_is_st
         paused.resume();
         stage.until("no node is in every group", || stage.segments_on(&paused) == 2).await;
         stage.commit_many(20).await;
-        assert!(stall_after(stage, &stage.nodes("b2")).await < SECOND);
+        assert!(stall_after(stage, &stage.nodes("b2")).await < STALL);
+    });
+}
+
+#[test]
+fn a_short_pause_or_a_restart_costs_no_seat_and_needs_no_operator_while_a_zone_is_out() {
+    play(permanent, async |stage| {
+        stage.commit_many(20).await;
+        await_ready(stage, 9).await;
+        let (before, node) = (voters(stage), stage.named("b1"));
+        stage.power_off(&stage.storage_in(0));
+        stage.wait(3 * SECOND).await;
+        node.pause();
+        stage.wait(1500 * MILLISECOND).await;
+        node.resume();
+        stage.commit().await;
+
+        let writer = stage.writer().unwrap();
+        node.kill();
+        writer.pause();
+        stage.wait(450 * MILLISECOND).await;
+        writer.resume();
+        stage.wait(500 * MILLISECOND).await;
+        stage.boot(&node);
+        stage.commit().await;
+        stage.always("the seats stay", 3 * SECOND, || voters(stage) == before).await;
     });
 }
