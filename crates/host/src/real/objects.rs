@@ -28,6 +28,12 @@ static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
 const WORKERS: usize = 2;
 /// Bounds the threads that a folder on a hung mount can swallow.
 const MAX_FILE_THREADS: usize = 64;
+/// A folder may share its disk with a journal, whose fsyncs wait while the disk discards freed blocks.
+/// So its large files are deleted one after another, with a pause for their size.
+const LEAST_PACED_BYTES: u64 = 256 << 10;
+const NANOS_PER_DELETED_BYTE: u64 = 5;
+/// Keeps a delete that waits behind many others within its caller's time limit.
+const MAX_DELETE_PAUSE: Duration = Duration::from_millis(25);
 
 struct Store {
     objects: Arc<dyn object_store::ObjectStore>,
@@ -35,6 +41,7 @@ struct Store {
     folder: Option<PathBuf>,
     /// The bucket and the prefix in it, otherwise. Only the bucket itself lists a page at a time.
     bucket: Option<(AmazonS3, Path)>,
+    delete_turns: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The settings that a URL's query may have. Credentials are not among them, since URLs are shown.
@@ -90,7 +97,12 @@ pub fn object_store(url: &str) -> ObjectResult<Arc<dyn ObjectStore>> {
         None => Arc::new(LocalFileSystem::new().with_fsync(true)),
     };
     let folder = bucket.is_none().then(|| path.into());
-    Ok(Arc::new(Store { objects: Arc::new(PrefixStore::new(objects, prefix)), folder, bucket }))
+    Ok(Arc::new(Store {
+        objects: Arc::new(PrefixStore::new(objects, prefix)),
+        folder,
+        bucket,
+        delete_turns: Arc::default(),
+    }))
 }
 
 fn s3(bucket: &str, settings: &[(&str, &str)]) -> Result<AmazonS3, Error> {
@@ -190,8 +202,17 @@ impl ObjectStore for Store {
     }
 
     fn delete<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ObjectResult<()>> {
-        let path = Path::from(name);
+        let (path, is_file) = (Path::from(name), self.folder.is_some());
+        let turns = self.delete_turns.clone();
         self.run(|objects| async move {
+            if is_file
+                && let Ok(file) = objects.head(&path).await
+                && file.size >= LEAST_PACED_BYTES
+            {
+                let _turn = turns.lock().await;
+                let pause = Duration::from_nanos(file.size.saturating_mul(NANOS_PER_DELETED_BYTE));
+                tokio::time::sleep(pause.min(MAX_DELETE_PAUSE)).await;
+            }
             match objects.delete(&path).await {
                 Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(sorted(error)),
@@ -245,5 +266,24 @@ fn describe(error: &dyn std::error::Error) -> String {
     match code.or(first_cause.as_deref()) {
         Some(cause) => format!("{line}: {cause}"),
         None => line.to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_folders_large_files_are_deleted_in_turn() {
+        let root = tempfile::tempdir().unwrap();
+        let store = object_store(&format!("file://{}", root.path().display())).unwrap();
+        let names = ["a", "b", "c", "d"];
+        for name in names {
+            std::fs::File::create(root.path().join(name)).unwrap().set_len(8 << 20).unwrap();
+        }
+        let began = crate::real::runtime::now();
+        futures::future::try_join_all(names.map(|name| store.delete(name))).await.unwrap();
+        assert!(crate::real::runtime::now().since(began) >= 4 * MAX_DELETE_PAUSE);
+        assert_eq!(std::fs::read_dir(root.path()).unwrap().count(), 0);
     }
 }
