@@ -19,8 +19,8 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Which disks to believe | [A node is its disk](a-node-is-its-disk.md); [how many replies](old-disks.md); [waiting for silent nodes](silent-nodes.md); [a name belongs to one machine](adopt.md); [one alarm for disks that are set aside](set-aside-disks.md); [restarts under a writer, and disks that return](restarted-disks.md); [the one limit](put-back-with-memory.md); [the rules that these replaced](rules-0.1.0.md) |
 | Which metadata to believe | [One value](one-metadata-value.md); [a generation, in place of a watch](generation.md); [reporting lost commits](lost-commits.md); [lost metadata](lost-metadata.md); [lost during a repair](rebuilding-during-repair.md) |
 | Backups | [Backing up from storage](archive.md); [fewer requests](archive-requests.md); [the archive's veto](archive-veto.md); [restoring before the volume exists](restore.md) |
-| A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md) |
-| Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
+| A storage node's files | [The layout](storage-node.md); [layers or an LSM store](layers-or-lsm.md); [the size of a page](page-size.md); [parity for bad blocks](bad-blocks.md); [memory and start](storage-memory.md); [CPU and bytes](storage-cpu.md) |
+| Merges and room | [Which layers to merge](merge-policy.md); [long merges](long-merges.md); [keeping out of the journal's way](background-bursts.md); [freeing files in steps](freeing-files.md); [dropped data](dropped-data.md); [one ledger for a disk's room](room-ledger.md) |
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](cold-keys.md) |
 | Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [storage's filters](storage-filters.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md) |
 | Snapshots | [Reading a page that has changed](old-snapshots.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
@@ -46,7 +46,6 @@ The code of each is in commit 75bfca7.
 | [Long keys](long-keys.md) | It adds a format of rows without a version |
 | Reusing a key that the snapshot still has, which has no entry | It reverses tests of isolation |
 | [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |
-| [Freeing files in steps](freeing-files.md) | Room returns late, which reservations do not expect |
 | [A thread for each large call](cancelling-large-calls.md), and [busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
 
 ## Records

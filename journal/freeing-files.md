@@ -1,9 +1,7 @@
 # What the journal's fsync waits behind
 
-**Freeing in steps is not in the product.** Room then returns late, which the reservations of room do not expect and the simulator cannot see. The code is in commit 75bfca7.
-
-**Decision.** A large file that has been removed is cut short by 4 MB every 8 ms, on a thread of its own, once its last reader has
-closed it (71525cc). Flushes and merges have the disk start on each step of 256 KB as it is written (af1ae23). The timing of merges is unchanged.
+**Decision.** A replaced layer file is cut short by 2 MB every 4 ms once its last reader has gone, unless room is scarce. An archive in a folder deletes its large files in turn.
+[That is the second design](#the-second-design); the first is in commit 75bfca7. Flushes and merges have the disk start on each step of 256 KB as it is written (af1ae23). The timing of merges is unchanged.
 
 **Problem.** In a ten-minute run on one machine, where nine nodes share a disk, the p99 of a 10 s window ranged from 8 to 158 ms. We did not know how
 much of that was the disk's. **We still do not know the share,** because no quiet machine was free for a traced run. What follows shows which
@@ -29,7 +27,7 @@ Direct writes gave 2.3, and 2.8 into a file that was allocated beforehand. Start
 **Wrong guess:** [we had found](background-bursts.md) that unlinking delays nothing. That probe synced 25 times a second, and so would seldom meet a stall of 20 ms. The call itself
 also took 70 to 90 ms for 200 MB. That time falls on whichever thread closes the file last, which can be one that has 32 page reads under way.
 
-The freeing is in the host's real folder, and not in the storage node, so that no owner of a handle has to know whether it is the last. Each handle has a shared `flock`, and a file is
+In the first design the freeing is in the host's real folder, and not in the storage node, so that no owner of a handle has to know whether it is the last. Each handle has a shared `flock`, and a file is
 cut only when it has no name and can be locked exclusively. A program that reads a removed file without such a lock, as `cp` does, may find it cut short.
 
 ## Do the copies merge in step?
@@ -43,3 +41,22 @@ That is near what nine independent nodes would give, and flushes were alike. Tog
 after a load, when every segment could fall due for a rewrite of its bottom layer. [The planner now avoids that](reads-of-split-leaves.md#the-rewrite-after-a-load).
 
 Directory syncs and page reads were not tried as causes.
+
+## The second design
+The first was taken out because room returned late, which the reservations did not expect and the simulator could not see. Now the node does the freeing, and asks its ledger of room.
+Files that take an eighth of what is spare are freed at once, and that is asked again before each step. The simulator counts the room of a file that is being cut, but not of the 64 at most that wait.
+A file with another hard link, or one that `inspect` has open, is never cut. Nor is one that goes with a drained segment.
+
+An archive's collection deletes up to 64 objects at once. In a folder, those of 256 KB or more now take turns, with up to 25 ms before each.
+
+A program wrote and synced 20 KB every 3 ms for 1.2 s, and counted each wait from when it was due. The variants took turns on a very busy machine, whose disk others used too.
+
+| Beside it | The p99 in ms, run by run | Median |
+|---|---|---|
+| Nothing | 15.9, 8.2, 12.9, 33.8, 14.8 | 14.8 |
+| Six files of 50 MB, each freed at once | 18.2, 17.8, 25.2, 19.7, 39.8 | 19.7 |
+| **Those, in steps** | 45.3, 8.6, 9.5, 23.8, 13.9 | 13.9 |
+| 43 files of 7 MB, freed together | 87.7, 32.8, 41.3, 46.7, 44.3 | 44.3 |
+| **Those, in turn** | 21.8, 23.8, 12.2, 11.9, 12.9 | 12.9 |
+
+The second gain is clear, and the first is within the noise here. **Neither was measured on a cluster,** since [the run to compare with](storage-cpu.md#the-full-ledger) was lost.
