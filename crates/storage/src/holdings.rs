@@ -98,8 +98,13 @@ impl Holdings {
                 slices.settle(durable);
             }
         };
+        let mut is_journal_empty = false;
         let journaled = match disk.open(&name).await {
-            Ok(file) => journal::salvage(&*file, identity.id, identity.journal_block, visit).await,
+            Ok(file) => {
+                // A process that dies while it formats a disk leaves such a journal.
+                is_journal_empty = file.size().await.is_ok_and(|bytes| bytes == 0);
+                journal::salvage(&*file, identity.id, identity.journal_block, visit).await
+            }
             Err(error) => Err(error),
         };
         let journaled = journaled.map_err(|error| note(LoadError::of_file(&name, error)));
@@ -140,7 +145,7 @@ impl Holdings {
             !has_failed && !is_outrun && (knows_layers || is_same_writer) && is_covered;
         // Without the manifest, nothing shows that the journal has not lost its end.
         let is_all_read = knows_layers || journaled.is_some() && (is_same_writer || !has_layers);
-        let is_empty = !has_layers && !names.contains(&name);
+        let is_empty = !has_layers && (is_journal_empty || !names.contains(&name));
         let is_certain =
             !has_failed && (is_empty || is_all_read && !is_outrun && end.epoch() <= known_epoch);
         Self { durable, all, bounds_layers, is_certain }

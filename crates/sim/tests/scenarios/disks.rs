@@ -219,6 +219,27 @@ fn a_crash_before_the_disks_are_formatted_does_not_wedge_a_new_volume() {
 }
 
 #[test]
+fn a_kill_while_a_disk_is_formatted_raises_no_alarm() {
+    play_times(2, six_nodes, async |stage| {
+        let node = stage.named("a1");
+        stage.commit().await;
+        node.kill();
+        node.drive().wipe();
+        stage.boot(&node);
+        let has = |part| node.drive().files().iter().any(|(name, _)| name.contains(part));
+        while !has("orders") {
+            stage.wait(Duration::from_micros(10)).await;
+        }
+        node.kill();
+        assert!(has("journal") && !has("manifest"));
+        stage.boot(&node);
+        let is_quiet = || stage.gauge("storage_set_aside_disks") == 0;
+        stage.always("there is no alarm", 10 * SECOND, is_quiet).await;
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
 fn a_fleet_whose_disks_all_fail_their_check_condemns_none_of_them() {
     for unreadable in ["identity", "manifest"] {
         play_times(2, six_nodes, async |stage| {
