@@ -150,6 +150,7 @@ fn put(out: &mut Vec<u8>, value: &Value) {
         Value::Enum(label) => put_string(out, &label.rank),
         Value::Float4(value) => fixed(FIXED_8, &float_order(f64::from(*value)).to_be_bytes()),
         Value::Float8(value) => fixed(FIXED_8, &float_order(*value).to_be_bytes()),
+        Value::Lsn(position) => fixed(FIXED_8, &position.0.to_be_bytes()),
         Value::Uuid(bytes) => fixed(FIXED_16, bytes),
         Value::Interval(interval) => fixed(FIXED_16, &(interval.span() ^ i128::MIN).to_be_bytes()),
         Value::Text(text) => put_string(out, text.as_bytes()),

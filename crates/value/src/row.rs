@@ -52,6 +52,7 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
         Value::Float8(value) => put_int(out, value.to_bits() as i64),
         Value::BpChar(text) | Value::Json(text) => put_bytes(out, text.as_bytes()),
         Value::Bytea(bytes) => put_bytes(out, bytes),
+        Value::Lsn(position) => put_int(out, position.0 as i64),
         Value::Uuid(bytes) => put_bytes(out, bytes),
         Value::Inet(address) => put_bytes(out, &address.to_bytes()),
         Value::Jsonb(json) => put_bytes(out, json.to_string().as_bytes()),
@@ -101,7 +102,7 @@ pub fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
 }
 
 /// What [`encode_untyped`] writes first, by position. Values of one variant share an entry.
-static KINDS: [Type; 21] = {
+static KINDS: [Type; 22] = {
     use Type::*;
     [
         Int8,
@@ -125,6 +126,7 @@ static KINDS: [Type; 21] = {
         AnyEnum,
         AnyArray,
         Inet,
+        PgLsn,
     ]
 };
 
@@ -153,6 +155,7 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
         Value::Enum(_) => 18,
         Value::Array(_) => 19,
         Value::Inet(_) => 20,
+        Value::Lsn(_) => 21,
     });
     match value {
         Value::Enum(label) => put_nested(out, |out| {
@@ -173,6 +176,7 @@ pub fn decode_untyped(input: &mut &[u8]) -> Result<Value> {
 pub(crate) fn from_int(value: i64, ty: &Type) -> Result<Value> {
     Ok(match ty {
         Type::Int8 | Type::Int4 | Type::Int2 | Type::Oid | Type::Xid => Value::Int(value),
+        Type::PgLsn => Value::Lsn(crate::PgLsn(value as u64)),
         Type::Bool => Value::Bool(value != 0),
         Type::Date => Value::Date(value as i32),
         Type::Time => Value::Time(value),

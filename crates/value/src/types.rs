@@ -178,6 +178,7 @@ types! {
     AnyCompatible 5077 0 "anycompatible" "anycompatible" 4 Pseudo,
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo,
     Inet 869 1041 "inet" "inet" -1 Network,
+    PgLsn 3220 3221 "pg_lsn" "pg_lsn" 8 User,
 }
 
 impl Type {

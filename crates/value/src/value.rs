@@ -37,6 +37,7 @@ pub enum Value {
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
     Inet(crate::Inet),
+    Lsn(crate::PgLsn),
     /// A date, in days since 2000-01-01. Here and in the timestamps, the extremes are the
     /// infinities.
     Date(i32),
@@ -190,6 +191,7 @@ impl Value {
             (BpChar(a), BpChar(b)) => unpadded(a).cmp(unpadded(b)),
             (Bytea(a), Bytea(b)) => a.cmp(b),
             (Uuid(a), Uuid(b)) => a.cmp(b),
+            (Lsn(a), Lsn(b)) => a.cmp(b),
             (Inet(a), Inet(b)) => a.sort_key().cmp(&b.sort_key()),
             (Date(a), Date(b)) => a.cmp(b),
             (Time(a), Time(b))
@@ -231,7 +233,8 @@ impl Value {
             Array(_) => 16,
             Record(_) => 17,
             Inet(_) => 18,
-            Null => 19,
+            Lsn(_) => 19,
+            Null => 20,
         }
     }
 
@@ -309,6 +312,7 @@ impl Hash for Value {
             Bytea(bytes) => bytes.hash(state),
             Uuid(bytes) => bytes.hash(state),
             Inet(address) => address.hash(state),
+            Lsn(position) => position.hash(state),
             Date(days) => days.hash(state),
             Interval(interval) => interval.span().hash(state),
             Jsonb(json) => json.hash(state),

@@ -43,6 +43,7 @@ accessors! {
     date -> i32 { Value::Date(days) => *days }
     micros -> i64 { Value::Time(n) | Value::Timestamp(n) | Value::TimestampTz(n) => *n }
     interval -> Interval { Value::Interval(interval) => *interval }
+    lsn -> crate::PgLsn { Value::Lsn(position) => *position }
     inet -> crate::Inet { Value::Inet(address) => *address }
     jsonb -> &Jsonb { Value::Jsonb(json) => json }
     array -> &Array { Value::Array(array) => array }

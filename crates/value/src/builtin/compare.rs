@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// The families of comparable types. Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 21] = [
+const FAMILIES: [&[&str]; 22] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
@@ -16,6 +16,7 @@ const FAMILIES: [&[&str]; 21] = [
     &["bytea"],
     &["uuid"],
     &["inet"],
+    &["pg_lsn"],
     &["date"],
     &["time"],
     &["timestamp"],

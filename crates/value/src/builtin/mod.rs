@@ -14,6 +14,7 @@ mod format;
 mod integer;
 mod json_build;
 mod json_read;
+mod lsn;
 mod missing;
 mod network;
 mod number_format;
@@ -174,6 +175,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time_format::register,
         time_scan::register,
         number_format::register,
+        lsn::register,
         network::register,
         json_read::register,
         json_build::register,

@@ -21,7 +21,9 @@ pub(super) fn register(r: &mut Registry) {
     for ty in plain.split(' ') {
         r.scalar(format!("{ty}send({ty}) bytea"), by_value);
     }
-    for ty in "date inet interval json jsonb numeric time timestamp timestamptz uuid".split(' ') {
+    for ty in
+        "date inet interval json jsonb numeric pg_lsn time timestamp timestamptz uuid".split(' ')
+    {
         r.scalar(format!("{ty}_send({ty}) bytea"), by_value);
     }
     // In PostgreSQL these depend on the client's encoding.

@@ -30,6 +30,7 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Float8 => f64::from_be_bytes(take(input)?).into(),
         Type::Numeric => read_numeric(input)?.into(),
         Type::Bytea => Value::Bytea(std::mem::take(input).into()),
+        Type::PgLsn => Value::Lsn(crate::PgLsn(u64::from_be_bytes(take(input)?))),
         Type::Uuid => Value::Uuid(take(input)?),
         Type::Inet => match crate::Inet::from_bytes(std::mem::take(input)) {
             Some(address) => Value::Inet(address),
@@ -159,6 +160,7 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
         Value::Float8(value) => out.extend(value.to_be_bytes()),
         Value::Numeric(number) => write_numeric(number, out),
         Value::Bytea(bytes) => out.extend_from_slice(bytes),
+        Value::Lsn(position) => out.extend(position.0.to_be_bytes()),
         Value::Uuid(bytes) => out.extend(bytes),
         Value::Inet(address) => out.extend(address.to_bytes()),
         Value::Date(days) => out.extend(days.to_be_bytes()),

@@ -38,6 +38,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
             None => parse_bytea_escapes(text)?.into(),
         }),
         Uuid => Value::Uuid(scalar::parse_uuid(text).ok_or_else(|| bad_syntax(ty, text))?),
+        PgLsn => Value::Lsn(crate::PgLsn::parse(text)?),
         Inet => Value::Inet(crate::Inet::parse(text)?),
         Date | Time | Timestamp | TimestampTz => datetime::parse(context, ty, text)?,
         Interval => datetime::parse_interval(text, IntervalFields::ALL)?.into(),
@@ -134,6 +135,7 @@ pub fn write_text(context: &Context, value: &Value, out: &mut Vec<u8>) {
         Value::Interval(interval) => show(out, interval),
         Value::Jsonb(json) => show(out, json),
         Value::Inet(address) => show(out, address),
+        Value::Lsn(position) => show(out, position),
         Value::Array(array) => container::write_array(context, array, out),
         Value::Record(record) => container::write_record(context, record, out),
     }
