@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod cache;
+mod changes;
 mod client;
 mod commit;
 mod counters;
@@ -24,6 +25,9 @@ mod transaction;
 mod tree;
 mod view;
 
+pub use changes::{
+    Change, ChangeBlock, ChangedCommit, Description, Overflow, Run, StoredRow, Truncation,
+};
 pub use client::Client;
 pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};

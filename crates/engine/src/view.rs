@@ -176,6 +176,14 @@ impl Snapshot {
         Snapshot { stamp: 0, ..self.clone() }
     }
 
+    /// Returns a snapshot of its pages alone, unless those lack its version of the catalog.
+    pub(crate) fn without_overlay(&self) -> Option<Snapshot> {
+        let next = self.view.chunks.first().filter(|it| it.first > self.view.catalog_commit)?;
+        let view = Arc::new(View { chunks: vec![next.clone()], ..View::clone(&self.view) });
+        let view = Arc::new(Local { serial: u64::MAX, view });
+        Some(Snapshot { view, visible: 0, stamp: 0, ..*self })
+    }
+
     #[inline]
     pub(crate) fn overlay(&self) -> Overlay<'_> {
         Overlay { chunks: &self.view.chunks, visible: self.visible }

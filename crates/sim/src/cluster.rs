@@ -116,7 +116,7 @@ impl Cluster {
         sim.spare_from_stalls(bystander.id());
         let world = Arc::new(World {
             events: Events::listen(&sim, shown),
-            workloads: Workloads::draw(&mut sim.rng()),
+            workloads: Workloads::draw(&mut sim.rng(), plan.seed),
             bystander: Arc::new(embedded::Client::new(&host, META_ADDRESS)),
             bystander_host: host,
             bystander_disk: process.disk(),

@@ -40,6 +40,8 @@ pub enum Check {
     BoundsHold,
     /// R15: a number is the sum of just those increments that a snapshot has.
     IncrementsAddUp,
+    /// Replaying the change log from a snapshot gives the rows of any later one.
+    ChangesReplay,
     /// R2, R15: no commit is kept that rests on an early result or an increment that was lost.
     RestsOnLostCommit,
     /// R13: no node reports lost commits or old metadata unless a script has brought that about,

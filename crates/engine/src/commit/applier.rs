@@ -21,6 +21,7 @@ use super::worker::{Planned, Round};
 use super::writer::{Closed, Pending};
 use super::{Chunk, Need, RowKey, Task, Writer, Writes};
 use crate::cache::{Base, Cache};
+use crate::changes::Appender;
 use crate::tree::{
     CATALOG_STAMP, ChangedPages, Extent, Hint, LeafNotes, Merger, Plan, Records, Replaced, Shares,
     Space, Staged, Watch,
@@ -86,6 +87,7 @@ pub(super) struct Applier {
     replaced: Option<Arc<Replaced>>,
     /// The round's, which hold for each of its batches.
     loads: Vec<Load>,
+    change_log: Appender,
 }
 
 impl Closed {
@@ -138,6 +140,7 @@ impl Applier {
             to_erase: 0,
             marks_ahead: None,
             loads: Vec::new(),
+            change_log: Appender::default(),
             threads: Threads::start(host, threads),
             grain: Grain::of(config),
             shadowers: Vec::new(),
@@ -200,8 +203,9 @@ impl Applier {
 
         self.loads = super::loads::of_round(&closed);
         self.cache.turn_round();
+        let own = self.rows_of_change_log(&mut closed).await?;
         let is_small = closed.is_small(&self.cache, self.writer.shares());
-        let mut shares = self.plan(&mut closed, is_small).await?;
+        let mut shares = self.plan(&mut closed, own, is_small).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
         let last_commit = closed.last_commit;
@@ -219,11 +223,29 @@ impl Applier {
         Ok(())
     }
 
+    /// Returns what the round adds to the change log, and counts that among its rows.
+    async fn rows_of_change_log(&mut self, closed: &mut Closed) -> Result<Writes> {
+        let Closed { chunks, pending, .. } = closed;
+        if !pending.has_changes {
+            return Ok(Writes::default());
+        }
+        let commits = chunks.iter().flat_map(|chunk| chunk.commits(chunk.len())).collect();
+        let when = (self.base.lsn(), self.writer.host.runtime.wall_micros());
+        let rows = self.change_log.rows_for(commits, &self.cache, when).await?;
+        pending.rows += rows.all().len();
+        rows.all().iter().for_each(|write| pending.rows_by_tree.add(write.tree));
+        Ok(rows)
+    }
+
     /// Returns the workers' shares, and last that for the applier's tasks and for the pages above the
     /// workers' ranges. In a small round the workers' threads are applying theirs already.
-    async fn plan(&mut self, closed: &mut Closed, is_small: bool) -> Result<Vec<Share>> {
+    async fn plan(
+        &mut self,
+        closed: &mut Closed,
+        mut own: Writes,
+        is_small: bool,
+    ) -> Result<Vec<Share>> {
         let mut chores = Plan::default();
-        let mut own = Writes::default();
         // Tasks come first, since they may add rows of the applier's own to the round.
         for task in std::mem::take(&mut closed.pending.tasks) {
             self.plan_task(task, &mut chores, &mut own).await?;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::CommitNumber;
 use super::writes::{RowKey, Write, Writes, keys_in};
+use crate::changes::Recorded;
 use crate::tree::{Direction, External, Hint, KeyRange, PrebuiltRun, Reservation, Staged};
 use crate::{Key, Padded, Result, TreeId};
 
@@ -34,6 +35,8 @@ pub(crate) struct Commit {
     pub large_values: bool,
     /// Set for a spill: the tree that its rows are in, which no other transaction can read yet.
     pub spilled_tree: Option<TreeId>,
+    /// What it adds to the change log.
+    pub changes: Option<Box<Recorded>>,
 }
 
 #[derive(Default)]
@@ -73,7 +76,14 @@ impl Commit {
             || writes.spilled().is_some();
         let large = large.then(|| Box::new(Large { sorted: writes.sort(), ..Large::default() }));
         let large_values = !with_externals.is_empty();
-        let commit = Self { writes, large, changes_catalog, large_values, spilled_tree: None };
+        let commit = Self {
+            writes,
+            large,
+            changes_catalog,
+            large_values,
+            spilled_tree: None,
+            changes: None,
+        };
         let Some(mut spare) = spare else { return Box::new(commit) };
         *spare = commit;
         spare
@@ -95,6 +105,11 @@ impl Commit {
             **large = Large { sorted: std::mem::take(&mut large.sorted), ..Large::default() };
         }
         self
+    }
+
+    #[inline]
+    pub fn change_bytes(&self) -> usize {
+        self.changes.as_ref().map_or(0, |changes| size_of::<Recorded>() + changes.bytes())
     }
 
     /// The pages that were logged ahead, other than those of prebuilt runs.

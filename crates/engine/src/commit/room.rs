@@ -54,7 +54,7 @@ impl Need {
         let may_copy = grows || large.sorted.len() > MAX_ROWS_IN_PLACE;
         let for_leaves = leaves as u64 * if may_copy { PAGE_SIZE as u64 } else { REMOVAL_BYTES };
         let staged = large.staged.as_ref().map_or(0, |staged| staged.batch_bytes()) as u64;
-        let bytes = added + for_leaves + staged;
+        let bytes = added + for_leaves + staged + commit.change_bytes() as u64;
         if grows { Self::Growth(bytes) } else { Self::Upkeep(bytes) }
     }
 

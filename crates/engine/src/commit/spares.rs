@@ -66,6 +66,7 @@ impl Spares {
         let small = commits.filter(|commit| commit.large.is_none());
         let mut spares = small.filter_map(|mut commit| {
             let buffers = std::mem::take(&mut commit.writes).into_buffers()?;
+            commit.changes = None;
             Some(Spare { commit, buffers })
         });
         loop {

@@ -181,6 +181,8 @@ pub(super) struct Pending {
     /// What the applier's history will keep of them.
     pub bytes: usize,
     pub changes_catalog: bool,
+    /// Whether any adds to the change log.
+    pub has_changes: bool,
     /// The times at which a sample of those commits were ordered.
     pub sampled: Vec<Instant>,
 }
@@ -392,7 +394,7 @@ impl Writer {
         task_bytes: usize,
         first: impl FnOnce(&mut Pending) -> Result<()>,
     ) -> Result<Ordered> {
-        let bytes = size_of::<Commit>() + commit.writes.memory();
+        let bytes = size_of::<Commit>() + commit.writes.memory() + commit.change_bytes();
         let writes = commit.writes.all().len();
         let in_flight_bytes = bytes + commit.writes.spill_memory() + task_bytes;
         let weight = (1 + writes + in_flight_bytes / BYTES_PER_WEIGHT) as u64;
@@ -421,6 +423,7 @@ impl Writer {
         }
         order.pending.bytes += history_bytes;
         order.pending.changes_catalog |= changes_catalog;
+        order.pending.has_changes |= commit.changes.is_some();
         let number = order.last_commit.next();
         if number.0.is_multiple_of(STAGE_SAMPLE) {
             order.pending.sampled.push(self.host.now());

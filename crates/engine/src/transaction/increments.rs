@@ -356,7 +356,27 @@ impl Transaction {
             let reservations = self.increments.reservations(Some(last_step));
             let sum = self.increments.rows[at].add(newest.value, reservations)?;
             self.buffer(row, Some(&sum), newest.hint)?;
+            self.record_sum(row, &sum).await?;
             self.increments.rows[at].settled = Some(sum);
+        }
+        Ok(())
+    }
+
+    /// Records the sums in a tree now, so that they precede the changes to whichever tree takes its
+    /// place. No other transaction can write to a tree that is being dropped, so they are final.
+    pub(super) async fn record_increments_before_drop(&mut self, dropped: TreeId) -> Result<()> {
+        if self.recording.description_of_increments(dropped).is_none() {
+            return Ok(());
+        }
+        for at in 0..self.increments.rows.len() {
+            let Row { tree, ref key, hash, .. } = self.increments.rows[at];
+            let key = key.clone();
+            let row = RowKey { tree, key: &key, hash };
+            if tree == dropped && !self.writes.has(row, u32::MAX)? {
+                let newest = self.writer()?.escrow.committed(hash).map(|it| it.value);
+                let sum = self.with_own_increments(row, newest, u32::MAX)?;
+                self.record_sum(row, &sum.expect("a reservation was made in it")).await?;
+            }
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! A transaction: its snapshots, its locks, and its end.
 
+mod change_log;
+mod changes;
 mod cold_keys;
 mod conflicts;
 mod counters;
@@ -62,6 +64,7 @@ pub struct Savepoint {
     row_locks: usize,
     named_locks: usize,
     guarded_reads: usize,
+    recorded: changes::Mark,
     /// The last spill before the savepoint, if older trees could still spill afterwards.
     last_spill: Option<CommitNumber>,
 }
@@ -95,6 +98,8 @@ pub struct Transaction {
     /// The increments that are not settled yet. Each of their rows is locked, by a lock that was
     /// taken no later than its first increment.
     increments: increments::Pending,
+    /// What its commit will add to the change log.
+    recording: changes::Recording,
     /// The rows that it has deleted or moved, in order, each with its write's stamp.
     departed: Vec<(u32, Departure)>,
     row_locks: SmallVec<[HeldRow; 8]>,
@@ -143,6 +148,7 @@ impl Transaction {
             standing: None,
             writes: Writes::default(),
             increments: Default::default(),
+            recording: Default::default(),
             departed: Vec::new(),
             row_locks: SmallVec::new(),
             update_locks: Default::default(),
@@ -317,6 +323,7 @@ impl Transaction {
             row_locks: self.count_row_locks(),
             named_locks: self.client.engine().locks.count_names(self.client.owner()),
             guarded_reads: self.guarded.get_or_insert_default().len(),
+            recorded: self.recording.mark(),
             last_spill: self.trees.as_ref().and_then(|trees| trees.last_spill_if_spilling()),
         }
     }
@@ -335,6 +342,7 @@ impl Transaction {
     pub fn rollback_to(&mut self, savepoint: Savepoint) {
         self.count_unguarded_reads(savepoint.stamp, savepoint.guarded_reads);
         let undoes_writes = self.writes.stamp() > savepoint.stamp;
+        self.undo_recording(savepoint.recorded);
         self.writes.truncate(savepoint.stamp);
         self.undo_increments(savepoint.stamp);
         if undoes_writes {
@@ -372,6 +380,7 @@ impl Transaction {
         self.end_spilling();
         self.client.owner().written.clear();
         self.walks.clear();
+        self.recording.clear();
         if self.row_locks.spilled() {
             self.row_locks.shrink_to_fit();
         }
@@ -395,7 +404,7 @@ impl Transaction {
     #[inline]
     fn charge_for_rows(&mut self, more_bytes: usize) -> Result<()> {
         let locks = self.row_locks.len() * ROW_LOCK_BYTES + self.run_memory();
-        let bytes = self.writes.memory() + locks + more_bytes;
+        let bytes = self.writes.memory() + self.recording.memory() + locks + more_bytes;
         let is_small = bytes + self.increments.bytes
             <= UNCHARGED_BYTES.min(self.client.engine().spill_bytes());
         if is_small && self.spilling.is_none() { Ok(()) } else { self.charge_for_many_rows(bytes) }

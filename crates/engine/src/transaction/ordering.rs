@@ -115,6 +115,7 @@ impl Transaction {
     #[inline]
     async fn order_buffered(&mut self) -> Result<CommitNumber> {
         let mut commit = Commit::new_in(self.spare_commit.take(), std::mem::take(&mut self.writes));
+        commit.changes = self.recording.finish()?;
         loop {
             let (mut need, mut _turn) = (Need::Upkeep(0), None);
             if commit.large.is_some() || self.view.base.cache.turnover() > self.turnover + 1 {

@@ -208,6 +208,7 @@ impl Transaction {
         // The rows of the built-in trees are still in memory. Their turn would keep other large commits
         // waiting for as long as the leaves take, so it is given up.
         let mut commit = Commit::new(std::mem::take(&mut self.writes));
+        commit.changes = self.recording.finish()?;
         let mut need = Need::Upkeep(0);
         if !commit.writes.all().is_empty() {
             need = self.prepare(&mut commit).await?.0;

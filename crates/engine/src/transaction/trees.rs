@@ -99,10 +99,19 @@ impl Transaction {
         Ok(tree)
     }
 
+    /// Creates a tree whose rows never go to its pages before the commit, so that a rollback to any
+    /// savepoint can undo them.
+    pub(super) async fn create_buffered_tree(&mut self) -> Result<TreeId> {
+        let tree = self.create_tree().await?;
+        self.trees.get_or_insert_default().own.insert(tree, None);
+        Ok(tree)
+    }
+
     /// Drops a tree, whose pages are freed after the commit. The caller's locks must keep other
     /// writers out.
     pub async fn drop_tree(&mut self, tree: TreeId) -> Result<()> {
         assert!(!tree.is_built_in(), "a built-in tree cannot be dropped");
+        Box::pin(self.record_increments_before_drop(tree)).await?;
         self.write_unlocked(TreeId::DOOMED, &tree.key(), Some(&[])).await?;
         self.trees.get_or_insert_default().suspects.push(Arc::new(tree.into()));
         Ok(())

@@ -94,6 +94,11 @@ impl TreeId {
     pub(crate) const COUNTERS: Self = Self(3);
     /// Trees that ever had an external value. Others can be freed without reading their leaves.
     pub(crate) const WITH_EXTERNALS: Self = Self(4);
+    /// The change log's consumers and their positions, which the layer above keeps.
+    pub const SLOTS: Self = Self(13);
+    pub(crate) const CHANGES: Self = Self(14);
+    /// Its one row has the length of all commits that the change log has ever had.
+    pub(crate) const CHANGES_LENGTH: Self = Self(15);
 
     #[inline]
     pub(crate) fn root(self) -> PageId {

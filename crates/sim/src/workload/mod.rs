@@ -8,6 +8,7 @@ mod counters;
 mod entries;
 mod lists;
 mod loads;
+mod mirror;
 mod pages;
 mod purses;
 mod rota;
@@ -29,6 +30,7 @@ pub use self::pages::PageClient;
 pub use self::session::COMMITS;
 use self::session::Session;
 use crate::cluster::World;
+use crate::plan::CHANGE_LOG_SEEDS;
 
 /// The longest pause between requests in a burst.
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
@@ -55,7 +57,7 @@ struct Pace {
 }
 
 impl Workloads {
-    pub(crate) fn draw(rng: &mut Rng) -> Self {
+    pub(crate) fn draw(rng: &mut Rng, seed: u64) -> Self {
         let all: [(f64, Box<dyn Workload>); _] = [
             (0.7, Box::new(lists::Lists::draw(rng))),
             (0.5, Box::new(transfers::Transfers::draw(rng))),
@@ -69,6 +71,9 @@ impl Workloads {
         ];
         let mut chosen: Vec<_> =
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
+        if CHANGE_LOG_SEEDS.contains(&seed) {
+            chosen.push(Box::new(mirror::Mirror::new()));
+        }
         if chosen.is_empty() {
             chosen.push(Box::new(lists::Lists::draw(rng)));
         }
