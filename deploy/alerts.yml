@@ -86,6 +86,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot merge or collect the archive's objects" }
 
+      - alert: SlotBehind
+        expr: ledgerline_slot_held_bytes > ledgerline_slot_bound_bytes / 4
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A replication slot holds back over a quarter of what it may, and will be lost at the bound" }
+
+      - alert: SlotLost
+        expr: ledgerline_slots_lost > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A replication slot has passed its bound, and its consumer needs a new copy" }
+
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
         for: 30s

@@ -110,6 +110,18 @@ tests:
     promql_expr_test:
       - { <<: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="ArchiveUpkeepFailing"}', value: 1 }] }
 
+  - name: a slot that falls behind, and is then lost
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_slot_bound_bytes{instance="db-1"}', values: "100x9" }
+      - { series: 'ledgerline_slot_held_bytes{instance="db-1"}', values: "20 20 20 50 90 0" }
+      - { series: 'ledgerline_slots_lost{instance="db-1"}', values: "0 0 0 0 0 1" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 2m, exp_samples: [] }
+      - { <<: *firing, eval_time: 4m, exp_samples: [{ labels: '{alertname="SlotBehind"}', value: 1 }] }
+      - { <<: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="SlotLost"}', value: 1 }] }
+
   - name: a replica that is behind a working writer, or has never reached it
     interval: 1m
     input_series:

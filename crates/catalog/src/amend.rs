@@ -42,6 +42,13 @@ impl Catalog {
                 catalog.insert(amended);
             }
         }
+        // A write is published by the publications of its own time, however old its snapshot.
+        for publication in in_snapshot.publications() {
+            catalog.remove(publication.oid);
+        }
+        for publication in newest.publications() {
+            catalog.insert(Object::Publication(publication.clone()));
+        }
         catalog.variant = newest.generation().rotate_left(1);
         if newest.plans.permanent != in_snapshot.plans.permanent {
             catalog.plans.permanent ^= newest.plans.permanent.rotate_left(1);

@@ -35,6 +35,7 @@ enum Name<'a> {
     Schema(&'a str),
     Role(&'a str),
     Extension(&'a str),
+    Publication(&'a str),
     /// The name of a relation, an index or a type in a schema.
     Class(Oid, &'a str),
     /// The name that all the overloads of a function share in a schema.
@@ -125,6 +126,7 @@ impl Catalog {
             references.extend(secured.acl().iter().flatten().map(|grant| grant.grantee));
         }
         match object {
+            Object::Publication(publication) => references.extend(publication.members.keys()),
             Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
             Object::Database(database) => {
                 for defaults in &database.default_grants {
@@ -161,6 +163,7 @@ fn names(object: &Object) -> Vec<Name<'_>> {
     match object {
         Object::Database(_) => Vec::new(),
         Object::Schema(schema) => vec![Name::Schema(&schema.name)],
+        Object::Publication(it) => vec![Name::Publication(&it.name)],
         Object::Role(role) => vec![Name::Role(&role.name)],
         Object::Enum(ty) => vec![Name::Class(ty.schema, &ty.name)],
         Object::Function(function) => {
@@ -183,8 +186,8 @@ fn joins_a_role(old: Option<&Object>, new: Option<&Object>) -> bool {
 /// Whether `new` differs only in its rights, or by parts that were added to it.
 fn is_amendment(old: &Object, new: &Object) -> bool {
     match (old, new) {
-        // Roles are referred to by their oids alone, and nothing refers to the database.
-        (Object::Role(_) | Object::Database(_), _) => return true,
+        // Roles are referred to by their oids alone, and nothing refers to the others.
+        (Object::Role(_) | Object::Database(_) | Object::Publication(_), _) => return true,
         (Object::Schema(old), Object::Schema(new)) => return old.name == new.name,
         _ => {}
     }

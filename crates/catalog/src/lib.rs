@@ -8,6 +8,7 @@ mod collation;
 mod conflicts;
 mod constraint;
 mod default_grants;
+mod description;
 pub mod encoding;
 mod engine_error;
 mod function;
@@ -21,9 +22,11 @@ mod partition;
 mod password;
 pub mod predefined;
 mod privilege;
+mod publication;
 mod relation;
 pub mod row_format;
 mod size;
+mod slot;
 mod snapshot;
 mod store;
 mod system_sources;
@@ -36,6 +39,7 @@ pub use constraint::{
     Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
 };
 pub use default_grants::{DefaultGrants, ObjectClass};
+pub use description::{ColumnDescription, TableDescription};
 pub use engine_error::{EngineResult, engine_error};
 pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use names::Namer;
@@ -47,18 +51,20 @@ pub use partition::{
 };
 pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
+pub use publication::{Actions, Captured, Publication, ReplicaIdentity};
 pub use relation::{
     Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
     StoredSql, Table, View, ViewSource,
 };
 pub use size::check_object_bytes;
+pub use slot::{OutputPlugin, Slot, SlotState};
 pub use snapshot::{Catalog, SearchPath};
 #[cfg(feature = "testing")]
 pub use store::set_oid_counter;
 pub use store::{adopt_superuser, altered_concurrently, bootstrap};
 
 // A plan names trees, locks and directions, but the planner has no other business with the engine.
-pub use ledgerline_engine::{Direction, LockMode, RowFormat, RowLock, TreeId};
+pub use ledgerline_engine::{Description, Direction, LockMode, RowFormat, RowLock, TreeId};
 /// Names one object for as long as it exists. Objects of all kinds draw from one counter (`oids.rs`).
 pub use ledgerline_value::Oid;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, DATABASE_OWNER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
-    Relation, Role, Secured,
+    Acl, Captured, DATABASE_OWNER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA,
+    Privileges, Publication, Relation, Role, Secured,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ impl Database {
             default_grants: Vec::new(),
             settings: Vec::new(),
             decoy_key: None,
+            captured: None,
         }
     }
 }
@@ -66,6 +67,9 @@ pub struct Database {
     /// The first writer of a volume that has none adds it.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     pub decoy_key: Option<[u8; 32]>,
+    /// `None` until the volume has had a replication slot.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub captured: Option<Captured>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +104,7 @@ pub enum Object {
     Function(Arc<Function>),
     Enum(Arc<EnumType>),
     Role(Arc<Role>),
+    Publication(Arc<Publication>),
 }
 
 impl Object {
@@ -111,6 +116,7 @@ impl Object {
             Object::Relation(it) => Some(&**it),
             Object::Function(it) => Some(&**it),
             Object::Enum(it) => Some(&**it),
+            Object::Publication(it) => Some(&**it),
             Object::Role(_) => None,
         }
     }
@@ -128,6 +134,7 @@ impl Object {
             Object::Relation(it) => fields!(it),
             Object::Function(it) => fields!(it),
             Object::Enum(it) => fields!(it),
+            Object::Publication(it) => fields!(it),
             Object::Role(_) => None,
         }
     }
@@ -150,6 +157,7 @@ impl Object {
             Object::Function(function) => function.oid,
             Object::Enum(ty) => ty.oid,
             Object::Role(role) => role.oid,
+            Object::Publication(publication) => publication.oid,
         }
     }
 }
@@ -166,5 +174,5 @@ macro_rules! into_object {
 
 into_object!(
     Database => Database, Schema => Schema, Relation => Relation, Function => Function,
-    EnumType => Enum, Role => Role
+    EnumType => Enum, Role => Role, Publication => Publication
 );

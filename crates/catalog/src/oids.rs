@@ -114,6 +114,7 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
                 oids.extend(trigger.constraint.iter().map(|it| it.oid).chain([trigger.oid]));
             }
         }
+        Object::Publication(publication) => oids.extend(publication.members.values()),
         Object::Schema(_) | Object::Function(_) | Object::Role(_) => {}
     }
 }

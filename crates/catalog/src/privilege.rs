@@ -19,6 +19,9 @@ pub struct Role {
     pub create_role: bool,
     pub create_db: bool,
     pub login: bool,
+    /// Whether it may use replication slots, and so read every change to every table.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub replication: bool,
     /// The verifier of the role's password. Without one, the role cannot log in.
     pub verifier: Option<crate::ScramVerifier>,
     pub member_of: Vec<Membership>,
@@ -46,6 +49,7 @@ impl Role {
             create_role: false,
             create_db: false,
             login: false,
+            replication: false,
             verifier: None,
             member_of: Vec::new(),
             settings: Vec::new(),

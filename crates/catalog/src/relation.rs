@@ -118,6 +118,8 @@ pub struct Table {
     pub options: Vec<String>,
     pub on_commit: OnCommit,
     pub materialized: Option<Materialized>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replica_identity: crate::ReplicaIdentity,
     /// Set if the table is partitioned. Its trees and those of its indexes are then empty.
     #[serde(default, skip_serializing_if = "is_default")]
     pub partition_key: Option<PartitionKey>,
@@ -361,6 +363,7 @@ impl Table {
             options: Vec::new(),
             on_commit: OnCommit::Preserve,
             materialized: None,
+            replica_identity: Default::default(),
             partition_key: None,
             partition_of: None,
         }

@@ -14,8 +14,8 @@ use crate::load::Stored;
 use crate::partition::Siblings;
 use crate::store::{Header, Origin};
 use crate::{
-    Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges, Relation,
-    Role, Schema, denied,
+    Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges,
+    Publication, Relation, Role, Schema, denied,
 };
 
 /// Copies share all that they have in common, so a change costs the same however large the catalog.
@@ -89,6 +89,7 @@ pub struct Catalog {
     pub(crate) objects: OrdMap<Oid, Object>,
     schemas: SharedMap<String, Oid>,
     roles: SharedMap<String, Oid>,
+    publications: OrdMap<String, Arc<Publication>>,
     names: SharedMap<Oid, Arc<Names>>,
     index_tables: SharedMap<Oid, Oid>,
     /// For each parent table, the child of each foreign key that refers to it.
@@ -189,6 +190,20 @@ impl Catalog {
 
     pub fn role_named(&self, name: &str) -> Option<&Arc<Role>> {
         self.role(*self.roles.get(name)?)
+    }
+
+    pub fn publication(&self, oid: Oid) -> Option<&Arc<Publication>> {
+        if let Object::Publication(it) = self.objects.get(&oid)? { Some(it) } else { None }
+    }
+
+    pub fn find_publication(&self, name: &str) -> Result<&Arc<Publication>> {
+        let missing = || error!(UNDEFINED_OBJECT, "publication \"{name}\" does not exist");
+        self.publications.get(name).ok_or_else(missing)
+    }
+
+    /// In the order of their names.
+    pub fn publications(&self) -> impl Iterator<Item = &Arc<Publication>> {
+        self.publications.values()
     }
 
     pub fn schema_name(&self, oid: Oid) -> &str {
@@ -401,6 +416,7 @@ impl Catalog {
         match &object {
             Object::Database(_) => {}
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
+            Object::Publication(it) => drop(self.publications.insert(it.name.clone(), it.clone())),
             Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
             Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
             Object::Function(function) => {
@@ -428,6 +444,7 @@ impl Catalog {
         match &object {
             None | Some(Object::Database(_)) => {}
             Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
+            Some(Object::Publication(it)) => drop(self.publications.remove(&it.name)),
             Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
             Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
             Some(Object::Function(function)) => {

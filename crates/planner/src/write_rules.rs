@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
-use ledgerline_catalog::{ColumnId, ColumnMap, ForeignKey, Relation, RowLock, TreeId, Trigger};
+use ledgerline_catalog::{
+    ColumnId, ColumnMap, Description, ForeignKey, Relation, RowLock, TreeId, Trigger,
+};
 use ledgerline_value::key::Order;
 use ledgerline_value::{Type, Value};
 
@@ -44,6 +46,8 @@ pub struct Target {
     pub assigns_key: bool,
     /// What to take on a row before changing it.
     pub lock: RowLock,
+    /// Set if the rows go to the change log.
+    pub capture: Option<Capture>,
     /// Set if the table is partitioned. No row is then written by these rules, and `parents` and
     /// `children` only tell which other tables the leaves' rules involve.
     pub routes: Option<Box<Routes>>,
@@ -51,6 +55,15 @@ pub struct Target {
     pub leaf: Option<usize>,
     /// Set if it is one of those, and this update may take a row to another.
     pub moves: Option<Box<Moves>>,
+}
+
+/// How a table's changes are recorded for replication slots.
+pub struct Capture {
+    pub description: Description,
+    /// The columns of the replica identity, if the table has one.
+    pub identity: Option<Vec<ColumnId>>,
+    /// Whether every update records the whole old row.
+    pub is_full: bool,
 }
 
 pub struct Routes {
@@ -132,5 +145,6 @@ impl Target {
     #[inline]
     pub fn has_dependents(&self) -> bool {
         self.indexes.len() + self.parents.len() + self.children.len() + self.after_row.len() > 0
+            || self.capture.is_some()
     }
 }

@@ -223,6 +223,10 @@ impl Output for Client<'_> {
         self.replies.start_copy(from_client, binary, columns);
     }
 
+    fn start_copy_both(&mut self) {
+        self.replies.message(b'W', |body| body.extend([0; 3]));
+    }
+
     fn copy_out(&mut self, data: &[u8]) -> Result<()> {
         let before = self.replies.0.len();
         self.replies.message(b'd', |body| body.extend_from_slice(data));

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::session::{Interrupt, Session, SharedState};
+use ledgerline_sql::session::{Interrupt, Session, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
 
 pub use config::{Config, Superuser, Tls};
@@ -106,6 +106,7 @@ impl Server {
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
+        chores.spawn(keep_up_slots(SlotUpkeep::new(shared.node.clone())));
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
     }
@@ -153,6 +154,18 @@ impl Server {
             }
         };
         _ = tokio::time::timeout(SHUTDOWN_GRACE, closed).await;
+    }
+}
+
+async fn keep_up_slots(upkeep: SlotUpkeep) {
+    const INTERVAL: Duration = Duration::from_secs(1);
+    let report =
+        |slot: &str| tracing::error!(slot, "a replication slot held back too much, and is lost");
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if let Err(error) = upkeep.run(report).await {
+            tracing::debug!(%error, "replication slots could not be kept up this time");
+        }
     }
 }
 

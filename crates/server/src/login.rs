@@ -66,6 +66,7 @@ struct Startup {
     user: String,
     database: String,
     settings: Vec<(String, String)>,
+    is_for_replication: bool,
 }
 
 impl Authenticator {
@@ -292,6 +293,9 @@ impl Handshake {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
         }
         self.replies.authentication(0, &[]);
+        if startup.is_for_replication {
+            session.take_replication_commands();
+        }
         session.log_in(&startup.user, &startup.database, &startup.settings).await?;
         // A shutdown ends the sessions that it can see, and it could not see this one until now.
         refuse_if_closing(shared)?;
@@ -319,8 +323,10 @@ impl Handshake {
                 ("database", database) => startup.database = database.to_owned(),
                 ("options", options) => drop(startup.settings.splice(..0, split_options(options)?)),
                 ("replication", "false" | "off" | "no" | "0") => {}
+                ("replication", "database") => startup.is_for_replication = true,
                 ("replication", _) => {
-                    return Err(SqlError::unsupported("a replication connection"));
+                    return Err(SqlError::unsupported("physical replication")
+                        .with_hint("For logical replication, connect with replication=database."));
                 }
                 _ if name.starts_with("_pq_.") => unknown.push(name),
                 (name, value) => startup.settings.push((name.to_owned(), value.to_owned())),

@@ -27,6 +27,11 @@ pub struct Postgres {
 impl Postgres {
     /// Text sorts by bytes and the time zone is UTC, as in Ledgerline.
     pub async fn start(site: &Site) -> Self {
+        Self::start_with(site, &[]).await
+    }
+
+    /// Each of `settings` reads `name=value`.
+    pub async fn start_with(site: &Site, settings: &[&str]) -> Self {
         let folder = TempDir::with_prefix("ledgerline-postgres-").unwrap();
         if geteuid().is_root() {
             chown(folder.path(), Some(NOBODY), Some(NOBODY)).unwrap();
@@ -45,6 +50,7 @@ impl Postgres {
         let mut server = program("postgres");
         server.args(["-F", "-k", "", "-h", "127.0.0.1", "-p", &port]).stderr(Stdio::null());
         server.args(["-c", "jit=off", "-c", "deadlock_timeout=50ms"]);
+        server.args(settings.iter().flat_map(|setting| ["-c", setting]));
         let server = server.spawn().unwrap();
 
         let address = format!("postgresql://ledgerline@127.0.0.1:{port}");

@@ -33,23 +33,26 @@ impl Layout {
     pub fn of(relation: &Relation) -> Result<Layout> {
         let table = relation.table().ok_or_else(|| SqlError::internal("not a table"))?;
         let key = table.primary_key.as_ref().and_then(|key| key.key_columns()).unwrap_or_default();
-        let exact = |id: ColumnId| key::is_exact(&relation.columns[id].ty);
-        let from_key =
-            key.iter().map(|&id| exact(id).then(|| (id, relation.columns[id].ty.clone())));
-        let from_value = (relation.columns.iter().enumerate())
+        Layout::new(table.tree, key, &relation.columns)
+    }
+
+    pub(crate) fn new(tree: TreeId, key: Vec<ColumnId>, columns: &[Column]) -> Result<Layout> {
+        let exact = |id: ColumnId| key::is_exact(&columns[id].ty);
+        let from_key = key.iter().map(|&id| exact(id).then(|| (id, columns[id].ty.clone())));
+        let from_value = (columns.iter().enumerate())
             .filter(|(id, _)| !(key.contains(id) && exact(*id)))
             .map(|(id, column)| (id, (!column.dropped).then(|| column.ty.clone())));
         let from_value: Vec<_> = from_value.collect();
         let mut missing = Vec::new();
         for (at, (id, _)) in from_value.iter().enumerate() {
-            if let Column { missing: Some(bytes), ty, .. } = &relation.columns[*id] {
+            if let Column { missing: Some(bytes), ty, .. } = &columns[*id] {
                 missing.resize(at, Value::Null);
                 missing.push(row::decode(&mut &bytes[..], ty)?);
             }
         }
         Ok(Layout {
-            tree: table.tree,
-            width: relation.columns.len(),
+            tree,
+            width: columns.len(),
             from_key: from_key.collect(),
             from_value,
             missing,

@@ -24,6 +24,7 @@ mod notify;
 mod operations;
 mod repair;
 mod replicas;
+mod replication;
 mod rollback;
 mod schema_changes;
 mod slips;

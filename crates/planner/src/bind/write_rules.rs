@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, ForeignKey, Index, Relation, RowLock, StoredSql, Trigger,
+    Actions, Catalog, ColumnId, ColumnMap, ForeignKey, Index, Relation, ReplicaIdentity, RowLock,
+    StoredSql, Trigger,
 };
-use ledgerline_value::{Result, Volatility};
+use ledgerline_value::{Result, Volatility, error};
 
 use super::{bind_index, bind_partition_check, bind_stored, bind_trigger_condition};
 use crate::expr::{Expr, lower_over_table};
-use crate::write_rules::{IndexRule, PARTITION_CHECK, Target, TriggerRule};
+use crate::write_rules::{Capture, IndexRule, PARTITION_CHECK, Target, TriggerRule};
 use crate::{Command, PlanEnv};
 
 impl Target {
@@ -154,11 +155,35 @@ impl Target {
             moves_rows,
             assigns_key,
             lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
+            capture: capture(env.catalog, relation, event)?,
             routes: None,
             leaf: None,
             moves: None,
         })
     }
+}
+
+/// Also refuses a write that is published, and whose rows a subscriber could not find.
+fn capture(catalog: &Catalog, table: &Relation, event: Command) -> Result<Option<Capture>> {
+    let identity = table.identity_columns();
+    let needs_identity = match event {
+        Command::Update => Some((Actions::UPDATE, "update", "updates", "updating")),
+        Command::Delete => Some((Actions::DELETE, "delete from", "deletes", "deleting from")),
+        _ => None,
+    };
+    if let Some((action, verb, plural, doing)) = needs_identity.filter(|_| identity.is_none())
+        && catalog.publications_of(table).iter().any(|it| it.actions.contains(action))
+    {
+        return Err(error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot {verb} table \"{}\" because it does not have a replica identity and publishes {plural}",
+            table.name
+        )
+        .with_hint(format!("To enable {doing} the table, set REPLICA IDENTITY using ALTER TABLE.")));
+    }
+    let is_full = table.replica_identity() == ReplicaIdentity::Full;
+    let description = catalog.describe_if_captured(table);
+    Ok(description.map(|description| Capture { description, identity, is_full }))
 }
 
 /// The generated columns that an update must compute: those that read an `assigned` one, or all if the

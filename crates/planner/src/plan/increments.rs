@@ -91,13 +91,15 @@ impl Increments {
     }
 }
 
-/// Whether a trigger, an index, a generated column or a foreign key must be given the new values.
+/// Whether a trigger, an index, a generated column, a foreign key or a full replica identity must be
+/// given the exact values.
 fn needs_new_row(target: &Target, assigned: &[ColumnId]) -> bool {
     let any_assigned = |columns: &[ColumnId]| columns.iter().any(|id| assigned.contains(id));
     let generated = target.relation.live_columns().filter(|(_, column)| column.generated);
     !target.before_row.is_empty()
         || target.moves.is_some()
         || !target.after_row.is_empty()
+        || target.capture.as_ref().is_some_and(|capture| capture.is_full)
         || target.relation.indexes().any(|index| assigned.iter().any(|&id| index.reads(id)))
         || generated.flat_map(|(_, column)| &column.default).any(|it| any_assigned(&it.columns))
         || target.parents.iter().any(|key| any_assigned(&key.columns))

@@ -30,6 +30,7 @@ mod oids;
 mod panics;
 mod raw;
 mod refusals;
+mod replication;
 mod roles;
 mod routine_corners;
 mod schedules;

@@ -27,6 +27,7 @@ impl Output for Ignored {
         Ok(())
     }
     fn start_copy(&mut self, _: bool, _: bool, _: usize) {}
+    fn start_copy_both(&mut self) {}
     fn copy_out(&mut self, _: &[u8]) -> Result<()> {
         Ok(())
     }

@@ -234,6 +234,7 @@ async fn apply(
             constraint::add_all(cx, &mut table, vec![constraint], Contents::Unknown).await?;
         }
         AtValidateConstraint => constraint::validate(cx, &mut table, name).await?,
+        AtReplicaIdentity => super::publication::set_replica_identity(cx, &mut table, command)?,
         AtAlterConstraint => set_timing(&mut table, command)?,
         AtEnableTrig | AtDisableTrig => {
             let missing = target::no_trigger(&table, name);

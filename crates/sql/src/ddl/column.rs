@@ -202,6 +202,12 @@ pub(super) fn drop_not_null(table: &mut Relation, name: &str) -> Result<()> {
     if keys.into_iter().any(|key| key.column() == Some(id)) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in a primary key");
     }
+    if table
+        .identity_index()
+        .is_some_and(|index| index.keys.iter().any(|it| it.column() == Some(id)))
+    {
+        bail!(INVALID_TABLE_DEFINITION, "column \"{name}\" is in index used as replica identity");
+    }
     table.columns[id].not_null = false;
     Ok(())
 }

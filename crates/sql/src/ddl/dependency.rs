@@ -11,6 +11,7 @@ use ledgerline_value::Type;
 pub(crate) enum Item {
     Database,
     Role(Oid),
+    Publication(Oid),
     Schema(Oid),
     Enum(Oid),
     Function(Oid),
@@ -66,6 +67,7 @@ impl Item {
         Some(match self {
             Item::Database => format!("database {}", catalog.database().name),
             Item::Role(oid) => format!("role {}", catalog.role(oid)?.name),
+            Item::Publication(oid) => format!("publication {}", catalog.publication(oid)?.name),
             Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),
             Item::Enum(oid) => format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1)),
             Item::Function(oid) => {

@@ -12,7 +12,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
-use super::{extension, index, partition, rewrite, sequence, stored_sql, target, view_rows};
+use super::{
+    extension, index, partition, publication, rewrite, sequence, stored_sql, target, view_rows,
+};
+use crate::exec::modify::record_truncation;
 use crate::session::Severity;
 use crate::{Context, routine};
 
@@ -304,12 +307,14 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
         Item::Database | Item::Role(_) => Err(SqlError::unsupported("dropping a database")),
         Item::Schema(oid) => {
             super::grant::forget_defaults(cx, |default| default.schema == Some(oid)).await?;
+            publication::forget_member(cx, oid).await?;
             cx.erase(oid).await
         }
-        Item::Enum(oid) | Item::Function(oid) => cx.erase(oid).await,
+        Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => cx.erase(oid).await,
         Item::Relation(oid) => {
             // A statement may name a relation twice.
             let Some(relation) = cx.catalog.relation(oid).cloned() else { return Ok(()) };
+            publication::forget_member(cx, oid).await?;
             rewrite::drop_trees(cx, &relation).await?;
             if let Some(sequence) = relation.sequence() {
                 cx.txn.drop_counter(sequence.counter).await.sql()?;
@@ -400,6 +405,8 @@ pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Resu
             }
         }
     }
+    let cascades = statement.behavior() == DropBehavior::DropCascade;
+    record_truncation(cx, &tables, cascades, statement.restart_seqs).await?;
     fire_truncate_triggers(cx, &tables, false).await
 }
 

@@ -8,6 +8,7 @@ mod access;
 mod alter;
 mod attempt;
 pub(crate) mod bound_body;
+pub(crate) mod captured;
 mod column;
 mod concurrently;
 mod constraint;
@@ -29,6 +30,7 @@ mod old_snapshot;
 mod owner;
 mod partition;
 mod pin;
+mod publication;
 mod rename;
 mod retype;
 mod rewrite;
@@ -186,6 +188,8 @@ async fn change(
         DropRoleStmt(it) => Box::pin(role::drop(cx, it)),
         GrantRoleStmt(it) => Box::pin(role::grant(cx, it)),
         AlterDatabaseSetStmt(it) => Box::pin(role::alter_database_settings(cx, it)),
+        CreatePublicationStmt(it) => Box::pin(publication::create(cx, it)),
+        AlterPublicationStmt(it) => Box::pin(publication::alter(cx, it)),
         CreateExtensionStmt(it) => Box::pin(extension::create(cx, it)),
         _ => return Err(SqlError::unsupported(tag)),
     };

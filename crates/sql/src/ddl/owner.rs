@@ -69,7 +69,11 @@ fn require_right_to_create(cx: &Context, item: Item) -> Result<()> {
 pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
     let oid = match item {
         Item::Database => ledgerline_catalog::DATABASE,
-        Item::Schema(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Relation(oid) => oid,
+        Item::Schema(oid)
+        | Item::Enum(oid)
+        | Item::Function(oid)
+        | Item::Relation(oid)
+        | Item::Publication(oid) => oid,
         _ => bail!(WRONG_OBJECT_TYPE, "an index has no owner or privileges of its own"),
     };
     Ok(Object::clone(required(&catalog.object(oid))?))
@@ -82,6 +86,7 @@ pub(super) fn item_of(object: &Object) -> Item {
         Object::Relation(relation) => Item::Relation(relation.oid),
         Object::Function(function) => Item::Function(function.oid),
         Object::Enum(ty) => Item::Enum(ty.oid),
+        Object::Publication(publication) => Item::Publication(publication.oid),
         Object::Role(role) => Item::Role(role.oid),
     }
 }

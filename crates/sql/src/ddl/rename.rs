@@ -1,7 +1,7 @@
 //! `ALTER … RENAME`, `ALTER … SET SCHEMA` and `COMMENT ON`.
 
 use ledgerline_catalog::{
-    Database, EnumType, Function, Index, Oid, Privileges, Relation, Role, Schema,
+    Database, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role, Schema,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
@@ -13,7 +13,7 @@ use super::access::{table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{extension, function, partition, role, schema, stored_sql, target, view};
+use super::{extension, function, partition, publication, role, schema, stored_sql, target, view};
 use crate::Context;
 
 /// Finds the object that a statement names. The grammar puts a relation's name in one field, and
@@ -75,6 +75,10 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             role::check_new_name(cx, new)?;
             cx.save(Role { name: new.clone(), ..Role::clone(required(&before.role(oid))?) })
                 .await?;
+        }
+        Item::Publication(oid) => {
+            publication::check_new_name(cx, new)?;
+            cx.save(Publication { name: new.clone(), ..publication::draft(cx, oid)? }).await?;
         }
         Item::Relation(_) | Item::Function(_) | Item::Enum(_) => {
             relocate(cx, item, None, Some(new)).await?;
@@ -247,6 +251,9 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
     match item {
         Item::Database => {
             cx.save(Database { comment, ..Database::clone(catalog.database()) }).await
+        }
+        Item::Publication(oid) => {
+            cx.save(Publication { comment, ..publication::draft(cx, oid)? }).await
         }
         Item::Role(oid) => {
             cx.save(Role { comment, ..Role::clone(required(&catalog.role(oid))?) }).await

@@ -30,6 +30,13 @@ fn controls(cx: &Context, superuser: bool) -> bool {
     current.is_some_and(|current| current.superuser || current.create_role && !superuser)
 }
 
+/// Whether it can become a superuser, or a replication role, which reads every change.
+fn is_for_superusers(cx: &Context, role: Oid) -> bool {
+    let mut replicators = cx.catalog.roles().filter(|it| it.replication);
+    cx.catalog.leads_to_superuser(role)
+        || replicators.any(|it| cx.catalog.is_member_of(role, it.oid))
+}
+
 fn refuse_predefined(cx: &Context, role: Oid) -> Result<()> {
     if is_predefined(role) {
         bail!(RESERVED_NAME, "role name \"{}\" is reserved", cx.catalog.role_name(role));
@@ -41,7 +48,7 @@ fn refuse_predefined(cx: &Context, role: Oid) -> Result<()> {
 /// superuser, since its password is a way to become one.
 pub(super) fn require_control(cx: &Context, role: Oid) -> Result<()> {
     refuse_predefined(cx, role)?;
-    if !controls(cx, cx.catalog.leads_to_superuser(role)) {
+    if !controls(cx, is_for_superusers(cx, role)) {
         bail!(
             INSUFFICIENT_PRIVILEGE,
             "permission denied to change role \"{}\"",
@@ -103,7 +110,13 @@ async fn configure(
             "createdb" => role.create_db = flag_option(option),
             "canlogin" => role.login = flag_option(option),
             "password" => role.verifier = verifier(cx, text_option(option)).await?,
-            "isreplication" => refuse(flag_option(option), "REPLICATION")?,
+            "isreplication" if !may_set_superuser(cx, &role, option) => {
+                bail!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "must be superuser to create or alter replication roles"
+                )
+            }
+            "isreplication" => role.replication = flag_option(option),
             "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
             "connectionlimit" => refuse(integer_option(option)? != Some(-1), "CONNECTION LIMIT")?,
             "validUntil" => {
@@ -294,7 +307,7 @@ fn require_admin(cx: &Context, role: Oid) -> Result<()> {
     }
     let catalog = &cx.catalog;
     let is_admin = catalog.has_admin_option(cx.path.role, role) && !catalog.is_superuser(role);
-    if is_admin || controls(cx, catalog.leads_to_superuser(role)) {
+    if is_admin || controls(cx, is_for_superusers(cx, role)) {
         return Ok(());
     }
     bail!(INSUFFICIENT_PRIVILEGE, "must have admin option on role \"{}\"", catalog.role_name(role))

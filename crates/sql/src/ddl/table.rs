@@ -472,6 +472,9 @@ pub(super) async fn create_as(
     else {
         return Ok(None);
     };
+    // As for any write, the lock comes before the catalog that says whether a slot needs the rows.
+    cx.lock_rows(table.oid, ledgerline_engine::LockMode::RowExclusive).await?;
+    cx.refresh_catalog().await?;
     let plan = Arc::new(compile(cx, query, arguments.types, arguments.variables)?);
     refuse(plan.param_types.len() > arguments.values.len(), "a parameter in CREATE TABLE AS")?;
     table.columns = columns_of_query(&plan, &strings(&into.col_names))?;

@@ -56,6 +56,9 @@ pub(super) fn find_or_miss(
             refuse(is_array, "an array type apart from its element").map(|()| item)
         }
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
+        ObjectPublication => {
+            Ok(Item::Publication(cx.catalog.find_publication(&parts.concat())?.oid))
+        }
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase if parts.concat() == cx.catalog.database().name => Ok(Item::Database),
         ObjectDatabase => {
@@ -63,7 +66,7 @@ pub(super) fn find_or_miss(
         }
         // None of these can be created.
         ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
-        | ObjectPublication | ObjectRule | ObjectStatisticExt
+        | ObjectRule | ObjectStatisticExt
             if is_lenient =>
         {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
@@ -185,6 +188,7 @@ pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Resul
             cx.require_owner(&**schema)
         }
         Item::Function(oid) => cx.require_owner(&***required(&catalog.function(oid))?),
+        Item::Publication(oid) => cx.require_owner(&***required(&catalog.publication(oid))?),
         Item::Enum(oid) => cx.require_owner(&***required(&catalog.enum_type(oid))?),
         part => cx.claim(&cx.draft(*required(&part.relation())?)?, mode).await,
     }

@@ -54,6 +54,9 @@ impl Writer<'_> {
         match run.cx.txn.increment(run.state.snapshot(), request).await.sql()? {
             Incremented::Reserved => {
                 run.note_own_writes(first);
+                if let Some(capture) = &target.capture {
+                    run.cx.txn.record_increments(tree, &capture.description);
+                }
                 self.wrote(run, false).await.map(|()| true)
             }
             Incremented::OutOfBounds => {

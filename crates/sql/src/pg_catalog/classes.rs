@@ -57,7 +57,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
              indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, \
              indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
-             indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, \
+             indisready bool=t, indislive bool=t, indisreplident bool, indkey int2vector, \
              indcollation oidvector, indclass oidvector, indoption int2vector, \
              indexprs pg_node_tree, indpred pg_node_tree",
             indexes,
@@ -135,7 +135,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             has_triggers(cx, relation),
             partitions().next().is_some(),
             relation.require_populated().is_ok(),
-            if table.is_some() { "d" } else { "n" },
+            relation.replica_identity().code(),
             relation.partition_of().is_some(),
             acl(&cx.catalog, &**relation),
             list(options.into_iter().flatten().map(String::as_str)),
@@ -275,6 +275,7 @@ fn indexes(cx: &Context) -> Vec<Row> {
             index.nulls_not_distinct,
             is_primary(table, index),
             index.valid,
+            table.replica_identity() == ledgerline_catalog::ReplicaIdentity::Index(index.oid),
             vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),
             vector(keys().map(|key| {
                 let named = key.collation.or_else(|| table.columns[key.column()?].collation);

@@ -26,6 +26,7 @@ fn address(item: Item) -> Address {
     match item {
         Item::Database => (PG_DATABASE, DATABASE, 0),
         Item::Role(oid) => (PG_AUTHID, oid, 0),
+        Item::Publication(oid) => (super::publications::PG_PUBLICATION, oid, 0),
         Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
         Item::Enum(oid) => (PG_TYPE, oid, 0),
         Item::Function(oid) => (PG_PROC, oid, 0),

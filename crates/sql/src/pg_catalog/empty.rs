@@ -43,11 +43,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
     (6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"),
     (3256, "pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, \
         polroles _oid, polqual pg_node_tree, polwithcheck pg_node_tree"),
-    (6104, "pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool, \
-        pubinsert bool, pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool"),
-    (6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
-    (6106, "pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual pg_node_tree, \
-        prattrs int2vector"),
     (3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, \
         rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
     (3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"),

@@ -91,7 +91,6 @@ fn names() -> Vec<Function> {
         Stable "pg_operator_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = cx.refuse_foreign_temporary(oid(&args[0])).is_err();
         Stable "pg_my_temp_schema" [()] -> Oid = cx.path.temporary.unwrap_or(0);
-        Stable "pg_relation_is_publishable" [(RegClass)] -> Bool = false;
         Stable "oidvectortypes" [(OidVector)] -> Text = {
             let types = args[0].as_array().into_iter().flat_map(|vector| vector.items());
             types.filter_map(|ty| format_type(cx, ty, &Value::Null)).collect::<Vec<_>>().join(", ")

@@ -13,6 +13,7 @@ mod info_functions;
 mod information_schema;
 mod objects;
 pub(crate) mod partitions;
+mod publications;
 mod rights;
 mod routines;
 mod sets;
@@ -45,7 +46,9 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         information_schema::relations(),
         objects::relations(),
         partitions::relations(),
+        publications::relations(),
         crate::session::relations(),
+        crate::session::replication::relations(),
         routines::relations(),
         summaries::relations(),
         types::relations(),
@@ -61,6 +64,7 @@ static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {
         info_functions::functions(),
         information_schema::functions(),
         partitions::functions(),
+        publications::functions(),
         rights::functions(),
         sets::functions(),
         crate::session::functions(),

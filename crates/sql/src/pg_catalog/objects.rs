@@ -142,7 +142,8 @@ fn role_relations() -> Vec<SystemRelation> {
             role.inherit,
             role.create_role,
             role.create_db,
-            role.login
+            role.login,
+            role.replication
         ]
     }
     vec![
@@ -150,7 +151,7 @@ fn role_relations() -> Vec<SystemRelation> {
             PG_AUTHID,
             "pg_authid",
             "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, \
-             rolcreatedb bool, rolcanlogin bool, rolreplication bool=f, rolbypassrls bool=f, \
+             rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool=f, \
              rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz=null",
             |cx| {
                 let verifier = |role: &Role| row![role.verifier.as_ref().map(|it| it.to_text())];
@@ -165,7 +166,7 @@ fn role_relations() -> Vec<SystemRelation> {
             12000,
             "pg_roles",
             "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, \
-             rolcanlogin bool, rolreplication bool=f, rolconnlimit int4=-1, \
+             rolcanlogin bool, rolreplication bool, rolconnlimit int4=-1, \
              rolpassword text=********, rolvaliduntil timestamptz=null, rolbypassrls bool=f, \
              rolconfig _text, oid oid",
             |cx| {
@@ -178,12 +179,19 @@ fn role_relations() -> Vec<SystemRelation> {
         SystemRelation::new(
             12014,
             "pg_user",
-            "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool=f, \
+            "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, \
              usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text",
             |cx| {
                 let users = cx.catalog.roles().filter(|role| role.login);
                 let describe = |it: &Role| {
-                    row![&*it.name, it.oid, it.create_db, it.superuser, settings(&it.settings)]
+                    row![
+                        &*it.name,
+                        it.oid,
+                        it.create_db,
+                        it.superuser,
+                        it.replication,
+                        settings(&it.settings)
+                    ]
                 };
                 users.map(|user| describe(user)).collect()
             },
@@ -329,6 +337,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
         let (class, comment) = match object {
             Object::Database(it) => (PG_DATABASE, &it.comment),
             Object::Role(it) => (PG_AUTHID, &it.comment),
+            Object::Publication(it) => (super::publications::PG_PUBLICATION, &it.comment),
             Object::Schema(it) => (PG_NAMESPACE, &it.comment),
             Object::Function(it) => (PG_PROC, &it.comment),
             Object::Enum(it) => (PG_TYPE, &it.comment),

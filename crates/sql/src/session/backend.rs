@@ -31,6 +31,7 @@ pub struct SharedState {
     backends: Mutex<BTreeMap<i32, Arc<Backend>>>,
     next_pid: AtomicI32,
     pub(super) exports: Exports,
+    pub(super) slot_holders: super::replication::Holders,
     pub(super) notifications: notify::Queue,
 }
 
@@ -121,6 +122,7 @@ impl SharedState {
             backends: Mutex::default(),
             next_pid: AtomicI32::new(1),
             exports: Exports::default(),
+            slot_holders: Default::default(),
         })
     }
 

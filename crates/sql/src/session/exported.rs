@@ -32,7 +32,7 @@ struct Exported {
 /// Keeps a snapshot on offer. Its transaction drops it as it ends.
 pub(crate) struct Export {
     node: Arc<SharedState>,
-    identifier: String,
+    pub(super) identifier: String,
     _memory: Charge,
 }
 
@@ -49,8 +49,15 @@ impl Context {
         if self.session.has_savepoint {
             bail!(ACTIVE_SQL_TRANSACTION, "cannot export a snapshot from a subtransaction");
         }
-        let _memory = self.account().charge_for(EXPORT_BYTES)?;
         let snapshot = self.exec.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
+        let export = self.offer_snapshot(snapshot)?;
+        let identifier = export.identifier.clone();
+        self.exec.exports.push(export);
+        Ok(identifier)
+    }
+
+    pub(super) fn offer_snapshot(&mut self, snapshot: Snapshot) -> Result<Export> {
+        let _memory = self.account().charge_for(EXPORT_BYTES)?;
         let exported = Exported {
             snapshot,
             is_serializable: self.txn.isolation() == Isolation::Serializable,
@@ -62,8 +69,7 @@ impl Context {
         let identifier = format!("{high:08X}-{low:08X}-{}", self.exec.exports.len() + 1);
         let node = self.session.node.clone();
         node.exports.0.lock().insert(identifier.clone(), exported);
-        self.exec.exports.push(Export { node, identifier: identifier.clone(), _memory });
-        Ok(identifier)
+        Ok(Export { node, identifier, _memory })
     }
 
     /// Runs `SET TRANSACTION SNAPSHOT`.

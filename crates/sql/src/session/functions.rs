@@ -65,6 +65,7 @@ pub(crate) fn functions() -> Vec<Function> {
     };
     all.extend(export.into_iter().map(Function::taking_snapshot));
     all.extend(super::notify::functions());
+    all.extend(super::replication::functions());
     all
 }
 

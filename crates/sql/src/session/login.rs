@@ -94,6 +94,9 @@ impl Session {
             bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
         }
         catalog.require(role.oid, &**catalog.database(), Privileges::CONNECT)?;
+        if cx.session.replication.takes_commands {
+            super::replication::require_right(&catalog, role.oid)?;
+        }
         cx.session.node.admit(&cx.session.backend, catalog.is_superuser(role.oid))?;
 
         cx.begin();

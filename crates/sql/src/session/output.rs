@@ -30,6 +30,8 @@ pub trait Output: Send {
     fn release(&mut self, clearance: Clearance) -> impl Future<Output = Result<()>> + Send;
 
     fn start_copy(&mut self, from_client: bool, binary: bool, columns: usize);
+    /// Starts a `COPY` in both directions, as a replication stream is.
+    fn start_copy_both(&mut self);
     fn copy_out(&mut self, data: &[u8]) -> Result<()>;
     fn end_copy_out(&mut self);
     /// Appends the client's next piece of data; false once it has sent all.

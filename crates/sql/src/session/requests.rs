@@ -53,6 +53,11 @@ impl Session {
     pub async fn query(&mut self, text: &str, out: &mut impl Output) -> Result<()> {
         self.start_request();
         self.cx.session.prepared.remove("");
+        if self.cx.session.replication.takes_commands
+            && Box::pin(self.replication_command(text, out)).await?
+        {
+            return Ok(());
+        }
         if let Some(statement) = Statement::cached(text, &[]) {
             self.enter(&statement.text, statement.node.as_deref())?;
             let deadline = Deadline::of(&self.cx);

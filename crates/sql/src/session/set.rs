@@ -98,6 +98,13 @@ impl Context {
         local: bool,
     ) -> Result<()> {
         self.require_settable(name)?;
+        if name.eq_ignore_ascii_case(table::SLOT_BOUND) {
+            return Err(error!(
+                CANT_CHANGE_RUNTIME_PARAM,
+                "parameter \"{name}\" cannot be changed now"
+            )
+            .with_hint("Set it with ALTER DATABASE."));
+        }
         self.assign_setting(name, value, local).await
     }
 

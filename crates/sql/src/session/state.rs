@@ -74,6 +74,7 @@ pub struct State {
     /// What the transaction has asked of `LISTEN`, `UNLISTEN` and `NOTIFY`.
     pub(super) pending_notify: Option<Box<Pending>>,
     pub(super) listener: Option<Box<Listener>>,
+    pub(super) replication: super::replication::Replication,
     /// Set once the session has made a temporary object.
     pub(crate) temporaries: Option<crate::ddl::temporary::Temporaries>,
     /// How many calls of routines are in progress. It is 0 in a client's own statement.
@@ -162,6 +163,7 @@ impl State {
             portals: Portals::default(),
             pending_notify: None,
             listener: None,
+            replication: Default::default(),
             temporaries: None,
             call_depth: 0,
             outer_ddl: None,
@@ -184,6 +186,7 @@ impl State {
         self.prepared = old.prepared;
         self.portals = old.portals;
         self.listener = old.listener;
+        self.replication = old.replication;
         self.owed = old.owed;
         self.temporaries = old.temporaries;
         self.handed_over = old.handed_over;

@@ -143,11 +143,15 @@ fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
         Kind::Integer(..) => (None, "integer"),
         Kind::Milliseconds => (Some("ms"), "integer"),
         Kind::Kilobytes => (Some("kB"), "integer"),
+        Kind::Megabytes => (Some("MB"), "integer"),
         Kind::Choice(_) => (None, "enum"),
         _ => (None, "string"),
     };
     let bare = |text: &str| {
-        let amount = unit.and(table::milliseconds(text).or(table::kilobytes(text)));
+        let amount = match definition.kind {
+            Kind::Megabytes => table::megabytes(text),
+            _ => unit.and(table::milliseconds(text).or(table::kilobytes(text))),
+        };
         amount.map_or_else(|| text.to_owned(), |amount| amount.to_string())
     };
     let context = match definition.kind {

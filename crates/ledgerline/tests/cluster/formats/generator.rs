@@ -135,10 +135,16 @@ impl<'de> Deserializer<'de> for &mut Generator {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &str,
+        type_name: &str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
+        // SQL's types nest without end, and only some numbers name one. This is `bigint`.
+        if type_name == "StoredType" {
+            let built_in =
+                serde::de::value::MapDeserializer::new([("Builtin", 20_u32)].into_iter());
+            return visitor.visit_enum(serde::de::value::MapAccessDeserializer::new(built_in));
+        }
         let visits = self.visits.entry(self.path.clone()).or_default();
         let name = variants[*visits % variants.len()];
         *visits += 1;

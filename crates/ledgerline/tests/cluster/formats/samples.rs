@@ -110,6 +110,12 @@ fn every_catalog_object_is_pinned() {
         catalog::encoding::encode,
         catalog::encoding::decode,
     );
+    format.stored::<catalog::Slot, _>("Slot", catalog::encoding::encode, catalog::encoding::decode);
+    format.stored::<catalog::TableDescription, _>(
+        "TableDescription",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
     format.finish();
 }
 

@@ -90,6 +90,11 @@ impl TableWriter {
         }
         let mut writer = TableWriter::compile(cx, &bare, columns)?;
         writer.target.generated.retain(|(id, _)| !columns.contains(id));
+        // Rows that only move are no changes. Those of a table that is not in the catalog yet are new.
+        if cx.catalog.relation(table.oid).is_some() {
+            writer.target.capture = None;
+            writer.can_insert_at_once = can_insert_at_once(&writer.target);
+        }
         Ok(writer)
     }
 

@@ -4,6 +4,7 @@
 mod after;
 mod backfill;
 mod bulk;
+mod capture;
 mod deferred;
 pub mod foreign_key;
 mod in_use;
@@ -15,6 +16,7 @@ pub use backfill::backfill_index;
 pub use bulk::{
     TableReader, TableWriter, build_index, confirm_unreferenced, spill_load, validate_foreign_key,
 };
+pub use capture::record_truncation;
 pub use deferred::{Deferred, DeferredMark};
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};

@@ -14,6 +14,7 @@ use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
+use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
 use super::{AfterQueue, violation};
 use crate::exec::Run;
@@ -367,8 +368,9 @@ pub fn may_change(target: &Target, run: &Run<'_>, key: &[u8]) -> Result<bool> {
     }
 }
 
-/// Follows up a row's insert, update or delete. It updates the indexes other than those in `done`,
-/// and queues the foreign keys' checks and the `AFTER` triggers for the statement's end.
+/// Follows up a row's insert, update or delete. It records the change for replication slots, updates
+/// the indexes other than those in `done`, and queues the foreign keys' checks and the `AFTER`
+/// triggers for the statement's end.
 async fn propagate(
     target: &Target,
     run: &mut Run<'_>,
@@ -377,9 +379,14 @@ async fn propagate(
     new: Option<&[Value]>,
     done: &[TreeId],
 ) -> Result<()> {
-    let Writing { key: old_key, moved_key, old_entry, new_entry, after, .. } = writing;
+    let Writing { key: old_key, moved_key, value, old_entry, new_entry, after } = writing;
     let moved = old.is_some() && new.is_some() && !moved_key.is_empty();
     let new_key = if moved { &*moved_key } else { &*old_key };
+    if let Some(capture) = &target.capture {
+        let old = old.map(|old| (old, &old_key[..]));
+        let new = new.map(|new| (new, (&new_key[..], &value[..])));
+        record_row(&mut run.cx.txn, (target, capture), old, new).await?;
+    }
     // An insert has foreseen these together with its own key.
     if old.is_some()
         && target.indexes.len() + target.parents.len() > 1

@@ -18,6 +18,7 @@ pub enum Kind {
     Integer(i64, i64),
     Milliseconds,
     Kilobytes,
+    Megabytes,
     Choice(&'static [&'static str]),
     Text,
     /// Comma-separated identifiers.
@@ -59,6 +60,7 @@ definitions! {
     "client_encoding" = "UTF8": Choice(&["UTF8", "SQL_ASCII"]),
     "client_min_messages" = "notice": Choice(MESSAGE_LEVELS),
     "data_checksums" = "on": Fixed,
+    "data_directory_mode" = "0700": Fixed,
     "DateStyle" = "ISO, MDY": Only(&["iso", "mdy", "mdy,iso", "iso,us"]),
     "deadlock_timeout" = "1s": Milliseconds,
     "default_table_access_method" = "heap": Only(&[]),
@@ -107,6 +109,9 @@ definitions! {
     "max_index_keys" = "32": Fixed,
     "max_parallel_workers_per_gather" = "0": Integer(0, 1024),
     "max_prepared_transactions" = "0": Fixed,
+    "max_replication_slots" = "64": Fixed,
+    "max_slot_wal_keep_size" = "64GB": Megabytes,
+    "max_wal_senders" = "64": Fixed,
     "password_encryption" = "scram-sha-256": Only(&[]),
     "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
     "plpgsql.check_asserts" = "on": Bool,
@@ -135,13 +140,18 @@ definitions! {
     "transaction_read_only" = "off": Bool,
     "transaction_timeout" = "0": Only(&[]),
     "transform_null_equals" = "off": Only(FALSE),
+    "wal_level" = "logical": Fixed,
+    "wal_sender_timeout" = "1min": Milliseconds,
     "work_mem" = "64MB": Kilobytes,
     "xmloption" = "content": Choice(&["content", "document"]),
 }
 
+/// It holds for the whole volume, so only `ALTER DATABASE` sets it.
+pub const SLOT_BOUND: &str = "max_slot_wal_keep_size";
+
 /// Only a superuser may change these, as in PostgreSQL.
-pub const FOR_SUPERUSERS: [&str; 3] =
-    ["deadlock_timeout", "lc_messages", "session_replication_role"];
+pub const FOR_SUPERUSERS: [&str; 4] =
+    ["deadlock_timeout", "lc_messages", SLOT_BOUND, "session_replication_role"];
 
 /// Sent to the client at login, and again whenever they change.
 pub const REPORTED: [&str; 13] = [
@@ -217,6 +227,10 @@ impl Definition {
                 kilobytes(value).filter(|&n| n >= 64).ok_or_else(invalid)?,
                 MEMORY_UNITS,
             ),
+            Kind::Megabytes => show_amount(
+                megabytes(value).filter(|&n| n >= 1).ok_or_else(invalid)? << 10,
+                MEMORY_UNITS,
+            ),
             Kind::Choice(_) if name == "client_encoding" => {
                 match value.replace(['-', '_', '\''], "").to_ascii_lowercase().as_str() {
                     "utf8" | "unicode" => "UTF8".to_owned(),
@@ -272,6 +286,12 @@ pub fn milliseconds(value: &str) -> Option<u64> {
 
 pub fn kilobytes(value: &str) -> Option<u64> {
     amount(value, MEMORY_UNITS)
+}
+
+/// Reads a size whose bare number counts megabytes.
+pub fn megabytes(value: &str) -> Option<u64> {
+    let has_unit = value.contains(char::is_alphabetic);
+    kilobytes(value).map(|amount| if has_unit { amount >> 10 } else { amount })
 }
 
 fn amount(value: &str, units: &[(&str, f64)]) -> Option<u64> {

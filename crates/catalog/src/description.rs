@@ -1,0 +1,91 @@
+//! A table as it was when a row of it changed. The change log stores this beside the rows, so they
+//! are decoded with no catalog, whatever DDL has come since.
+
+use ledgerline_engine::{Description, TreeId};
+use ledgerline_value::{Result, Type};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{encode, is_default};
+use crate::row_format::Layout;
+use crate::{Actions, Catalog, Column, ColumnId, Object, Oid, Relation, ReplicaIdentity};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TableDescription {
+    pub oid: Oid,
+    pub schema: String,
+    pub name: String,
+    /// Dropped columns keep their places.
+    pub columns: Vec<ColumnDescription>,
+    pub key: Vec<ColumnId>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replica_identity: ReplicaIdentity,
+    /// The columns of the replica identity.
+    pub identity: Vec<ColumnId>,
+    /// The oid, the name and the actions of each publication that had the table.
+    pub publications: Vec<(Oid, String, Actions)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ColumnDescription {
+    pub name: String,
+    /// An enum comes with its labels.
+    pub ty: Type,
+    /// The schema of a type that is not built in.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub type_schema: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub typmod: Option<i32>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub missing: Option<Vec<u8>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generated: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dropped: bool,
+}
+
+impl Catalog {
+    /// Returns what to record the table's changes with, or `None` if no slot needs them.
+    pub fn describe_if_captured(&self, table: &Relation) -> Option<Description> {
+        if !self.is_captured(table) {
+            return None;
+        }
+        let column = |column: &Column| ColumnDescription {
+            name: column.name.clone(),
+            ty: column.ty.clone(),
+            type_schema: (self.type_definition(column.ty.oid()).and_then(Object::schema))
+                .map(|schema| self.schema_name(schema).to_owned()),
+            typmod: Some(column.typmod).filter(|typmod| *typmod >= 0),
+            missing: column.missing.clone(),
+            generated: column.generated,
+            dropped: column.dropped,
+        };
+        let key = table.table()?.primary_key.as_ref().and_then(|key| key.key_columns());
+        let publications = self.publications_of(table).into_iter();
+        let description = TableDescription {
+            oid: table.oid,
+            schema: self.schema_name(table.schema).to_owned(),
+            name: table.name.clone(),
+            columns: table.columns.iter().map(column).collect(),
+            key: key.unwrap_or_default(),
+            replica_identity: table.replica_identity(),
+            identity: table.identity_columns().unwrap_or_default(),
+            publications: publications.map(|it| (it.oid, it.name.clone(), it.actions)).collect(),
+        };
+        Some(encode(&description).into())
+    }
+}
+
+impl TableDescription {
+    /// Returns what decodes its rows. That names no tree.
+    pub fn layout(&self) -> Result<Layout> {
+        let column = |it: &ColumnDescription| Column {
+            missing: it.missing.clone(),
+            dropped: it.dropped,
+            ..Column::new("", it.ty.clone(), -1)
+        };
+        let columns: Vec<_> = self.columns.iter().map(column).collect();
+        Layout::new(TreeId(0), self.key.clone(), &columns)
+    }
+}

@@ -1,0 +1,54 @@
+//! A replication slot, as it is stored. Slots change with every report of their consumers, so they
+//! are no objects of the catalog, and have a tree of their own.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Captured;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Slot {
+    /// Drawn at random. It tells the slot from an earlier one of its name.
+    pub id: u64,
+    pub name: String,
+    pub plugin: OutputPlugin,
+    pub is_temporary: bool,
+    pub state: SlotState,
+    /// Its consumer needs no commit that this position includes.
+    pub confirmed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotState {
+    /// It ends with the request that is making it, unless that succeeds.
+    Creating,
+    Ready,
+    /// It held back too much, and the changes that it needs are no longer kept.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputPlugin {
+    PgOutput,
+    TestDecoding,
+}
+
+impl OutputPlugin {
+    pub fn named(name: &str) -> Option<OutputPlugin> {
+        [Self::PgOutput, Self::TestDecoding].into_iter().find(|it| it.name() == name)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::PgOutput => "pgoutput",
+            Self::TestDecoding => "test_decoding",
+        }
+    }
+
+    pub fn needs(self) -> Captured {
+        match self {
+            Self::PgOutput => Captured::PublishedTables,
+            Self::TestDecoding => Captured::AllTables,
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! PostgreSQL's logical replication, as a source. The crate's README argues why nothing is missed.
+
+mod command;
+mod create;
+mod decoder;
+mod functions;
+mod pgoutput;
+mod plugin;
+mod requests;
+mod sender;
+mod slots;
+mod test_decoding;
+mod upkeep;
+mod views;
+
+use std::sync::Arc;
+
+pub(super) use functions::functions;
+use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_value::{Result, bail, error};
+pub(super) use slots::Holders;
+pub use upkeep::SlotUpkeep;
+pub(crate) use views::relations;
+
+use super::Export;
+use crate::Context;
+
+/// What a session keeps of replication between its requests.
+#[derive(Default)]
+pub(super) struct Replication {
+    /// Whether the client asked for a connection that takes replication commands.
+    pub takes_commands: bool,
+    /// Its temporary slots, which end with it.
+    temporary: Vec<Arc<slots::Hold>>,
+    /// The snapshot of the slot that its last request made.
+    export: Option<Export>,
+}
+
+pub(super) fn require_right(catalog: &Catalog, role: Oid) -> Result<()> {
+    if !catalog.role(role).is_some_and(|role| role.superuser || role.replication) {
+        bail!(
+            INSUFFICIENT_PRIVILEGE,
+            "must be superuser or replication role to use replication slots"
+        );
+    }
+    Ok(())
+}
+
+impl Context {
+    /// Fails unless the current role may use slots, by its newest rights, and this is the writer.
+    async fn require_slots(&mut self) -> Result<()> {
+        let mut aside = slots::begin_aside(&self.session.node);
+        require_right(&*self.catalogs.newest(&mut aside).await?, self.session.role())?;
+        aside.check_writable().map_err(|_| {
+            error!(FEATURE_NOT_SUPPORTED, "logical decoding cannot be used while in recovery")
+                .with_hint("Connect to the writer, with target_session_attrs=read-write.")
+        })
+    }
+}

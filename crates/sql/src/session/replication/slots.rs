@@ -1,0 +1,198 @@
+//! Replication slots: their list in the volume, and which session uses each.
+//!
+//! The list is one row of a built-in tree. It is changed under that row's lock, by transactions that
+//! are not the client's, since no rollback undoes what was done to a slot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_catalog::encoding::{decode, encode};
+use ledgerline_catalog::{EngineResult, Slot, SlotState};
+use ledgerline_engine::{Isolation, RowLock, Snapshot, Transaction, TreeId, Wait};
+use ledgerline_value::panics::Mutex;
+use ledgerline_value::{Result, SqlError, bail, error};
+
+use crate::Context;
+use crate::session::SharedState;
+
+const LIST_KEY: &[u8] = &[0];
+
+/// The sessions of this node that use slots, by the slots' ids.
+#[derive(Default)]
+pub struct Holders(Mutex<BTreeMap<u64, Holder>>);
+
+#[derive(Clone, Copy)]
+pub(super) struct Holder {
+    pub pid: i32,
+    /// Set while the session streams.
+    pub progress: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub sent: u64,
+    pub is_caught_up: bool,
+    /// What the consumer last reported, and when.
+    pub written: u64,
+    pub flushed: u64,
+    pub applied: u64,
+    pub replied: Option<i64>,
+}
+
+/// The sole use of a slot, until this is dropped.
+pub(super) struct Hold {
+    node: Arc<SharedState>,
+    pub id: u64,
+    pub name: String,
+}
+
+impl Holders {
+    pub(super) fn of(&self, slot: &Slot) -> Option<Holder> {
+        self.0.lock().get(&slot.id).copied()
+    }
+
+    pub(super) fn all(&self) -> Vec<Holder> {
+        self.0.lock().values().copied().collect()
+    }
+
+    /// Reads the list, less the slots that have ended with their sessions.
+    fn decode(&self, stored: Option<&[u8]>) -> Result<Vec<Slot>> {
+        let mut slots: Vec<Slot> = stored.map_or(Ok(Vec::new()), decode)?;
+        let lasts = |slot: &Slot| !slot.is_temporary && slot.state != SlotState::Creating;
+        slots.retain(|slot| lasts(slot) || self.of(slot).is_some());
+        Ok(slots)
+    }
+}
+
+impl Hold {
+    pub fn take(cx: &Context, slot: &Slot) -> Result<Arc<Hold>> {
+        if let Some(own) = cx.session.replication.temporary.iter().find(|it| it.id == slot.id) {
+            return Ok(own.clone());
+        }
+        let (node, name) = (cx.session.node.clone(), slot.name.clone());
+        let mut holders = cx.session.node.slot_holders.0.lock();
+        if let Some(Holder { pid, .. }) = holders.get(&slot.id) {
+            bail!(OBJECT_IN_USE, "replication slot \"{name}\" is active for PID {pid}");
+        }
+        holders.insert(slot.id, Holder { pid: cx.session.backend.pid, progress: None });
+        Ok(Arc::new(Hold { node, id: slot.id, name }))
+    }
+
+    pub fn show(&self, progress: Option<Progress>) {
+        if let Some(holder) = self.node.slot_holders.0.lock().get_mut(&self.id) {
+            holder.progress = progress;
+        }
+    }
+
+    pub fn find_in<'a>(&self, slots: &'a mut [Slot]) -> Result<&'a mut Slot> {
+        slots.iter_mut().find(|slot| slot.id == self.id).ok_or_else(|| missing(&self.name))
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.node.slot_holders.0.lock().remove(&self.id);
+    }
+}
+
+fn missing(name: &str) -> SqlError {
+    error!(UNDEFINED_OBJECT, "replication slot \"{name}\" does not exist")
+}
+
+/// Fails if the changes that the slot needs may have been trimmed.
+pub(super) fn require_whole(slot: &Slot) -> Result<()> {
+    if slot.state != SlotState::Lost {
+        return Ok(());
+    }
+    let name = &slot.name;
+    Err(error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot read from logical replication slot \"{name}\""
+    )
+    .with_detail("This slot has been invalidated because it exceeded the maximum reserved size.")
+    .with_hint("Drop the slot, and start the consumer again from a new copy of the tables."))
+}
+
+pub(super) fn begin_aside(node: &SharedState) -> Transaction {
+    node.engine.connect(0).begin(Isolation::ReadCommitted)
+}
+
+pub(super) async fn read(
+    node: &SharedState,
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+) -> Result<Vec<Slot>> {
+    node.slot_holders.decode(txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?.as_deref())
+}
+
+/// The newest list, which nobody else can change until the transaction ends.
+pub(super) struct Locked {
+    pub slots: Vec<Slot>,
+    stored: Vec<u8>,
+}
+
+impl Locked {
+    pub async fn take(node: &SharedState, txn: &mut Transaction) -> Result<Locked> {
+        txn.insert(TreeId::SLOTS, LIST_KEY, &encode(&Vec::<Slot>::new())).await.sql()?;
+        let stored = txn.lock_row(TreeId::SLOTS, LIST_KEY, RowLock::NoKeyUpdate, Wait::Block);
+        let stored = stored.await.sql()?;
+        let slots = node.slot_holders.decode(stored.as_deref())?;
+        Ok(Locked { slots, stored: stored.unwrap_or_default().to_vec() })
+    }
+
+    pub async fn save(&self, txn: &mut Transaction) -> Result<()> {
+        let list = encode(&self.slots);
+        if list != self.stored {
+            txn.put(TreeId::SLOTS, LIST_KEY, &list).await.sql()?;
+        }
+        Ok(())
+    }
+}
+
+impl Context {
+    /// Changes the list, and returns once that and all that `edit` saw are durable (R2).
+    pub(super) async fn edit_slots<T>(
+        &mut self,
+        edit: impl FnOnce(&Context, &mut Vec<Slot>) -> Result<T>,
+    ) -> Result<T> {
+        let mut txn = begin_aside(&self.session.node);
+        let mut locked = Locked::take(&self.session.node, &mut txn).await?;
+        let outcome = edit(self, &mut locked.slots);
+        if outcome.is_ok() {
+            locked.save(&mut txn).await?;
+        }
+        let ticket = txn.commit().await.sql()?;
+        self.session.backend.interruptible(ticket.wait()).await?.sql()?;
+        outcome
+    }
+
+    pub(super) async fn hold_slot(&mut self, name: &str) -> Result<(Arc<Hold>, Slot)> {
+        self.require_slots().await?;
+        self.edit_slots(|cx, slots| {
+            let slot = slots.iter().find(|slot| slot.name == name).ok_or_else(|| missing(name))?;
+            Ok((Hold::take(cx, slot)?, slot.clone()))
+        })
+        .await
+    }
+
+    /// Gives up the changes that `position` includes, and returns where the slot then stands.
+    pub(super) async fn confirm_slot(&mut self, hold: &Hold, position: u64) -> Result<u64> {
+        self.edit_slots(|_, slots| {
+            let slot = hold.find_in(slots)?;
+            require_whole(slot)?;
+            slot.confirmed = slot.confirmed.max(position);
+            Ok(slot.confirmed)
+        })
+        .await
+    }
+
+    pub(super) async fn drop_slot(&mut self, name: &str) -> Result<()> {
+        let (hold, _) = self.hold_slot(name).await?;
+        self.session.replication.temporary.retain(|own| own.id != hold.id);
+        self.edit_slots(|_, slots| {
+            slots.retain(|slot| slot.id != hold.id);
+            Ok(())
+        })
+        .await
+    }
+}

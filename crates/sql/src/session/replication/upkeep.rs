@@ -1,0 +1,123 @@
+//! What the writer does about slots in the background: it bounds what they hold back, trims what none
+//! needs, and stops capturing for those that are gone.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ledgerline_catalog::{Captured, Catalog, EngineResult, SlotState};
+use ledgerline_engine::Error;
+use ledgerline_host::Gauge;
+use ledgerline_value::Result;
+
+use super::slots::{Locked, begin_aside};
+use crate::ddl;
+use crate::session::settings::table::{self, SLOT_BOUND};
+use crate::session::{Session, SharedState};
+
+/// While writes are refused for lack of room, a slot may hold back only this much.
+const BOUND_WHILE_FULL: u64 = 64 << 20;
+/// A long trim stops after this, so that the bound is still looked at.
+const TRIM_TIME: Duration = Duration::from_secs(5);
+/// Consumers cannot confirm anything while a pass waits for other DDL.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
+
+pub struct SlotUpkeep {
+    node: Arc<SharedState>,
+    held_bytes: Gauge,
+    bound_bytes: Gauge,
+    lost: Gauge,
+}
+
+/// How many bytes of changes one slot may hold back.
+pub(super) fn bound(catalog: &Catalog) -> u64 {
+    let set = catalog.database().settings.iter().find(|(name, _)| name == SLOT_BOUND);
+    let text =
+        set.map(|(_, value)| value.as_str()).or(table::find(SLOT_BOUND).map(|it| it.default));
+    text.and_then(table::megabytes).expect("a stored setting is valid") << 20
+}
+
+impl SlotUpkeep {
+    pub fn new(node: Arc<SharedState>) -> SlotUpkeep {
+        let metrics = &node.engine.host().metrics;
+        SlotUpkeep {
+            held_bytes: metrics
+                .gauge("slot_held_bytes", "Changes that the slowest replication slot holds back"),
+            bound_bytes: metrics
+                .gauge("slot_bound_bytes", "Changes that a replication slot may hold back"),
+            lost: metrics.gauge("slots_lost", "Replication slots that have passed their bound"),
+            node,
+        }
+    }
+
+    /// Makes one pass. Call it about once a second. It tells `report` of each slot that it gives up.
+    pub async fn run(&self, report: impl Fn(&str) + Sync) -> Result<()> {
+        if !self.node.engine.is_writer() {
+            self.held_bytes.set(0);
+            self.lost.set(0);
+            return Ok(());
+        }
+        let catalog = self.node.catalogs.newest(&mut begin_aside(&self.node)).await?;
+        let Some(captured) = catalog.database().captured else { return Ok(()) };
+        let (horizon, needed) = self.enforce(bound(&catalog), &report).await?;
+        self.trim(horizon).await?;
+        if needed < captured {
+            Box::pin(self.capture_less()).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives up the slots that are past the bound. Returns the position up to which no other needs
+    /// any change, and what they need captured.
+    async fn enforce(&self, bound: u64, report: &impl Fn(&str)) -> Result<(u64, Captured)> {
+        self.bound_bytes.set(bound as i64);
+        let mut txn = begin_aside(&self.node);
+        let is_full = txn.check_room() == Err(Error::DiskFull);
+        let bound = if is_full { bound.min(BOUND_WHILE_FULL) } else { bound };
+        let mut locked = Locked::take(&self.node, &mut txn).await?;
+        let snapshot = txn.latest().sql()?;
+        let mut horizon = txn.change_position(&snapshot).await.sql()?;
+        let (mut most, mut given_up) = (0, Vec::new());
+        for slot in locked.slots.iter_mut().filter(|slot| slot.state != SlotState::Lost) {
+            let held = txn.change_bytes_after(&snapshot, slot.confirmed).await.sql()?;
+            if held > bound {
+                slot.state = SlotState::Lost;
+                given_up.push(slot.name.clone());
+            } else {
+                (most, horizon) = (most.max(held), horizon.min(slot.confirmed));
+            }
+        }
+        locked.save(&mut txn).await?;
+        txn.commit().await.sql()?.wait().await.sql()?;
+        given_up.iter().for_each(|name| report(name));
+        self.held_bytes.set(most as i64);
+        self.lost.set(locked.slots.iter().filter(|it| it.state == SlotState::Lost).count() as i64);
+        Ok((horizon, needed_by(&locked)))
+    }
+
+    async fn trim(&self, horizon: u64) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < TRIM_TIME {
+            let mut txn = begin_aside(&self.node);
+            if !txn.trim_changes(horizon).await.sql()? {
+                break;
+            }
+            txn.commit().await.sql()?.wait().await.sql()?;
+        }
+        Ok(())
+    }
+
+    /// The list stays locked until the commit, so a slot that is added meanwhile finds the result.
+    async fn capture_less(&self) -> Result<()> {
+        let cx = &mut Session::new(&self.node, None).cx;
+        cx.begin();
+        cx.txn.client().set_lock_timeout(Some(LOCK_TIMEOUT));
+        let needed = needed_by(&Locked::take(&self.node, &mut cx.txn).await?);
+        ddl::captured::keep_within(cx, Captured::NoTables..=needed).await?;
+        cx.commit().await
+    }
+}
+
+fn needed_by(list: &Locked) -> Captured {
+    let whole = list.slots.iter().filter(|slot| slot.state != SlotState::Lost);
+    whole.map(|slot| slot.plugin.needs()).max().unwrap_or(Captured::NoTables)
+}
