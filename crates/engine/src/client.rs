@@ -15,7 +15,7 @@ use crate::commit::{Handle, Seen};
 use crate::lock::{NAMED_LOCK_BYTES, Owner};
 use crate::transaction::Seniority;
 use crate::view::{Local, State, View};
-use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Transaction, Wait};
+use crate::{Engine, Error, Isolation, LockMode, LockName, Result, Rivals, Transaction, Wait};
 
 const CANCEL_CHECK_EVERY: Duration = Duration::from_millis(20);
 
@@ -97,6 +97,16 @@ impl Client {
     #[inline]
     pub fn blocks_others(&self) -> bool {
         self.0.owner.blocks_others.load(Relaxed)
+    }
+
+    /// Whether `other` waits for one of this client's locks, so that waiting for it is a deadlock.
+    pub fn holds_up(&self, other: &Client) -> bool {
+        self.engine().locks.holds_up(self.owner(), &[other.owner().id])
+    }
+
+    /// The same, for any of `rivals`.
+    pub fn holds_up_any(&self, rivals: &Rivals) -> bool {
+        self.engine().locks.holds_up(self.owner(), &Vec::from_iter(rivals.remaining()))
     }
 
     pub fn clear_cancel(&self) {

@@ -23,14 +23,27 @@ impl Locks {
         }
         rivals
     }
+
+    /// Whether any of `waiters`, which are sorted, waits for `holder`, even through others. As with
+    /// a deadlock, a chain of waits is real if it is found twice.
+    pub fn holds_up(&self, holder: &Owner, waiters: &[u32]) -> bool {
+        let owners = self.owners.lock();
+        let find = || self.find_path(&owners, waiters, holder.id, true);
+        find().is_some_and(|path| Some(path) == find())
+    }
 }
 
 impl Rivals {
     /// Whether any of them still has its lock. A later transaction of the same client does not count.
     pub fn remain(&self) -> bool {
-        self.owners.iter().any(|(owner, clearings)| {
+        self.remaining().next().is_some()
+    }
+
+    /// The ids of those that remain, in order.
+    pub(crate) fn remaining(&self) -> impl Iterator<Item = u32> {
+        self.owners.iter().filter_map(|(owner, clearings)| {
             let state = owner.state.lock();
-            state.clearings == *clearings && self.conflicts_with(&state)
+            (state.clearings == *clearings && self.conflicts_with(&state)).then_some(owner.id)
         })
     }
 

@@ -224,7 +224,8 @@ impl Locks {
     /// through the order of a queue, which can be changed.
     fn check_for_deadlock(&self, owner: &Owner) -> bool {
         let owners = self.owners.lock();
-        self.check_holders(&owners, owner) && self.find_cycle(&owners, owner.id, true).is_some()
+        self.check_holders(&owners, owner)
+            && self.find_path(&owners, &[owner.id], owner.id, true).is_some()
     }
 
     /// Breaks a cycle through holders that the owner is on, by ending a member's wait. Returns true
@@ -232,9 +233,9 @@ impl Locks {
     fn check_holders(&self, owners: &BTreeMap<u32, Arc<Owner>>, owner: &Owner) -> bool {
         // The search is not atomic. But owners that were in the same waits during two searches
         // released nothing in between, so a cycle that is found twice is real.
-        let cycle = self.find_cycle(owners, owner.id, false);
+        let cycle = self.find_path(owners, &[owner.id], owner.id, false);
         if let Some(members) = &cycle
-            && cycle == self.find_cycle(owners, owner.id, false)
+            && cycle == self.find_path(owners, &[owner.id], owner.id, false)
         {
             // One that waits for a reservation gives up, as that fails no statement. Otherwise it is
             // whoever is in the longest queue, so that the holder of a busy row gets on.
@@ -254,29 +255,33 @@ impl Locks {
         cycle.is_none()
     }
 
-    /// Finds the owners on a cycle through `start`, each with the serial of its wait.
-    fn find_cycle(
+    /// Finds a chain of waiting owners from one of `starts`, which are sorted, to `goal`. Each comes
+    /// with the serial of its wait.
+    pub(super) fn find_path(
         &self,
         owners: &BTreeMap<u32, Arc<Owner>>,
-        start: u32,
+        starts: &[u32],
+        goal: u32,
         through_queues: bool,
     ) -> Option<Vec<(u32, u64)>> {
         // For each owner reached: who led to it, and that one's wait.
         let mut reached = BTreeMap::new();
-        let mut unexplored = vec![start];
+        let mut unexplored = starts.to_vec();
         while let Some(id) = unexplored.pop() {
             let Some(waiting) = owners.get(&id).and_then(|owner| owner.state.lock().waiting) else {
                 continue;
             };
             for blocker in self.table.blockers(id, waiting.request, through_queues) {
-                if blocker == start {
+                if blocker == goal {
                     let back = |(id, _): &(u32, u64)| reached.get(id).copied();
                     return Some(std::iter::successors(Some((id, waiting.serial)), back).collect());
                 }
-                reached.entry(blocker).or_insert_with(|| {
-                    unexplored.push(blocker);
-                    (id, waiting.serial)
-                });
+                if starts.binary_search(&blocker).is_err() {
+                    reached.entry(blocker).or_insert_with(|| {
+                        unexplored.push(blocker);
+                        (id, waiting.serial)
+                    });
+                }
             }
         }
         None

@@ -68,6 +68,23 @@ async fn a_new_slot_waits_for_open_writers_and_hears_from_old_snapshots() {
 }
 
 #[tokio::test]
+async fn a_new_slot_that_waits_for_its_own_waiter_finds_the_deadlock() {
+    let node = Node::writer();
+    let (creator, writer) = (node.client().await, node.client().await);
+    column(&writer, TABLE).await;
+    for write in ["ALTER DATABASE ledgerline SET work_mem = '5MB'", "INSERT INTO t VALUES (1)"] {
+        column(&creator, "BEGIN; SELECT id FROM t").await;
+        column(&writer, &format!("BEGIN; {write}")).await;
+        let create = async {
+            assert_eq!(code(creator.simple_query(CREATE).await), "40P01");
+            column(&creator, "ROLLBACK").await;
+        };
+        tokio::join!(create, column(&writer, "TRUNCATE t; COMMIT"));
+    }
+    column(&creator, CREATE).await;
+}
+
+#[tokio::test]
 async fn what_would_hide_a_transactions_own_change_is_refused() {
     let (_node, client) = with_slot().await;
     let during_write = "INSERT INTO t SELECT 1, slot_name FROM pg_create_logical_replication_slot('w', 'pgoutput')";

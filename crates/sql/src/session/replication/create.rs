@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_catalog::{Captured, EngineResult, OutputPlugin, Slot, SlotState};
-use ledgerline_engine::{LockMode, LockName, Snapshot};
+use ledgerline_engine::{Error, LockMode, LockName, Snapshot};
 use ledgerline_value::{Result, SqlError, bail, error};
 use rustc_hash::FxHashSet;
 
@@ -16,6 +16,8 @@ use crate::{Context, ddl};
 const MAX_SLOTS: usize = 64;
 const MAX_NAME_BYTES: usize = 63;
 const WRITERS_POLL: Duration = Duration::from_millis(5);
+/// The engine does not know of a new slot's waits, so they look for deadlocks themselves, this often.
+const DEADLOCK_CHECK: Duration = Duration::from_millis(500);
 
 pub(super) struct NewSlot<'a> {
     pub name: &'a str,
@@ -75,8 +77,10 @@ impl Context {
     async fn capture_at_least(&mut self, needed: Captured) -> Result<()> {
         let cx = &mut Session::new(&self.session.node, None).cx;
         cx.begin();
+        let (own, aside) = (self.txn.client().clone(), cx.txn.client().clone());
         let raise = ddl::captured::keep_within(cx, needed..=Captured::AllTables);
-        self.session.backend.interruptible(raise).await??;
+        let raise = unless_deadlocked(raise, || own.holds_up(&aside));
+        self.session.backend.interruptible(raise).await???;
         cx.commit().await?;
         self.session.backend.interruptible(cx.session.owed.ticket.wait()).await?.sql()
     }
@@ -91,12 +95,31 @@ impl Context {
         let tables = self.locked_tables();
         let all: Vec<_> =
             tables.into_iter().map(|it| self.txn.rivals(it, LockMode::Share)).collect();
+        let own = self.txn.client().clone();
         for writers in all {
-            while writers.remain() {
-                self.session.backend.interruptible(tokio::time::sleep(WRITERS_POLL)).await?;
-            }
+            let ended = async {
+                while writers.remain() {
+                    tokio::time::sleep(WRITERS_POLL).await;
+                }
+            };
+            let ended = unless_deadlocked(ended, || own.holds_up_any(&writers));
+            self.session.backend.interruptible(ended).await??;
         }
         Ok(())
+    }
+}
+
+async fn unless_deadlocked<T>(
+    wait: impl Future<Output = T>,
+    is_deadlocked: impl Fn() -> bool,
+) -> Result<T> {
+    let mut wait = std::pin::pin!(wait);
+    loop {
+        match tokio::time::timeout(DEADLOCK_CHECK, &mut wait).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(_) if is_deadlocked() => return Err(Error::Deadlock).sql(),
+            Err(_) => {}
+        }
     }
 }
 
