@@ -258,3 +258,66 @@ pub(crate) fn decode_length(stored: Option<&[u8]>) -> Result<u64> {
     let bytes = stored.map_or(Ok([0; 8]), <[u8; 8]>::try_from);
     Ok(u64::from_le_bytes(bytes.map_err(|_| BAD_CHANGES)?))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Volumes and archives hold such blocks, so every later build must read these bytes.
+    const PINNED: &[u8] = b"\xe8\x07\x14\x1e\x28\x02\x32\
+        \x02\x00\x01A\x01\x01B\x10\x00\x02\x01k\x01v\x01\x43\x01k\x01v\x01l\x01w\
+        \x01\x01\x12\x00\x42\x01l\x01w\x00\x81\x01l\x01w\x00\x80\x00\xc4\x00\xd8";
+
+    #[test]
+    fn a_blocks_bytes_and_positions_are_pinned() {
+        let (first, second): (StoredRow, StoredRow) = ((b"k", b"v"), (b"l", b"w"));
+        let truncate = |cascades, is_last| {
+            Change::Truncate(Truncation { cascades, restarts_sequences: is_last, is_last })
+        };
+        // Each change has its table, and the position that follows it.
+        let commits: [&[(&[u8], Change, u64)]; 2] = [
+            &[
+                (b"A", Change::Insert(first), 106),
+                (b"B", Change::Update { old: Some(first), new: second }, 116),
+            ],
+            &[
+                (b"B", Change::Update { old: None, new: second }, 123),
+                (b"B", Change::Delete(Some(second)), 129),
+                (b"B", Change::Delete(None), 131),
+                (b"B", truncate(true, false), 133),
+                (b"B", truncate(false, true), 135),
+            ],
+        ];
+        let recorded = commits.map(|changes| {
+            let mut recorded = Recorded::default();
+            for &(table, change, _) in changes {
+                recorded.push(&table.into(), change);
+            }
+            recorded
+        });
+        let (mut known, mut runs) = (Vec::new(), Vec::new());
+        for commit in &recorded {
+            commit.encode_run(&mut known, &mut runs);
+        }
+        let overflow = Some(Overflow { tree: TreeId(40), runs: 2, bytes: 50 });
+        let block = ChangeBlock { wall_micros: 1000, after: Lsn(20), offset: 30, overflow, runs };
+        assert_eq!(block.encode(), PINNED);
+        assert_eq!(block_key(136, 1), [0, 0, 0, 0, 0, 0, 0, 136, 0, 1]);
+        assert_eq!(decode_length(Some(&[116, 0, 0, 0, 0, 0, 0, 0])), Ok(116));
+
+        let block = ChangeBlock::decode(PINNED).unwrap();
+        let read = block.commits().unwrap();
+        let bounds: Vec<_> = read.iter().map(|it| (it.start, it.end, it.overflow)).collect();
+        assert_eq!(
+            (block.wall_micros, bounds),
+            (1000, vec![(50, 117, overflow), (117, 136, None)])
+        );
+        for (mut commit, changes) in read.into_iter().zip(commits) {
+            let mut position = commit.start + commit.overflow.map_or(0, |it| it.bytes);
+            for expected in changes {
+                let (table, change) = commit.run.take(&mut position).unwrap().unwrap();
+                assert_eq!((commit.run.descriptions[table], change, position), *expected);
+            }
+        }
+    }
+}
