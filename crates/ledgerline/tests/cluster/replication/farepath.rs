@@ -45,6 +45,8 @@ async fn a_subscriber_and_pg_recvlogical_miss_no_payment_through_failovers() {
         load.until_more(300).await;
         let paid = load.acknowledged();
         until_true(&subscriber, &format!("SELECT count(*) >= {paid} FROM payments")).await;
+        // pg_recvlogical gives up if its server goes away while it is still connecting.
+        until_true(&cluster.writer().await, "SELECT count(*) = 2 FROM pg_stat_replication").await;
     };
     let fail_over = async {
         stream_more().await;
