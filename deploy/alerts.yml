@@ -95,7 +95,7 @@ groups:
       - alert: SlotLost
         expr: ledgerline_slots_lost > 0
         labels: { severity: ticket }
-        annotations: { summary: "A replication slot has passed its bound, and its consumer needs a new copy" }
+        annotations: { summary: "A replication slot is lost, and its consumer needs a new copy" }
 
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1

@@ -46,6 +46,8 @@ The 32 cores were shared with builds, at a load of 41 to 59. These are all the r
 | How does a snapshot line up? | It is taken at a batch, without the overlay | A commit in the overlay has no position yet. |
 | How does capture begin? | The slot changes the catalog, and outwaits open writers | Locking every table would deadlock with payments, which lock them in another order. |
 | When is an increment recorded? | At the commit, or when its tree is dropped | At the commit alone, its sum would follow a later `TRUNCATE`, or overwrite an update that followed a rewrite. |
+| What bounds a slot on a small disk? | The room that is left | At first the bound fell only once writes were refused. So wherever less than 64 GB was free, a stopped consumer stopped commits until its changes were erased. |
+| What of a restored volume's slots? | They are lost. A slot has its cluster's id | At first they were kept. The new epoch puts the volume's position past any consumer's, so one that had the undone commits was served as if nothing had happened. |
 | Who serves a slot? | The writer | A replica can read the change log, and the simulator checks that. But it cannot store what the consumer confirms, and no message takes that to the writer. |
 
 Not tried: compressing blocks, and logging only the columns that an update changed.

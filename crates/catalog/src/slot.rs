@@ -16,6 +16,8 @@ pub struct Slot {
     pub state: SlotState,
     /// Its consumer needs no commit that this position includes.
     pub confirmed: u64,
+    /// The id of the cluster that made it. A volume that is restored from a backup has another.
+    pub cluster: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +25,7 @@ pub enum SlotState {
     /// It ends with the request that is making it, unless that succeeds.
     Creating,
     Ready,
-    /// It held back too much, and the changes that it needs are no longer kept.
+    /// It held back too much, or its volume was restored. The changes that it needs are not kept.
     Lost,
 }
 

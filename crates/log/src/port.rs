@@ -163,6 +163,10 @@ pub trait Log: Send + Sync {
     fn has_outgrown_groups(&self) -> bool {
         false
     }
+    /// The id of the cluster that stores the log. It tells a restored volume from its original.
+    fn cluster(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// What the volume tells the engine. Calls never overlap, and must not wait for I/O.

@@ -459,6 +459,7 @@ impl LeaderDriver<'_> {
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
         let appender = Appender {
             node: self.node.clone(),
+            cluster: state.cluster,
             geometry: state.layout.geometry,
             tails: Mutex::new(cut),
             batches: self.batches.clone(),

@@ -24,6 +24,16 @@ impl Transaction {
         Ok(batch.0 + self.changes_length(snapshot).await?)
     }
 
+    /// On the writer, the id of the cluster whose positions these are.
+    pub fn cluster(&self) -> Option<u64> {
+        self.writer.as_ref()?.log.cluster()
+    }
+
+    /// How much more the change log may grow before [`Transaction::check_room`] refuses writes.
+    pub fn room_for_growth(&self) -> u64 {
+        self.writer.as_ref().map_or(u64::MAX, |writer| writer.log.room().for_growth)
+    }
+
     async fn changes_length(&mut self, snapshot: &Snapshot) -> Result<u64> {
         decode_length(self.get(snapshot, TreeId::CHANGES_LENGTH, &[0]).await?.as_deref())
     }
@@ -89,8 +99,16 @@ impl Transaction {
     /// The size of the changes in the blocks that a reader at `after` still needs.
     pub async fn change_bytes_after(&mut self, snapshot: &Snapshot, after: u64) -> Result<u64> {
         let mut cursor = self.scan_changes(snapshot, after);
-        let Some((_, piece)) = cursor.next(self).await? else { return Ok(0) };
-        let offset = ChangeBlock::decode(piece)?.offset;
+        // A trim may have stopped inside the first block.
+        let offset = loop {
+            match cursor.next(self).await? {
+                Some((key, piece)) if is_first_piece(key) => {
+                    break ChangeBlock::decode(piece)?.offset;
+                }
+                Some(_) => {}
+                None => return Ok(0),
+            }
+        };
         Ok(self.changes_length(snapshot).await?.saturating_sub(offset))
     }
 

@@ -427,6 +427,28 @@ async fn a_damaged_or_missing_object_is_named_and_never_gives_a_wrong_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_volume_serves_no_consumer_of_its_original() {
+    let (original, url, _) = archived(&format!("{SMALL} --groups 12")).await;
+    let (client, source) = (original.writer().await, format!("--from {url}"));
+    let create = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')";
+    let read = "SELECT count(*) FROM pg_logical_slot_get_changes('s', NULL, NULL)";
+    ask(&client, create).await;
+    ask(&client, "CREATE TABLE t (n int)").await;
+    until_archived(&client, &source).await;
+
+    let restored = original.annex(1).restore_from(&format!("{source} {SMALL}")).await;
+    let other = restored.writer().await;
+    let refusal = query(&other, read).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+    ask(&other, "SELECT pg_drop_replication_slot('s')").await;
+    ask(&other, create).await;
+    for client in [client, other] {
+        ask(&client, "INSERT INTO t VALUES (1)").await;
+        assert_eq!(ask(&client, read).await, "3");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_clone_of_a_clone_shares_the_url_and_disturbs_nobody() {
     let (first, url, _) = archived(&format!("{SMALL} --groups 12")).await;
     let source = format!("--from {url}");

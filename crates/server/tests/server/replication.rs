@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use ledgerline_engine::{Change, ChangeBlock, Isolation};
+use ledgerline_log::port::Room;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::node::{Node, code, connect, psql, until};
@@ -183,6 +184,31 @@ async fn a_slot_past_its_bound_is_lost_and_its_changes_are_freed() {
     assert_eq!(code(client.simple_query(INSERTED).await), "55000");
     let advance = "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())";
     assert_eq!(code(client.simple_query(advance).await), "55000");
+    column(&client, "SELECT pg_drop_replication_slot('s')").await;
+}
+
+#[tokio::test]
+async fn a_stopped_consumer_loses_its_slot_before_writes_run_out_of_room() {
+    let (node, client) = with_slot().await;
+    column(&client, "INSERT INTO t SELECT g, repeat('x', 1 << 20) FROM generate_series(1, 70) g")
+        .await;
+    node.volume.set_room(Room { for_growth: 66 << 20, ..Room::UNLIMITED });
+    let status = "SELECT wal_status FROM pg_replication_slots";
+    until(async || column(&client, status).await == ["lost"]).await;
+    column(&client, "INSERT INTO t VALUES (0)").await;
+    node.volume.set_short_of_room(true);
+    until_trimmed(&node).await;
+}
+
+#[tokio::test]
+async fn on_a_full_disk_a_consumer_can_catch_up_and_drop_its_slot() {
+    let (node, client) = with_slot().await;
+    column(&client, "INSERT INTO t VALUES (1, repeat('x', 300000)), (2, '')").await;
+    node.volume.set_short_of_room(true);
+    assert_eq!(code(client.simple_query("INSERT INTO t VALUES (3)").await), "53100");
+    column(&client, "DELETE FROM t WHERE id = 1; TRUNCATE t").await;
+    assert_eq!(column(&client, INSERTED).await, ["1", "2"]);
+    until_trimmed(&node).await;
     column(&client, "SELECT pg_drop_replication_slot('s')").await;
 }
 

@@ -28,6 +28,7 @@ pub(super) struct InFlight {
 /// for the leader's.
 pub(super) struct Appender {
     pub node: Arc<VolumeNode>,
+    pub cluster: Option<u64>,
     pub geometry: Geometry,
     pub tails: Mutex<Tails>,
     /// The queue to the leader's task. The engine bounds it (R3).
@@ -70,5 +71,9 @@ impl Log for Appender {
 
     fn has_outgrown_groups(&self) -> bool {
         self.cannot_grow.load(Relaxed)
+    }
+
+    fn cluster(&self) -> Option<u64> {
+        self.cluster
     }
 }

@@ -55,6 +55,7 @@ impl Context {
             is_temporary: new.is_temporary,
             state: SlotState::Creating,
             confirmed,
+            cluster: begin_aside(&node).cluster(),
         };
         let hold = self.edit_slots(|cx, slots| add(cx, slots, slot)).await?;
 

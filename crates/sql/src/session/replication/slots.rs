@@ -109,7 +109,7 @@ pub(super) fn require_whole(slot: &Slot) -> Result<()> {
         OBJECT_NOT_IN_PREREQUISITE_STATE,
         "cannot read from logical replication slot \"{name}\""
     )
-    .with_detail("This slot has been invalidated because it exceeded the maximum reserved size.")
+    .with_detail("This slot has been invalidated because it exceeded the maximum reserved size, or was restored from a backup.")
     .with_hint("Drop the slot, and start the consumer again from a new copy of the tables."))
 }
 
@@ -136,7 +136,14 @@ impl Locked {
         txn.insert(TreeId::SLOTS, LIST_KEY, &encode(&Vec::<Slot>::new())).await.sql()?;
         let stored = txn.lock_row(TreeId::SLOTS, LIST_KEY, RowLock::NoKeyUpdate, Wait::Block);
         let stored = stored.await.sql()?;
-        let slots = node.slot_holders.decode(stored.as_deref())?;
+        let mut slots = node.slot_holders.decode(stored.as_deref())?;
+        // A restored slot's consumer may have commits that this volume lacks, and its position would
+        // not show that, since this volume's positions have leapt past it.
+        for slot in &mut slots {
+            if slot.cluster.zip(txn.cluster()).is_some_and(|(then, now)| then != now) {
+                slot.state = SlotState::Lost;
+            }
+        }
         Ok(Locked { slots, stored: stored.unwrap_or_default().to_vec() })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_catalog::{Captured, Catalog, EngineResult, SlotState};
-use ledgerline_engine::Error;
+use ledgerline_engine::Transaction;
 use ledgerline_host::Gauge;
 use ledgerline_value::Result;
 
@@ -14,7 +14,7 @@ use crate::ddl;
 use crate::session::settings::table::{self, SLOT_BOUND};
 use crate::session::{Session, SharedState};
 
-/// While writes are refused for lack of room, a slot may hold back only this much.
+/// However little room storage has, a slot may hold back this much.
 const BOUND_WHILE_FULL: u64 = 64 << 20;
 /// A long trim stops after this, so that the bound is still looked at.
 const TRIM_TIME: Duration = Duration::from_secs(5);
@@ -28,12 +28,14 @@ pub struct SlotUpkeep {
     lost: Gauge,
 }
 
-/// How many bytes of changes one slot may hold back.
-pub(super) fn bound(catalog: &Catalog) -> u64 {
+/// How many bytes of changes one slot may hold back. That is no more than the room that is left, so
+/// a stopped consumer loses its slot before anyone's write is refused.
+pub(super) fn bound(catalog: &Catalog, txn: &Transaction) -> u64 {
     let set = catalog.database().settings.iter().find(|(name, _)| name == SLOT_BOUND);
     let text =
         set.map(|(_, value)| value.as_str()).or(table::find(SLOT_BOUND).map(|it| it.default));
-    text.and_then(table::megabytes).expect("a stored setting is valid") << 20
+    let chosen = text.and_then(table::megabytes).expect("a stored setting is valid") << 20;
+    chosen.min(txn.room_for_growth().max(BOUND_WHILE_FULL))
 }
 
 impl SlotUpkeep {
@@ -44,7 +46,7 @@ impl SlotUpkeep {
                 .gauge("slot_held_bytes", "Changes that the slowest replication slot holds back"),
             bound_bytes: metrics
                 .gauge("slot_bound_bytes", "Changes that a replication slot may hold back"),
-            lost: metrics.gauge("slots_lost", "Replication slots that have passed their bound"),
+            lost: metrics.gauge("slots_lost", "Replication slots that can no longer be read"),
             node,
         }
     }
@@ -58,7 +60,7 @@ impl SlotUpkeep {
         }
         let catalog = self.node.catalogs.newest(&mut begin_aside(&self.node)).await?;
         let Some(captured) = catalog.database().captured else { return Ok(()) };
-        let (horizon, needed) = self.enforce(bound(&catalog), &report).await?;
+        let (horizon, needed) = self.enforce(&catalog, &report).await?;
         self.trim(horizon).await?;
         if needed < captured {
             Box::pin(self.capture_less()).await?;
@@ -68,11 +70,10 @@ impl SlotUpkeep {
 
     /// Gives up the slots that are past the bound. Returns the position up to which no other needs
     /// any change, and what they need captured.
-    async fn enforce(&self, bound: u64, report: &impl Fn(&str)) -> Result<(u64, Captured)> {
-        self.bound_bytes.set(bound as i64);
+    async fn enforce(&self, catalog: &Catalog, report: &impl Fn(&str)) -> Result<(u64, Captured)> {
         let mut txn = begin_aside(&self.node);
-        let is_full = txn.check_room() == Err(Error::DiskFull);
-        let bound = if is_full { bound.min(BOUND_WHILE_FULL) } else { bound };
+        let bound = bound(catalog, &txn);
+        self.bound_bytes.set(bound as i64);
         let mut locked = Locked::take(&self.node, &mut txn).await?;
         let snapshot = txn.latest().sql()?;
         let mut horizon = txn.change_position(&snapshot).await.sql()?;
