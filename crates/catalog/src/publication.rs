@@ -104,10 +104,14 @@ impl Catalog {
             && !self.is_temporary(relation.schema)
     }
 
+    /// A partitioned table stands for its partitions, and has no changes of its own to publish.
     pub fn publishes(&self, publication: &Publication, table: &Relation) -> bool {
-        let lists = |oid| publication.members.contains_key(&oid);
-        (publication.all_tables || lists(table.oid) || lists(table.schema))
+        let lists = |it: &Relation| {
+            [it.oid, it.schema].iter().any(|oid| publication.members.contains_key(oid))
+        };
+        (publication.all_tables || lists(table) || self.ancestors(table.oid).any(|it| lists(it)))
             && self.is_publishable(table)
+            && !table.is_partitioned()
     }
 
     /// In the order of their names.

@@ -182,7 +182,9 @@ fn capture(catalog: &Catalog, table: &Relation, event: Command) -> Result<Option
         .with_hint(format!("To enable {doing} the table, set REPLICA IDENTITY using ALTER TABLE.")));
     }
     let is_full = table.replica_identity() == ReplicaIdentity::Full;
-    let description = catalog.describe_if_captured(table);
+    // Here a partition may have the column ids of a table above it, but its rows are stored by its own.
+    let own = table.partition_of().and(catalog.relation(table.oid));
+    let description = catalog.describe_if_captured(own.map_or(table, |it| it));
     Ok(description.map(|description| Capture { description, identity, is_full }))
 }
 

@@ -98,6 +98,23 @@ async fn what_would_hide_a_transactions_own_change_is_refused() {
 }
 
 #[tokio::test]
+async fn an_increment_through_a_partitioned_table_is_an_update_of_its_partition() {
+    let (_node, client) = with_slot().await;
+    let tables =
+        "CREATE TABLE purse (id int PRIMARY KEY, note text, coins int) PARTITION BY LIST (id);
+        CREATE TABLE part (coins int, note text, id int NOT NULL);
+        ALTER TABLE purse ATTACH PARTITION part DEFAULT;
+        ALTER TABLE purse ALTER coins SET (commutative = true);
+        INSERT INTO purse VALUES (1, 'a', 5)";
+    column(&client, tables).await;
+    column(&client, &"UPDATE purse SET coins = coins + 1 WHERE id = 1;".repeat(2)).await;
+    let updates =
+        "SELECT data FROM pg_logical_slot_get_changes('s', NULL, NULL) WHERE data ~ 'UPDATE'";
+    let sum = "table public.part: UPDATE: coins[integer]:7 note[text]:'a' id[integer]:1";
+    assert_eq!(column(&client, updates).await, [sum]);
+}
+
+#[tokio::test]
 async fn an_exported_snapshot_has_exactly_what_the_stream_lacks() {
     let node = Node::writer();
     let client = node.client().await;

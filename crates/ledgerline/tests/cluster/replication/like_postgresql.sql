@@ -81,6 +81,23 @@ SELECT messages('p', 'true') UNION ALL SELECT messages('r', 'false') UNION ALL S
 SELECT messages('none', 'false'); -- fails
 SELECT slot_name FROM pg_replication_slot_advance('s', pg_current_wal_lsn());
 SELECT changes();
+
+-- Partitions, of which one has its columns in another order
+CREATE TABLE parted (id int PRIMARY KEY, a text, b int) PARTITION BY RANGE (id);
+CREATE TABLE low PARTITION OF parted FOR VALUES FROM (0) TO (10);
+CREATE TABLE middle PARTITION OF parted DEFAULT PARTITION BY LIST (id);
+CREATE TABLE high (b int, gone int, a text, id int NOT NULL); ALTER TABLE high DROP gone;
+CREATE PUBLICATION parts FOR TABLE parted; ALTER TABLE middle ATTACH PARTITION high DEFAULT;
+CREATE TABLE other.top (a int) PARTITION BY LIST (a); CREATE TABLE below PARTITION OF other.top DEFAULT;
+SELECT * FROM pg_publication_tables ORDER BY 1, 2, 3;
+UPDATE other.top SET a = 1; -- fails
+ALTER TABLE below REPLICA IDENTITY FULL; UPDATE other.top SET a = 1;
+SELECT slot_name FROM pg_create_logical_replication_slot('later', 'pgoutput', true);
+INSERT INTO parted VALUES (1, 'x', 2), (11, 'y', 12); UPDATE parted SET b = b + 1; UPDATE parted SET id = 21 WHERE id = 1;
+UPDATE parted SET id = 12 WHERE id = 11; ALTER TABLE high REPLICA IDENTITY FULL; UPDATE high SET a = 'z' WHERE id = 12;
+UPDATE parted SET id = 2 WHERE id = 12; DELETE FROM parted WHERE id = 21; TRUNCATE parted;
+SELECT changes();
+SELECT chr(get_byte(data, 0)), CASE WHEN get_byte(data, 0) = ascii('T') THEN substr(data, 2, 4) ELSE substr(data, 6) END FROM pg_logical_slot_peek_binary_changes('later', NULL, NULL, 'proto_version', '1', 'publication_names', 'parts') WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D', 'T');
 SELECT pg_drop_replication_slot('s');
 
 -- pg_lsn
