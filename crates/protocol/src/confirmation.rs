@@ -176,6 +176,11 @@ impl Confirmations {
         self.demand.poll(now, now)
     }
 
+    /// No round is begun before this time, unless the one under way is answered.
+    pub fn under_way_until(&self) -> Instant {
+        self.demand.under_way_until()
+    }
+
     /// Takes a node's reply. Returns a later time as of which the epoch is confirmed, if there is one now.
     pub fn handle_reply(&mut self, reply: &Reply) -> Option<Instant> {
         self.echoed.handle_reply(reply, self.demand.asked());

@@ -51,11 +51,15 @@ impl Demand {
         self.answered
     }
 
+    /// Reads before this time will be left to wait for the answer that is due.
+    pub fn under_way_until(&self) -> Instant {
+        if self.answered < self.asked { self.asked + OVERLAP_AFTER } else { Instant::default() }
+    }
+
     /// No question is asked before `earliest`.
     pub fn poll(&mut self, now: Instant, earliest: Instant) -> Turn {
-        let is_under_way = self.answered < self.asked && now.since(self.asked) < OVERLAP_AFTER;
         let due = self.wanted.max(earliest);
-        if is_under_way || self.wanted <= self.asked.max(self.answered) {
+        if now < self.under_way_until() || self.wanted <= self.asked.max(self.answered) {
             Turn::Idle
         } else if now < due {
             Turn::Wait(due)

@@ -18,6 +18,7 @@ mod naps;
 mod outbox;
 mod overload;
 mod prefetch;
+mod read_waiters;
 mod replies;
 mod requests;
 mod socket;

@@ -173,10 +173,9 @@ impl Outbox {
         let first = &mut self.holds[0];
         let ticket = &first.clearance.ticket;
         let verdict = ticket.check().map(Poll::Ready).unwrap_or_else(|| {
-            let waiting = self.waiting.get_or_insert_with(|| {
-                let ticket = ticket.clone();
-                Box::pin(async move { ticket.wait().await })
-            });
+            let waiting = self
+                .waiting
+                .get_or_insert_with(|| Box::pin(self.assignment.read_waiters.wait(ticket.clone())));
             waiting.as_mut().poll(task)
         });
         if verdict.is_ready() {

@@ -28,8 +28,10 @@ pub struct Confirmer {
     answer: Answerer,
     /// The writer's durable point. It rises before any client or replica can learn of the batch.
     durable: AtomicU64,
-    /// The latest read that `state` has been told of. A reply that waits asks again whenever it is polled.
+    /// The time of the latest read, which `state` is told of before each poll.
     latest_read: AtomicU64,
+    /// As in `state`. A read before this time takes no lock, since the round's end will poll on its behalf.
+    under_way_until: AtomicU64,
     alarm: Alarm,
     rounds: Counter,
     bad_frames: BadFrames,
@@ -64,6 +66,7 @@ impl Confirmer {
                 answer,
                 durable: AtomicU64::new(cut.0),
                 latest_read: AtomicU64::new(0),
+                under_way_until: AtomicU64::new(0),
                 alarm: Alarm::default(),
                 rounds: (host.metrics)
                     .counter("confirmation_rounds", "Rounds of echoes that reads have waited for"),
@@ -98,10 +101,11 @@ impl Confirmer {
     /// Asks for a confirmation that begins after `read_at`.
     pub fn handle_read(&self, read_at: Instant) {
         let at = read_at.as_nanos();
-        if self.latest_read.load(Relaxed) < at && self.latest_read.fetch_max(at, Relaxed) < at {
-            let mut state = self.state.lock();
-            state.confirmations.handle_read(read_at);
-            self.ask_if_due(state);
+        if self.latest_read.load(Relaxed) < at
+            && self.latest_read.fetch_max(at, SeqCst) < at
+            && self.under_way_until.load(SeqCst) <= at
+        {
+            self.ask_if_due(self.state.lock());
         }
     }
 
@@ -153,8 +157,13 @@ impl Confirmer {
     }
 
     fn ask_if_due(&self, mut state: MutexGuard<'_, State>) {
+        // Either this sees a read, or that read sees the zero and comes here itself.
+        self.under_way_until.store(0, SeqCst);
+        state.confirmations.handle_read(Instant::from_nanos(self.latest_read.load(SeqCst)));
         let now = self.host.now();
-        match state.confirmations.poll(now) {
+        let turn = state.confirmations.poll(now);
+        self.under_way_until.store(state.confirmations.under_way_until().as_nanos(), SeqCst);
+        match turn {
             Turn::Idle => {}
             Turn::Wait(until) => self.alarm.set(until),
             Turn::Ask => {
