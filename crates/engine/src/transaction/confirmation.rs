@@ -44,9 +44,11 @@ impl Transaction {
         Some(snapshot.map_or_else(|| writer.host.now(), |fixed| fixed.began))
     }
 
-    /// Whether rows may leave an open transaction unconfirmed.
+    /// The same for rows that leave an open transaction. For early results any confirmation will do, but
+    /// its lease must still run, or a writer that is cut off would show old rows long after a failover.
     #[inline]
-    pub(super) fn defers_confirmation(&self) -> bool {
-        self.dependence.early_results && !self.reach.has_side_effects
+    pub(super) fn rows_read_at(&self) -> Option<Instant> {
+        let is_early = self.dependence.early_results && !self.reach.has_side_effects;
+        if is_early { Some(Instant::default()) } else { self.last_read_at() }
     }
 }

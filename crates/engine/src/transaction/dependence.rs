@@ -68,7 +68,7 @@ impl Transaction {
         self.settle_reads();
         let mut seen = self.seen;
         seen.add(self.dependence.kept);
-        let read_at = if self.defers_confirmation() { None } else { self.last_read_at() };
+        let read_at = self.rows_read_at();
         Ticket { writer: self.writer.clone(), seen, read_at, commits: false }
     }
 

@@ -253,3 +253,35 @@ fn with_early_results_only_the_end_and_side_effects_are_confirmed() {
         assert_eq!(<[_; 3]>::from(ends).to_vec(), vec![Err(Error::Unconfirmed); 3]);
     });
 }
+
+#[test]
+fn early_results_end_with_the_lease() {
+    play_times(2, idle_engines, async |stage| {
+        let writer = stage.writer().unwrap();
+        put(&writer, "fare", "1").await.unwrap();
+        let id = writer.id();
+        stage.lose(move |sent| [sent.from, sent.to].contains(&id));
+        stage.until("another node writes", || stage.writer().is_some_and(|it| it != writer)).await;
+        put(&stage.writer().unwrap(), "fare", "2").await.unwrap();
+
+        let mut transaction = engine(&writer).connect(0).begin(Isolation::ReadCommitted);
+        transaction.set_early_results(true);
+        assert_eq!(show(&mut transaction).await, Err(Error::Unconfirmed));
+    });
+}
+
+#[test]
+fn a_commit_that_changes_no_page_confirms_its_early_results_all_the_same() {
+    play_times(2, idle_engines, async |stage| {
+        let writer = stage.writer().unwrap();
+        put(&writer, "fare", "1").await.unwrap();
+        depose_unawares(stage, &writer).await;
+        let mut transaction = engine(&writer).connect(0).begin(Isolation::ReadCommitted);
+        transaction.set_early_results(true);
+        assert_eq!(show(&mut transaction).await, Ok(()));
+        transaction.put(TreeId::CATALOG, b"tip", b"1").await.unwrap();
+        transaction.delete(TreeId::CATALOG, b"tip").await.unwrap();
+        let ticket = transaction.commit().await.unwrap();
+        stage.always("the commit is held", 5 * SECOND, || ticket.check().is_none()).await;
+    });
+}
