@@ -152,10 +152,13 @@ fn the_scrubber_mends_a_flipped_bit_at_no_cost_of_a_vote() {
         stage.commit_many(50).await;
         stage.wait(15 * SECOND).await;
         stage.referee().damaged.insert(node.id());
-        for _ in 0..8 {
+        // One at a time, since parity mends only one extent of a column.
+        for mended in 0..8 {
             node.drive().flip_some_bit(|name| name.contains("layers")).unwrap();
+            let is_mended = || stage.counter("storage_mended_blocks") > mended;
+            stage.until("the scrubber finds it", is_mended).await;
         }
-        stage.until("the scrubber finds it", || stage.counter("storage_mended_blocks") > 0).await;
+        assert_eq!(stage.counter("storage_bad_layers"), 0);
         stage.heal_and_audit().await;
         assert_eq!(stage.disk_of(&node), disk);
     });
