@@ -47,8 +47,7 @@ impl Asking {
     pub fn poll(&mut self, now: Instant) -> Turn {
         let turn = self.demand.poll(now, self.gather_until);
         if turn == Turn::Ask {
-            let further = std::mem::take(&mut self.gathered).saturating_sub(1)
-                * crate::knob!("K_GATHER", 1) as u32;
+            let further = std::mem::take(&mut self.gathered).saturating_sub(1);
             self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);
         }
         turn

@@ -202,7 +202,7 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        self.busy.len() <= MAX_ECHOING_REPLICAS && crate::knob!("K_OWN", 1) == 1
+        self.busy.len() <= MAX_ECHOING_REPLICAS
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {
@@ -222,12 +222,4 @@ pub struct Answer {
     pub needs_echoes: bool,
     /// As read after the question came. Without one, the replica is to send no echoes of its own.
     pub panel: Option<Panel>,
-}
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap()));
-        *V
-    }};
 }

@@ -160,9 +160,9 @@ pub enum Notice {
     Offer {
         sent: Instant,
     },
-    /// Answers a [`Call::Confirm`], with the writer's map as in [`Notice::Fresh`]. It says nothing of the
-    /// writer's health, since the leader's thread has no part in it.
-    Answer(Answer, MapVersion),
+    /// Answers a [`Call::Confirm`]. Unlike [`Notice::Fresh`], it says nothing of the writer's health,
+    /// since the leader's thread has no part in it.
+    Answer(Answer),
 }
 
 impl Message for Notice {

@@ -169,10 +169,11 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: Box<Replica>) -> (Box<Repli
 
 /// Whether our map has come as far as that of `writer`, and yet lacks the cut on which it opened.
 fn is_foreign(ours: Option<Arc<Map>>, writer: ClaimId, theirs: MapVersion) -> bool {
-    ours.is_some_and(|ours| {
-        ours.version().has_reached(theirs)
-            && !ours.history.cuts().iter().rev().any(|cut| cut.nonce == writer.nonce)
-    })
+    ours.is_some_and(|ours| ours.version().has_reached(theirs) && !has_cut_of(&ours, writer))
+}
+
+fn has_cut_of(map: &Map, writer: ClaimId) -> bool {
+    map.history.cuts().iter().rev().any(|cut| cut.nonce == writer.nonce)
 }
 
 impl Follower<'_> {

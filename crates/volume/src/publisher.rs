@@ -180,8 +180,7 @@ impl Shared {
 
     /// Sends the answers from the caller's thread if that is quick, and otherwise from the publisher's.
     fn answer(&self, answers: Vec<Answer>) {
-        if answers.len()
-            <= ledgerline_protocol::knob!("K_INLINE", MAX_INLINE_ANSWERS as u64) as usize
+        if answers.len() <= MAX_INLINE_ANSWERS
             && let Some(mut sender) = self.sender.try_lock()
         {
             self.handle_inputs(&mut sender);
@@ -242,10 +241,9 @@ impl Sender {
     }
 
     fn answer(&mut self, answers: Vec<Answer>) {
-        let map = self.node.reader.map_version();
         let behind = answers.iter().filter(|it| self.feed.owes(it.reader, it.durable));
         let behind: Vec<u64> = behind.map(|it| it.reader).collect();
-        let notices = answers.into_iter().map(|it| (it.reader, Notice::Answer(it, map)));
+        let notices = answers.into_iter().map(|it| (it.reader, Notice::Answer(it)));
         self.publish(|reader| behind.contains(&reader), notices.collect());
     }
 

@@ -12,7 +12,7 @@ use ledgerline_protocol::feed::Notice;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::{Follower, Input, is_foreign};
+use super::{Follower, Input, has_cut_of};
 use crate::asker::{Asker, Subscription};
 use crate::claim::ClaimId;
 use crate::feed_inbox::{Delivery, FeedInbox};
@@ -62,13 +62,12 @@ impl Follower<'_> {
 
 impl Recipient {
     fn handle_delivery(&self, delivery: Delivery) {
-        let is_quick = delivery.is_first()
-            && delivery.backlog_bytes <= MAX_INLINE_BYTES
-            && ledgerline_protocol::knob!("K_APPLY", 1) == 1;
+        let is_quick = delivery.is_first() && delivery.backlog_bytes <= MAX_INLINE_BYTES;
         match delivery.notice {
-            Ok(Notice::Answer(answer, theirs)) => {
+            // An answer may pass the map which would show that its writer is of another history (R13).
+            Ok(Notice::Answer(answer)) => {
                 if let (Some(asker), Some(ours)) = (self.asker.upgrade(), self.reader.map())
-                    && !is_foreign(Some(ours.clone()), self.claim, theirs)
+                    && has_cut_of(&ours, self.claim)
                 {
                     asker.handle_answer(answer, &ours.layout);
                 }
