@@ -79,11 +79,15 @@ fn a_rolled_back_node_cannot_grow_past_its_mark_before_it_is_checked() {
 
 #[test]
 fn power_lost_everywhere_under_load_costs_no_commit_and_no_vote() {
-    let torn = Cell::new(0);
+    let (torn, played) = (Cell::new(0), Cell::new(0));
     play_times(
-        12,
+        60,
         |plan| plan.load = Load::Transactions { connections: 4 },
         async |stage| {
+            // Few timings tear a journal, so more than twelve are played until one has.
+            if played.replace(played.get() + 1) >= 12 && torn.get() > 0 {
+                return;
+            }
             // Slow syncs, so that the power goes in the middle of them.
             for node in stage.all() {
                 node.drive()
