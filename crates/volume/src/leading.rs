@@ -488,8 +488,13 @@ impl LeaderDriver<'_> {
         };
         self.room.set(self.leader.room(now));
         self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
-        let compute = self.replica.compute.clone();
-        confirmer.set_listener(move |until| compute.leased(until));
+        // The engine owns the confirmer, through its log.
+        let compute = Arc::downgrade(&self.replica.compute);
+        confirmer.set_listener(move |until| {
+            if let Some(compute) = compute.upgrade() {
+                compute.leased(until);
+            }
+        });
         confirmer.handle_lease(self.lease_end);
         self.publisher = Some(publisher);
         self.report(now);
