@@ -57,7 +57,7 @@ after 60 µs, `sysbench` fell from 6,535 to 3,631. Requests gather for up to 1 m
 | `assorted@history`, on an empty table | 164,126 | 334,306 | 307,815 |
 
 One connection's waits include its own queue. In the last row only 13 cores were busy, and each read took three locks that all loops share. One task on each loop now waits for that loop's reads (`server/src/read_waiters.rs`).
-TPC-C, PostgreSQL beside it, and the gains for snapshots and early results were not measured.
+That change, TPC-C, PostgreSQL beside it, and the gains for snapshots and early results were not measured.
 
 A batch's acknowledgments confirm the epoch too, at the leader's next tick. Counting them sooner cannot help, since an echo needs no fsync.
 
@@ -76,3 +76,4 @@ Echoes do not go through relays. A writer that reaches no group's four voters di
 
 ## Tests
 `sim/tests/scenarios/confirmations.rs` counts a read's hops and messages, with an fsync so slow that a wait for one would show. The planted bugs 70 to 76 each break one of the rules.
+The seeds caught 71 and 72, and the older 10 and 15, each within 80 seeds. Scenarios catch the other five, and 27; the seeds were not tried on those.
