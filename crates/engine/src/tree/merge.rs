@@ -378,7 +378,11 @@ impl<'a> Merger<'a> {
     /// Finds a row's leaf and its spot there, or returns `None` if the tree has been freed.
     /// `last` is where the row before it went.
     #[inline]
-    async fn locate(&mut self, row: Row<'_>, last: Option<(PageId, Spot)>) -> Result<Option<(TreePage, Spot)>> {
+    async fn locate(
+        &mut self,
+        row: Row<'_>,
+        last: Option<(PageId, Spot)>,
+    ) -> Result<Option<(TreePage, Spot)>> {
         let Row { tree, key, hint, .. } = row;
         // A leaf that has lost cells since the hint may no longer be responsible for the key.
         let follow_hint = |id, frame: &Frame| {
