@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
 """Times how long commits wait when a zone and a node are lost, against the disk's own rate.
 
-All the data is in one group. The third zone is stopped before it is filled, so that the disk holds four
-copies and not six. Each run then kills a node that has one of the four, and times the next commit.
+The data is in three groups, the fewest that can be repaired unaided. The third zone is stopped before they
+are filled, so that the disk holds four copies and not six. Each run makes a new cluster, kills a node that
+has two segments, and times the next commit.
 All nodes share one disk, so runs alternate: with the sources' files in the kernel's cache, as if they
 were on other machines, and with those files evicted.
 """
 
 import argparse
 import contextlib
+import math
 import os
 import re
 import signal
@@ -34,8 +36,8 @@ QUIET_SECONDS = 3
 
 
 class Cluster(Testbed):
-    def __init__(self, args, folder, shape="--groups 1"):
-        shape += f" --group-mb {4 * args.mb} --storage-nodes 9 --replicas 0 --cache-mb 512"
+    def __init__(self, args, folder, shape="--groups 1", replicas=0):
+        shape += f" --group-mb {max(4 * args.mb, 1024)} --storage-nodes 9 --replicas {replicas} --cache-mb 512"
         super().__init__(args.binary, Path(folder, "cluster"), args.port, shape.split())
 
     def sql(self, text):
@@ -115,16 +117,17 @@ def donated(nodes):
     return [total([node], "storage_donated_bytes_total") / 1e6 for node in nodes]
 
 
-def lose_a_node(cluster, cached):
-    disk = disk_rate(cluster, cached)
+def lose_a_node(cluster, cached, with_writer):
+    disk = disk_rate(cluster, cached) if cluster.layer_files() else math.nan
     set_cached(cluster.layer_files(), cached)
     victim, *heirs = cluster.fullest_first("a")
     foretold = (cluster.status().get("zone_and_node") or {}).get("wait_seconds")
     copied = lambda: total(heirs, 'storage_written_bytes_total{by="copy"}') / 1e6
     sources = [node for node in cluster.storage("ab") if node["segments"] and node["name"] != victim["name"]]
     given = donated(sources)
+    writer = [node for node in cluster.status()["nodes"] if with_writer and node["role"] == "writer"]
     before, killed, first_byte = copied(), time.time(), None
-    cluster.kill([victim])
+    cluster.kill([victim, *writer])
     with ThreadPoolExecutor() as pool:
         commit = pool.submit(lambda: (cluster.sql("INSERT INTO probe VALUES (now())"), time.time())[1])
         while not commit.done():
@@ -133,30 +136,36 @@ def lose_a_node(cluster, cached):
     resumed, megabytes = commit.result(), copied() - before
     rate = megabytes / (resumed - (first_byte or killed))
     shares = " + ".join(f"{now - then:.0f}" for now, then in zip(donated(sources), given))
-    print(f"{'cached' if cached else 'evicted'}: commits waited {resumed - killed:.1f} s (status said {foretold}); "
+    print(f"{'cached' if cached else 'evicted'}: commits waited {resumed - killed:.2f} s (status said {foretold}); "
+          f"first byte after {(first_byte or math.nan) - killed:.2f} s; "
           f"{megabytes:.0f} MB ({shares}) at {rate:.0f} MB/s, {rate / disk:.0%} of the disk's {disk:.0f}", flush=True)
-    cluster.wipe([victim])
-    cluster.start([victim])
-    cluster.wait_until_quiet()
+
+
+def measure(args: argparse.Namespace, cached: bool) -> None:
+    # Standbys start once the zone has been out for the grace.
+    shape = f"--groups 3 --journal-mb 128 --repair-grace-s {5 if args.standbys else 100_000}"
+    with (tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder,
+          Cluster(args, folder, shape, replicas=int(args.writer)) as cluster):
+        cluster.kill(cluster.storage("c"))
+        fill(cluster, 3 * args.mb)
+        cluster.wait_until_quiet()
+        while args.standbys and (status := cluster.status())["standbys"]["ready"] < 2 * status["groups"]["total"]:
+            time.sleep(0.2)
+        lose_a_node(cluster, cached, args.writer)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="target/release/ledgerline")
-    parser.add_argument("--mb", type=int, default=10_000, help="the segment's size; the disk needs about eight times this")
+    parser.add_argument("--mb", type=int, default=3000, help="each segment's size; the disk needs about 24 times this")
+    parser.add_argument("--standbys", action="store_true", help="wait for standbys before the node is killed")
+    parser.add_argument("--writer", action="store_true", help="kill the writer too")
     parser.add_argument("--runs", type=int, default=4)
     parser.add_argument("--port", type=int, default=5440)
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder:
-        with Cluster(args, folder) as cluster:
-            cluster.kill(cluster.storage("c"))
-            began = time.time()
-            fill(cluster, args.mb)
-            cluster.wait_until_quiet()
-            print(f"filled in {time.time() - began:.0f} s", flush=True)
-            for run in range(args.runs):
-                lose_a_node(cluster, cached=run % 2 == 0)
+    for run in range(args.runs):
+        measure(args, cached=run % 2 == 0)
 
 
 if __name__ == "__main__":

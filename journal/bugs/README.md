@@ -493,7 +493,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [U58: no alert fired while inserts were refused for lack of room](U58-no-alert-while-inserts-are-refused.md) | Mended |
 | [U60: a killed command left a node that no command could find](U60-node-that-no-command-could-find.md) | Mended |
 | [U61: `status --json` could not say that it did not know](U61-status-could-not-say-unknown.md) | Mended |
-| [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | **Open** |
+| [U63: the forecast of the wait after the loss of a zone and a node ignores slow links](U63-forecast-ignores-the-links.md) | Mended |
 | [U66: `bench` failed if a failover came while it created its tables](U66-bench-creates-its-tables-twice.md) | Mended |
 
 ## Faults of the tests themselves

@@ -1,4 +1,4 @@
-# U63: the forecast of the wait after the loss of a zone and a node ignores slow links (open)
+# U63: the forecast of the wait after the loss of a zone and a node ignores slow links
 
 ## How it showed
 On links held to 100 Mbit/s, `status` foretold a wait of 6 s, and commits waited 12.6 s. The gap grows with the size of a segment.
@@ -7,15 +7,14 @@ On links held to 100 Mbit/s, `status` foretold a wait of 6 s, and commits waited
 Until a node has taken a copy that commits waited for, it reports the rate of its disk.
 
 ## Fix
-None yet. The first test slowed the links only after it had taken the forecast, which no fix could have passed. It now slows them from the start.
+Each node [times its link with a short burst](../standbys.md#the-forecast). The first test slowed the links only after it had taken the forecast, which no fix could have passed. It now slows them from the start.
 
 The kernel's own estimate for each connection (`delivery_rate`, as `ss -ti` shows it) was tried as a source that costs nothing. After a load of 120 MB it gave
 87 to 147 Mbit/s for the writer's six busy links, which is near enough. But it marked all six as limited by the application, so they are only lower
-bounds, and cannot be told from fast links that carry little. And the three spare nodes, which would take the copy, had no traffic to measure. What is left is
-to have each node fill its link with a trial copy now and then. That would delay real commits for the sake of a forecast, and was not built.
+bounds, and cannot be told from fast links that carry little. And the three spare nodes, which would take the copy, had no traffic to measure.
 
 ## Cost
-None.
+A link is full for a moment, about once an hour.
 
 ## Test
-`checks/known-bugs/U63-forecast-ignores-the-links.py`, which is expected to fail.
+The outside check's `forecast-slow-links`, which slows each storage node's link. The test before it slowed one loopback that all nodes shared.

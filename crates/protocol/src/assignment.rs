@@ -51,6 +51,7 @@ impl Assignments {
                         group,
                         segment: segment.id,
                         voting: segment == member.voter,
+                        is_standby: Some(segment) == member.standby,
                         peers,
                     };
                     lists.entry(segment.node).or_default().push(assigned);

@@ -8,7 +8,7 @@ use ledgerline_host::Instant;
 use ledgerline_log::port::Tails;
 
 use crate::NodeId;
-use crate::layout::{Member, Segment, WRITE_QUORUM};
+use crate::layout::{COPIES, Member, Segment, WRITE_QUORUM};
 use crate::message::Want;
 use crate::placement::scramble;
 use crate::recovery::Facts;
@@ -42,15 +42,25 @@ pub fn wants(
         }
         // A group with fewer than four current voters cannot commit, so it is urgent.
         let up = |segment: &Segment| roster.condition(now, segment.node) == Condition::Up;
-        let current =
-            |segment: &Segment| up(segment) && quorum.complete(segment.id) >= durable.of(group);
+        let current = |segment: &Segment| {
+            roster.is_prompt(now, segment.node) && quorum.complete(segment.id) >= durable.of(group)
+        };
         let copies = members.iter().map(|member| member.voter).filter(current).count();
-        let urgent = copies < WRITE_QUORUM;
-        let upto = if urgent { durable } else { older }.of(group);
 
-        // Name the sources of each segment that is behind, with slow disks last.
-        for behind in segments().filter(|segment| up(segment) && quorum.complete(segment.id) < upto)
-        {
+        // Name the sources of each segment that is behind, with suspects and slow disks last.
+        for behind in segments().filter(up) {
+            // No commit waits for a standby unless a voter of its zone is missing.
+            let standby_of = members.iter().position(|member| member.standby == Some(behind));
+            let is_spare = standby_of.is_some_and(|at| {
+                let mut zone = layout.sibling(members, at).into_iter().chain([at]);
+                zone.all(|at| roster.is_prompt(now, members[at].voter.node))
+            });
+            let copies = if is_spare { COPIES + copies } else { copies };
+            let urgent = copies < WRITE_QUORUM;
+            let upto = if urgent { durable } else { older }.of(group);
+            if quorum.complete(behind.id) >= upto {
+                continue;
+            }
             let mut sources: Vec<NodeId> = segments()
                 .filter(|source| {
                     quorum.complete(source.id) >= upto && roster.answers(now, source.node)
@@ -58,7 +68,9 @@ pub fn wants(
                 .map(|source| source.node)
                 .collect();
             let slow = |node| roster.get(node).is_some_and(|contact| contact.slow_since.is_some());
-            sources.sort_by_key(|&node| (slow(node), scramble(node, behind.id.0.into())));
+            sources.sort_by_key(|&node| {
+                (roster.is_suspect(node), slow(node), scramble(node, behind.id.0.into()))
+            });
             if !sources.is_empty() {
                 wants
                     .entry(behind.node)

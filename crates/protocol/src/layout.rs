@@ -72,7 +72,7 @@ pub struct Segment {
 }
 
 /// One of a group's six members: the segment that votes, and perhaps a learner that will replace
-/// it. Both are always in the same zone.
+/// it, or a standby. All are in the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -81,15 +81,23 @@ pub struct Member {
     /// recorded (R8).
     #[serde(rename = "newcomer", default, skip_serializing_if = "is_default")]
     pub learner: Option<Segment>,
+    /// A segment that is kept caught up, to become the learner of either member of its zone. It is
+    /// never counted. A group has at most one in each zone.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub standby: Option<Segment>,
 }
 
 impl Member {
+    pub fn new(voter: Segment) -> Self {
+        Self { voter, learner: None, standby: None }
+    }
+
     pub fn segments(&self) -> impl Iterator<Item = Segment> + use<> {
-        [Some(self.voter), self.learner].into_iter().flatten()
+        [Some(self.voter), self.learner, self.standby].into_iter().flatten()
     }
 }
 
-/// A group's members, two in each zone. No node holds two segments of a group, learners included.
+/// A group's members, two in each zone. No node holds two segments of a group, of whatever kind.
 pub type Members = [Member; COPIES];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,6 +136,13 @@ impl Layout {
 
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Members)> {
         (0..).map(GroupId).zip(&self.groups)
+    }
+
+    /// The place of the other member in the zone of member `index`.
+    pub fn sibling(&self, members: &Members, index: usize) -> Option<usize> {
+        let zone = |at: usize| &self.nodes[&members[at].voter.node].zone;
+        // Members are laid out zone by zone, so the first guess is usually right.
+        [index ^ 1].into_iter().chain(0..COPIES).find(|&at| at != index && zone(at) == zone(index))
     }
 
     pub fn new_segment(&mut self, node: NodeId) -> Segment {

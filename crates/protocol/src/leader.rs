@@ -35,6 +35,7 @@ use crate::repair::{Repair, RepairPolicy};
 use crate::rollback::{OldMetadata, Revision};
 use crate::roster::{Roster, Verdict};
 use crate::shipping::Shipping;
+use crate::standby::Standbys;
 use crate::trust::fence::FenceCheck;
 use crate::trust::generation::Witnesses;
 use crate::trust::lapse::Lapse;
@@ -105,6 +106,7 @@ pub struct Leader {
     lapse: Lapse,
     fence_check: FenceCheck,
     repair: Repair,
+    standbys: Standbys,
     budget: Budget,
     assignments: Assignments,
     fan_out: FanOut,
@@ -183,6 +185,7 @@ impl Leader {
             lapse: Lapse::new(now),
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
+            standbys: Standbys::default(),
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,
@@ -245,6 +248,11 @@ impl Leader {
             Phase::Open(shipping) => shipping.waited(now),
             Phase::Recovering(_) => Duration::ZERO,
         }
+    }
+
+    /// For how long this leader has been unable to commit.
+    fn stalled_for(&self, now: Instant) -> Duration {
+        now.since(self.working_until).max(self.waited(now))
     }
 
     /// The size up to which a batch fits every journal that has been heard of.
@@ -516,7 +524,9 @@ impl Leader {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
+        let step = now.since(std::mem::replace(&mut self.due.last_tick, now));
+        self.roster.listen(step.min(2 * TICK), self.rounds.round_trip());
+        if step > PAUSE {
             self.roster.resume_after_pause(now);
         }
         if self.yields_at.is_some_and(|at| now >= at)

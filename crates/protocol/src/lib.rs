@@ -38,6 +38,7 @@ pub mod rollback;
 pub mod roster;
 pub mod shipping;
 mod stall;
+pub mod standby;
 pub mod status;
 pub mod succession;
 pub mod trust;

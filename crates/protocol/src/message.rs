@@ -369,6 +369,9 @@ pub struct Assigned {
     pub segment: SegmentId,
     /// Only so that lost metadata can be rebuilt from the fleet.
     pub voting: bool,
+    /// Its copy takes only spare room, unless commits wait for it.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_standby: bool,
     /// The group's other nodes, nearest first.
     pub peers: Vec<NodeId>,
 }

@@ -1,12 +1,11 @@
 //! How long commits would wait if the fleet, as it stands, lost a zone and one more node.
 //!
-//! Each segment of that node would be one of its group's last four. So commits wait until all of
-//! them have been copied to the other nodes of its zone (P2, R8).
+//! Each segment of that node would be one of its group's last four. So commits wait until those
+//! that have no standby have been copied to the other nodes of its zone (P2, R8).
 
 use std::time::Duration;
 
 use crate::layout::COPIES;
-use crate::repair::URGENT_GRACE;
 use crate::status::{StorageState, StorageStatus};
 
 /// The time allowed for noticing the loss, and for recording and promoting the learners.
@@ -16,6 +15,8 @@ const OVERHEAD: Duration = Duration::from_secs(1);
 pub enum Outlook {
     /// The wait after losing the node whose loss would cost most.
     Wait { time: Duration, node: String, bytes: u64, bytes_per_second: u64 },
+    /// Standbys are ready for every segment that has pages, so nothing would be copied.
+    Standbys { time: Duration },
     /// This zone has no third node to copy to, so commits would wait for a node to return.
     NoSpare { zone: String },
     /// This node is in every group, so none would keep the four voters that witness a repair (R13).
@@ -45,14 +46,17 @@ pub fn after_zone_and_node(fleet: &[StorageStatus]) -> Outlook {
         };
         let Some(bytes_per_second) = heirs.iter().filter_map(rate_of).min() else { continue };
         // A segment goes whole to one node, so the busiest heir sets the time.
-        let segments = u64::from(lost.segments);
-        let bytes = lost.health.live_bytes / segments * segments.div_ceil(heirs.len() as u64);
+        let each = lost.health.live_bytes / u64::from(lost.filled.max(1));
+        let bytes = each * u64::from(lost.without_standby).div_ceil(heirs.len() as u64);
         let copying = Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
-        waits.push((URGENT_GRACE + OVERHEAD + copying, &lost.name, bytes, bytes_per_second));
+        waits.push((OVERHEAD + copying, &lost.name, bytes, bytes_per_second));
     }
     let groups = fleet.iter().map(|node| node.segments).sum::<u32>() / COPIES as u32;
     if let Some(node) = up().find(|node| groups > 0 && node.segments == groups) {
         return Outlook::NoWitnesses { node: node.name.clone() };
+    }
+    if up().any(|node| node.standbys > 0) && up().all(|node| node.without_standby == 0) {
+        return Outlook::Standbys { time: OVERHEAD };
     }
     waits.into_iter().max().map_or(Outlook::Unmeasured, |(time, node, bytes, bytes_per_second)| {
         Outlook::Wait { time, node: node.clone(), bytes, bytes_per_second }
@@ -84,6 +88,10 @@ mod tests {
             catching_up: false,
             boot: None,
             learners: 0,
+            standbys: 0,
+            standbys_behind: 0,
+            filled: segments,
+            without_standby: segments,
             health: Health { live_bytes, copy_bytes_per_second: rate, ..Health::default() },
         };
         (0..3 * per_zone).map(node).collect()
@@ -98,18 +106,29 @@ mod tests {
 
     #[test]
     fn the_wait_falls_with_more_nodes_until_each_takes_one_segment() {
-        assert_eq!(seconds(&fleet(4, GB)), 3 + 670);
-        assert_eq!(seconds(&fleet(33, GB)), 3 + 10);
-        assert_eq!(seconds(&fleet(333, GB)), 3 + 10);
+        assert_eq!(seconds(&fleet(4, GB)), 1 + 670);
+        assert_eq!(seconds(&fleet(33, GB)), 1 + 10);
+        assert_eq!(seconds(&fleet(333, GB)), 1 + 10);
     }
 
     #[test]
     fn the_slowest_heir_counts_and_an_unmeasured_one_is_taken_for_typical() {
         let mut fleet = fleet(33, GB);
         fleet[0].health.copy_bytes_per_second = 0;
-        assert_eq!(seconds(&fleet), 3 + 10);
+        assert_eq!(seconds(&fleet), 1 + 10);
         fleet[1].health.copy_bytes_per_second = GB / 10;
-        assert_eq!(seconds(&fleet), 3 + 100);
+        assert_eq!(seconds(&fleet), 1 + 100);
+    }
+
+    #[test]
+    fn only_segments_without_a_standby_are_waited_for() {
+        let mut fleet = fleet(4, GB);
+        for node in &mut fleet {
+            (node.standbys, node.without_standby) = (100, 0);
+        }
+        assert_eq!(after_zone_and_node(&fleet), Outlook::Standbys { time: OVERHEAD });
+        fleet[0].without_standby = 4;
+        assert_eq!(seconds(&fleet), 1 + 20);
     }
 
     #[test]

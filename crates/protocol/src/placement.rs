@@ -76,9 +76,10 @@ pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bo
     for _ in 0..layout.geometry.stripe_groups {
         let mut members: Vec<Member> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
-            let node = placer.best(layout, zone, None, &members).expect("each zone has two nodes");
+            let node =
+                placer.best(layout, zone, &members, |_| true).expect("each zone has two nodes");
             placer.shift(None, node);
-            members.push(Member { voter: layout.new_segment(node), learner: None });
+            members.push(Member::new(layout.new_segment(node)));
         }
         layout.groups.push(members.try_into().expect("three zones of two members"));
     }
@@ -104,6 +105,16 @@ impl Placer {
         }
         for member in layout.groups.iter().flatten() {
             placer.shift(None, heir(member));
+        }
+        placer
+    }
+
+    /// As [`Self::new`], but a node's load is its number of standbys. The copies that commits wait for
+    /// are then spread evenly, whatever else the nodes hold.
+    pub fn for_standbys(layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
+        let mut placer = Self { loads: BTreeMap::new(), ..Self::new(layout, usable) };
+        for standby in layout.groups.iter().flatten().filter_map(|member| member.standby) {
+            placer.shift(None, standby.node);
         }
         placer
     }
@@ -140,33 +151,48 @@ impl Placer {
     }
 
     /// The best node to replace a member: in the same zone, so that the group stays at 2+2+2 (R8).
+    /// It may be one that has a standby of the group.
     pub fn successor(&self, layout: &Layout, members: &Members, index: usize) -> Option<NodeId> {
         let mut others = members.to_vec();
-        let own = others.remove(index);
-        self.best(layout, &layout.nodes[&own.voter.node].zone, Some(own.voter.node), &others)
+        let leaving = others.remove(index).voter.node;
+        self.best(layout, &layout.nodes[&leaving].zone, &others, |node| node != leaving)
     }
 
-    /// Chooses a node that is not `leaving`, on a machine that has no disk, old or new, in the
-    /// other members.
+    /// The best node that `fits` for a standby in the zone of member `index`.
+    pub fn standby(
+        &self,
+        layout: &Layout,
+        members: &Members,
+        index: usize,
+        fits: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        self.best(layout, &layout.nodes[&members[index].voter.node].zone, members, fits)
+    }
+
+    /// Chooses a node that `is_allowed`, on a machine that has no voter or learner, on any of its
+    /// disks, in the other members.
     fn best(
         &self,
         layout: &Layout,
         zone: &str,
-        leaving: Option<NodeId>,
         others: &[Member],
+        is_allowed: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let nodes = self.zones.get(zone)?;
-        let sibling =
-            others.iter().map(|member| &layout.nodes[&heir(member)]).find(|node| node.zone == zone);
+        let mut siblings =
+            others.iter().map(|member| &layout.nodes[&heir(member)]).filter(|it| it.zone == zone);
+        // A standby is beside both members, so either lane will do.
+        let sibling = siblings.next().filter(|_| siblings.next().is_none());
         let crowded_lane =
             sibling.filter(|_| nodes.len() >= LANES_FROM_NODES).map(|node| node.lane);
         let draw = u64::from(layout.next_segment.0);
-        let placed = others.iter().flat_map(Member::segments).map(|it| &layout.nodes[&it.node]);
+        let placed = others.iter().flat_map(|it| [it.voter.node, heir(it)]);
+        let placed = placed.map(|node| &layout.nodes[&node]);
         let taken: Vec<&str> =
             placed.filter(|node| node.zone == zone).map(|node| &*node.name).collect();
-        let free = nodes.iter().filter(|(node, _)| {
-            Some(*node) != leaving && !taken.contains(&&*layout.nodes[node].name)
-        });
+        let free = nodes
+            .iter()
+            .filter(|(node, _)| is_allowed(*node) && !taken.contains(&&*layout.nodes[node].name));
         free.min_by_key(|&&(node, lane)| {
             (Some(lane) == crowded_lane, self.load(node), scramble(node, draw))
         })

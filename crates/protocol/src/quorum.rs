@@ -18,6 +18,8 @@ struct Group {
     /// Complete points by member, as acknowledged in this epoch.
     voters: [Lsn; COPIES],
     learners: [Lsn; COPIES],
+    /// These are only remembered. No quorum counts them.
+    standbys: [Lsn; COPIES],
     /// While set, a quorum is four of the old set *and* four of the new. Every member named has a
     /// learner.
     change: Option<MemberSet>,
@@ -45,10 +47,17 @@ impl Group {
 }
 
 #[derive(Clone, Copy, Debug)]
+enum Kind {
+    Voter,
+    Learner,
+    Standby,
+}
+
+#[derive(Clone, Copy, Debug)]
 struct SegmentPlace {
     group: GroupId,
     index: u8,
-    voting: bool,
+    kind: Kind,
     node: NodeId,
 }
 
@@ -80,6 +89,7 @@ impl Quorum {
                 voters: members.map(|member| known(member.voter.id)),
                 learners: members
                     .map(|member| member.learner.map_or(Lsn::ZERO, |new| known(new.id))),
+                standbys: members.map(|member| member.standby.map_or(Lsn::ZERO, |it| known(it.id))),
                 change: self
                     .groups
                     .get(id.index())
@@ -93,10 +103,14 @@ impl Quorum {
         for (group, members) in layout.iter() {
             for (index, member) in (0..).zip(members) {
                 for segment in member.segments() {
-                    let voting = segment == member.voter;
+                    let kind = match Some(segment) {
+                        it if it == member.learner => Kind::Learner,
+                        it if it == member.standby => Kind::Standby,
+                        _ => Kind::Voter,
+                    };
                     self.places.insert(
                         segment.id,
-                        SegmentPlace { group, index, voting, node: segment.node },
+                        SegmentPlace { group, index, kind, node: segment.node },
                     );
                 }
             }
@@ -106,7 +120,12 @@ impl Quorum {
     pub fn complete(&self, segment: SegmentId) -> Lsn {
         self.places.get(&segment).map_or(Lsn::ZERO, |place| {
             let group = &self.groups[place.group.index()];
-            (if place.voting { &group.voters } else { &group.learners })[usize::from(place.index)]
+            let points = match place.kind {
+                Kind::Voter => &group.voters,
+                Kind::Learner => &group.learners,
+                Kind::Standby => &group.standbys,
+            };
+            points[usize::from(place.index)]
         })
     }
 
@@ -115,7 +134,11 @@ impl Quorum {
     pub fn handle_progress(&mut self, from: NodeId, progress: Progress) {
         if let Some(place) = self.places.get(&progress.segment).filter(|place| place.node == from) {
             let group = &mut self.groups[place.group.index()];
-            let points = if place.voting { &mut group.voters } else { &mut group.learners };
+            let points = match place.kind {
+                Kind::Voter => &mut group.voters,
+                Kind::Learner => &mut group.learners,
+                Kind::Standby => &mut group.standbys,
+            };
             let point = &mut points[usize::from(place.index)];
             *point = progress.complete.max(*point);
         }

@@ -12,11 +12,12 @@ use crate::membership::Changes;
 use crate::metadata::Registration;
 use crate::placement::{self, Placer};
 use crate::roster::{Condition, Roster};
+use crate::standby::StandbyPolicy;
 use crate::trust::generation::Voters;
 use crate::{Layout, NodeId};
 
-/// How long a group that cannot commit waits for its voters, and any group for a silent learner.
-/// Longer than a restart takes.
+/// After this long, a group that cannot commit gives a voter's seat away even if the copy that is to
+/// take it is not ready. Any group waits as long for a silent learner. It is longer than a restart takes.
 pub(crate) const URGENT_GRACE: Duration = Duration::from_secs(2);
 /// Machines that replace a zone arrive one by one; the first must not be given everything.
 const ARRIVALS_SETTLE: Duration = Duration::from_secs(1);
@@ -29,11 +30,16 @@ pub struct RepairPolicy {
     pub away_grace: Duration,
     /// How long a node's disk may stay slow before it is drained.
     pub slow_grace: Duration,
+    pub standbys: StandbyPolicy,
 }
 
 impl Default for RepairPolicy {
     fn default() -> Self {
-        Self { away_grace: Duration::from_secs(30), slow_grace: Duration::from_secs(120) }
+        Self {
+            away_grace: Duration::from_secs(30),
+            slow_grace: Duration::from_secs(120),
+            standbys: StandbyPolicy::default(),
+        }
     }
 }
 
@@ -46,6 +52,14 @@ pub struct Repair {
 impl Repair {
     pub fn new(now: Instant, policy: RepairPolicy) -> Self {
         Self { policy, last_arrival: now }
+    }
+
+    pub fn policy(&self) -> RepairPolicy {
+        self.policy
+    }
+
+    pub fn have_arrivals_settled(&self, now: Instant) -> bool {
+        now.since(self.last_arrival) > ARRIVALS_SETTLE
     }
 
     /// Brings `next`'s list of nodes into line with the registrations. The `former` voters stay, as a
@@ -105,7 +119,7 @@ impl Repair {
         let last_resort = Placer::new(next, |node| {
             roster.condition(now, node) == Condition::Up && !usurpers.contains(&node)
         });
-        let settled = now.since(self.last_arrival) > ARRIVALS_SETTLE;
+        let settled = self.have_arrivals_settled(now);
         let overloaded = if settled { placer.overloaded() } else { Vec::new() };
         let mut moves =
             next.groups.iter().flatten().filter(|member| member.learner.is_some()).count();
@@ -119,15 +133,16 @@ impl Repair {
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();
             let stalled = up < WRITE_QUORUM;
             for (index, condition) in conditions.into_iter().enumerate() {
-                let Member { voter, learner } = next.groups[group][index];
+                let Member { voter, learner, .. } = next.groups[group][index];
                 if let Some(new) = learner {
                     let lost = match roster.condition(now, new.node) {
                         Condition::Up => usurpers.contains(&new.node),
                         Condition::Away(time) => time > URGENT_GRACE,
                         Condition::Gone => true,
                     };
-                    let needless =
-                        usable(voter.node) && placer.load(new.node) >= placer.load(voter.node) + 2;
+                    let needless = usable(voter.node)
+                        && !roster.is_suspect(voter.node)
+                        && placer.load(new.node) >= placer.load(voter.node) + 2;
                     if lost || needless {
                         placer.shift(Some(new.node), voter.node);
                         next.groups[group][index].learner = None;
@@ -141,7 +156,9 @@ impl Repair {
                     Condition::Away(time) => settled && time > self.policy.away_grace,
                     Condition::Up => self.is_leaving(now, roster, voter.node),
                 };
-                let may_go = up == conditions.len()
+                // While a zone is out, only an operator could replace a node that is in every group (R13).
+                let is_in_every_group = placer.load(voter.node) as usize == next.groups.len();
+                let may_go = (up == conditions.len() || !stalled && is_in_every_group)
                     && moves < MAX_BALANCING_MOVES
                     && overloaded.contains(&voter.node);
                 if !must_go && !may_go {
@@ -149,14 +166,26 @@ impl Repair {
                 }
                 let members = &next.groups[group];
                 let needed = stalled && condition != Condition::Up;
-                let successor = (placer.successor(next, members, index))
+                let standby = [Some(index), next.sibling(members, index)]
+                    .into_iter()
+                    .find_map(|at| Some((at?, members[at?].standby?)));
+                // A standby has nothing to copy, but only the emptiest node evens out the load.
+                let successor = (standby.map(|(_, it)| it.node))
+                    .filter(|&node| must_go && usable(node))
+                    .or_else(|| placer.successor(next, members, index))
                     .or_else(|| {
                         needed.then(|| last_resort.successor(next, members, index)).flatten()
                     })
                     .filter(|&node| must_go || placer.load(voter.node) >= placer.load(node) + 2);
                 if let Some(node) = successor {
                     placer.shift(Some(voter.node), node);
-                    next.groups[group][index].learner = Some(next.new_segment(node));
+                    // A machine has one segment of a group, so a standby on its other disk goes.
+                    let name = |node| &next.nodes[&node].name;
+                    let ready = (standby.filter(|(_, it)| name(it.node) == name(node)))
+                        .and_then(|(at, _)| next.groups[group][at].standby.take())
+                        .filter(|it| it.node == node);
+                    let learner = ready.unwrap_or_else(|| next.new_segment(node));
+                    next.groups[group][index].learner = Some(learner);
                     moves += 1;
                 }
             }

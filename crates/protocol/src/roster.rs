@@ -19,6 +19,9 @@ pub const UP_WITHIN: Duration = Duration::from_secs(1);
 /// from taking over. So a leader that can send but not receive is replaced this much later than a
 /// silent one.
 const JUST_NOW: Duration = Duration::from_millis(300);
+/// A node that has missed three heartbeats is suspected. Nothing that is done on a suspicion is hard
+/// to take back.
+const SUSPECT_AFTER: Duration = Duration::from_millis(150);
 /// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the fleet's median.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
@@ -36,6 +39,8 @@ pub struct Contact {
     /// Nothing has yet rested on what the node has said in this epoch.
     is_uncounted: bool,
     pub heard: Option<Instant>,
+    /// The roster's `listened` at that time.
+    listened: Duration,
     pub round: u64,
     pub assignment: Option<AssignmentId>,
     pub health: Health,
@@ -77,6 +82,9 @@ pub struct Roster {
     contacts: FxHashMap<NodeId, Contact>,
     /// Silence before this is ours, not the nodes': we had not begun, or were paused.
     attentive_since: Instant,
+    /// For how long we have been sending heartbeats and reading answers, without our own pauses.
+    listened: Duration,
+    round_trip: Duration,
     /// Whether a boot that passes our check counts as checked. This is set once the cut is
     /// recorded. All that matters of earlier epochs is then on four copies, and we remember the
     /// rest, so a boot that passes our check has lost nothing.
@@ -101,6 +109,8 @@ impl Roster {
         Self {
             contacts: contacts.collect(),
             attentive_since: now,
+            listened: Duration::ZERO,
+            round_trip: Duration::ZERO,
             vouching: false,
             is_looking: false,
         }
@@ -192,7 +202,7 @@ impl Roster {
         if !self.is_looking {
             contact.count();
         }
-        contact.heard = Some(now);
+        (contact.heard, contact.listened) = (Some(now), self.listened);
         Verdict::Sound
     }
 
@@ -229,6 +239,27 @@ impl Roster {
 
     pub fn resume_after_pause(&mut self, now: Instant) {
         self.attentive_since = now;
+    }
+
+    /// We have listened for `step` more, and the quickest node now answers in `round_trip`.
+    pub fn listen(&mut self, step: Duration, round_trip: Duration) {
+        self.listened += step;
+        self.round_trip = round_trip;
+    }
+
+    /// For how long the node's answer has been overdue.
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let heard = self.get(node).map_or(Duration::ZERO, |contact| contact.listened);
+        self.listened.saturating_sub(heard + 2 * self.round_trip)
+    }
+
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.silence(node) >= SUSPECT_AFTER
+    }
+
+    /// Whether the node is up, and not even suspected.
+    pub fn is_prompt(&self, now: Instant, node: NodeId) -> bool {
+        self.condition(now, node) == Condition::Up && !self.is_suspect(node)
     }
 
     /// Whether we have listened for long enough that a node's silence means something.

@@ -116,6 +116,23 @@ pub struct FleetStatus {
     pub archive: Option<ArchiveStatus>,
 }
 
+impl FleetStatus {
+    pub fn standbys(&self) -> StandbyCount {
+        let ready = |node: &StorageStatus| node.standbys.saturating_sub(node.standbys_behind);
+        StandbyCount {
+            total: self.storage.iter().map(|node| node.standbys).sum(),
+            ready: self.storage.iter().map(ready).sum(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct StandbyCount {
+    pub total: u32,
+    /// Those that have caught up, on nodes that answer.
+    pub ready: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveStatus {
     /// The durable point of the newest manifest.
@@ -154,6 +171,17 @@ pub struct StorageStatus {
     /// Segments being built here.
     #[serde(rename = "newcomers")]
     pub learners: u32,
+    /// Standbys that are kept here, and how many of those have yet to catch up.
+    #[serde(default)]
+    pub standbys: u32,
+    #[serde(default)]
+    pub standbys_behind: u32,
+    /// The segments here, of any kind, that have pages.
+    #[serde(default)]
+    pub filled: u32,
+    /// Those of them that vote, and whose seats no standby is ready to take.
+    #[serde(default)]
+    pub without_standby: u32,
     pub health: Health,
 }
 

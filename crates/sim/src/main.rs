@@ -99,7 +99,7 @@ fn main() -> ExitCode {
             }
         }
         Cli::Replay { seed, level, edition } => {
-            let plan = Plan { edition, ..Plan::draw(seed) };
+            let plan = Plan::draw_in(edition, seed);
             let Outcome { fingerprint, simulated, failovers, counts } = run_plan(plan, Some(level));
             counts.iter().for_each(|(what, count)| println!("{count:10} {what}"));
             println!(

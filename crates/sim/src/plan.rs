@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_log::PAGE_SIZE;
 use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
-use ledgerline_volume::{FanOut, RepairPolicy};
+use ledgerline_volume::{FanOut, RepairPolicy, StandbyPolicy};
 
 use crate::costs::Costs;
 
@@ -21,7 +21,7 @@ pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
 /// what it once found is run in the edition that found it.
-pub const EDITION: u32 = 3;
+pub const EDITION: u32 = 4;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,10 +135,15 @@ impl Plan {
     }
 
     pub fn draw(seed: u64) -> Self {
+        Self::draw_in(EDITION, seed)
+    }
+
+    pub fn draw_in(edition: u32, seed: u64) -> Self {
         let rng = &mut Rng::new(!seed);
         let seconds = |rng: &mut Rng, choices: &[u64]| Duration::from_secs(*rng.pick(choices));
         let per_zone = *rng.pick(&[2, 2, 2, 3, 3, 4]);
         let mut plan = Self {
+            edition,
             nodes_by_zone: [(); 3].map(|()| per_zone + usize::from(rng.chance(0.1))),
             databases: *rng.pick(&[1, 2, 2, 3, 3, 3, 4]),
             groups: *rng.pick(&[1, 2, 2, 3, 3, 5, 8, 16]),
@@ -146,6 +151,7 @@ impl Plan {
             repair: RepairPolicy {
                 away_grace: seconds(rng, &[1, 3, 30]),
                 slow_grace: seconds(rng, &[1, 120]),
+                ..RepairPolicy::default()
             },
             limits: draw_limits(rng),
             engine: draw_engine(seed, rng),
@@ -186,6 +192,9 @@ impl Plan {
         plan.last_resorts = *rng.pick(&[0, 0, 1, 2]);
         plan.costs = rng.chance(COSTS_CHANCE).then_some(Costs::SMALL_MACHINES);
         plan.archive = (seed >= FIRST_ARCHIVE_SEED).then(|| ArchivePlan::draw(rng));
+        if edition >= 4 && rng.chance(PERMANENT_STANDBYS_CHANCE) {
+            plan.repair.standbys = StandbyPolicy::Always;
+        }
         plan
     }
 
@@ -195,6 +204,7 @@ impl Plan {
 }
 
 const PAGES_CHANCE: f64 = 0.4;
+const PERMANENT_STANDBYS_CHANCE: f64 = 0.35;
 const COSTS_CHANCE: f64 = 0.2;
 
 fn draw_limits(rng: &mut Rng) -> Limits {

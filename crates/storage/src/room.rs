@@ -85,6 +85,8 @@ pub enum Purpose {
     /// together would all start again for ever. Commits may be waiting, so none waits for a merge.
     /// The manifest that names it may have `new_layers` more than the last.
     Copy { bytes: u64, new_layers: u64 },
+    /// A standby's copy must leave the room that the log and the merges need.
+    Standby { bytes: u64, new_layers: u64 },
     /// A merge takes what the journal, the copies and the other merges leave. One that does not fit
     /// even alone is tried alone within a bound, since it may write far less than it reads.
     Merge(MergeSizes),
@@ -150,6 +152,11 @@ impl Look {
 }
 
 impl Ledger {
+    fn usable_bytes(&self) -> u64 {
+        let Some(Estimate { bytes, journaled, .. }) = self.estimate else { return u64::MAX };
+        bytes.saturating_sub(self.journaled - journaled)
+    }
+
     fn promised(&self, bytes_of: impl Fn(Promise) -> u64) -> u64 {
         self.entries.values().map(|it| bytes_of(it.promise)).fold(0, u64::saturating_add)
     }
@@ -202,9 +209,7 @@ impl Room {
     /// give back what that has replaced. All that was journaled since the last look is taken off, so a
     /// load cannot outrun this.
     pub fn usable_bytes(&self) -> u64 {
-        let ledger = self.ledger.lock();
-        let Some(Estimate { bytes, journaled, .. }) = ledger.estimate else { return u64::MAX };
-        bytes.saturating_sub(ledger.journaled - journaled)
+        self.ledger.lock().usable_bytes()
     }
 
     /// The last journal's worth is kept for what shrinks the volume.
@@ -289,7 +294,13 @@ impl Room {
             }
         };
         match purpose {
-            Purpose::Copy { bytes, new_layers } => {
+            Purpose::Standby { bytes, .. }
+                if for_copies.saturating_add(self.stripe.with_parity(bytes))
+                    > ledger.usable_bytes().saturating_sub(self.journal_bytes) =>
+            {
+                Err(Shortage::Full)
+            }
+            Purpose::Copy { bytes, new_layers } | Purpose::Standby { bytes, new_layers } => {
                 let manifest_bytes = (ledger.layers.count + new_layers) * MANIFEST_BYTES_PER_LAYER;
                 Ok((Promise::Copy(beside_copies(bytes, manifest_bytes)?), u64::MAX))
             }

@@ -41,6 +41,7 @@ use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
 pub use ledgerline_protocol::relay::FanOut;
 pub use ledgerline_protocol::repair::RepairPolicy;
+pub use ledgerline_protocol::standby::StandbyPolicy;
 pub use ledgerline_protocol::status;
 
 use crate::node::VolumeNode;

@@ -6,7 +6,7 @@ use anyhow::{anyhow, bail, ensure};
 use clap::value_parser;
 
 use super::archive::ArchiveFlags;
-use super::{Address, Cluster, FanOut, LOCAL_FILE, MAX_GROUPS, MIN_CACHE_MB, Node, Role};
+use super::{Address, Cluster, FanOut, LOCAL_FILE, MAX_GROUPS, MIN_CACHE_MB, Node, Role, Standbys};
 
 #[derive(clap::Args)]
 struct SecurityFlags {
@@ -148,6 +148,9 @@ pub struct Tuning {
     /// How long a storage node's disk may stay slow before the node is drained [default: 120]
     #[arg(long, value_name = "SECONDS")]
     slow_grace_s: Option<u32>,
+    /// When groups keep standby copies, which can take a lost copy's place at once [default: zone-out]
+    #[arg(long, value_enum)]
+    standbys: Option<Standbys>,
     /// How much log an old snapshot may hold back before it is ended [default: 16384]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     snapshot_log_mb: Option<u32>,
@@ -169,6 +172,7 @@ impl Tuning {
         cluster.threads = self.threads.or(cluster.threads);
         cluster.repair_grace_s = self.repair_grace_s.or(cluster.repair_grace_s);
         cluster.slow_grace_s = self.slow_grace_s.or(cluster.slow_grace_s);
+        cluster.standbys = self.standbys.or(cluster.standbys);
         cluster.snapshot_log_mb = self.snapshot_log_mb.or(cluster.snapshot_log_mb);
         cluster.fan_out = self.fan_out.or(cluster.fan_out);
         cluster.relays_above_nodes = self.relays_above_nodes.or(cluster.relays_above_nodes);

@@ -61,6 +61,7 @@ pub struct Cluster {
     pub repair_grace_s: Option<u32>,
     /// How long a storage node's disk may stay slow before the node is drained.
     pub slow_grace_s: Option<u32>,
+    pub standbys: Option<Standbys>,
     /// How much log an old snapshot may keep storage from folding, before it is ended.
     pub snapshot_log_mb: Option<u32>,
     pub fan_out: Option<FanOut>,
@@ -122,6 +123,16 @@ pub enum FanOut {
     Auto,
     Direct,
     Relays,
+}
+
+/// When groups have standby copies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standbys {
+    /// In the other zones, while a zone is out
+    ZoneOut,
+    /// In every zone, for half as much disk and log traffic again
+    Always,
 }
 
 impl Cluster {

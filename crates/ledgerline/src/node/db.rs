@@ -19,7 +19,7 @@ use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::retention;
 use ledgerline_server::{self as server, Server, Superuser};
 use ledgerline_volume::status::Role;
-use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
+use ledgerline_volume::{self as volume, Creation, RepairPolicy, StandbyPolicy, Volume};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -28,7 +28,9 @@ use super::health::{self, CommitAges};
 use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
-use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
+use crate::config::{
+    Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node, Standbys,
+};
 use crate::status::{DbReport, Observer};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
@@ -333,7 +335,11 @@ fn cache_bytes(cluster: &Cluster) -> usize {
 }
 
 fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config {
-    let mut repair = RepairPolicy::default();
+    let standbys = match cluster.standbys {
+        None | Some(Standbys::ZoneOut) => StandbyPolicy::ZoneOut,
+        Some(Standbys::Always) => StandbyPolicy::Always,
+    };
+    let mut repair = RepairPolicy { standbys, ..RepairPolicy::default() };
     if let Some(seconds) = cluster.repair_grace_s {
         repair.away_grace = Duration::from_secs(seconds.into());
     }

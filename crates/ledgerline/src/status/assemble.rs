@@ -78,6 +78,7 @@ pub(super) fn status(
         nodes,
         groups: Groups { total, by_copies, copies: Some(copies) },
         repair: leader.and_then(|db| db.repair.clone()),
+        standbys: fleet.map(|fleet| fleet.standbys()).unwrap_or_default(),
         zone_and_node: fleet.map(|fleet| outlook::after_zone_and_node(&fleet.storage).into()),
         short_of_room: fleet.is_some_and(|fleet| fleet.short_of_room),
         archive: archive.map(Into::into),
@@ -383,6 +384,9 @@ impl NodeView {
         };
         self.trouble = trouble;
         self.summary = format!("{note}{}, ", count(disk.segments as usize, "segment"));
+        if disk.standbys > 0 {
+            self.summary += &format!("{}, ", count(disk.standbys as usize, "standby"));
+        }
         self.summary += &match (disk.learners, disk.segments_behind) {
             (0, 0) => format!(
                 "{}, fsync {:.1} ms",
@@ -417,6 +421,10 @@ mod tests {
             catching_up: false,
             boot: Some(BootNumber(1)),
             learners: 0,
+            standbys: 0,
+            standbys_behind: 0,
+            filled: 0,
+            without_standby: 0,
             health: Default::default(),
         }
     }

@@ -16,6 +16,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::outlook::Outlook;
+use ledgerline_protocol::status::StandbyCount;
 use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +162,10 @@ impl From<Outlook> for ZoneAndNode {
                 let time = render::span(seconds);
                 (Some(seconds), format!("for about {time} ({bytes} of {node} at {rate}/s)"))
             }
+            Outlook::Standbys { time } => {
+                let seconds = time.as_secs();
+                (Some(seconds), format!("for about {} (standbys are ready)", render::span(seconds)))
+            }
             Outlook::NoSpare { zone } => {
                 (None, format!("until a node returned (zone {zone} has none to spare)"))
             }
@@ -195,6 +200,7 @@ pub struct Status {
     pub nodes: Vec<NodeView>,
     pub groups: Groups,
     pub repair: Option<Repair>,
+    pub standbys: StandbyCount,
     /// Absent while no node holds the epoch.
     pub zone_and_node: Option<ZoneAndNode>,
     /// Statements that would grow the volume are being refused.

@@ -50,6 +50,10 @@ impl Status {
         rows.extend((!groups.is_empty()).then(|| ["groups".to_owned(), groups.join(", ")]));
         rows.extend(self.repair.iter().map(|repair| ["repair".to_owned(), repair.summary.clone()]));
         rows.extend(self.archive.iter().map(|it| ["backup".to_owned(), it.summary.clone()]));
+        if self.standbys.total > 0 {
+            let summary = format!("{} of {} ready", self.standbys.ready, self.standbys.total);
+            rows.push(["standbys".to_owned(), summary]);
+        }
         let outlook = self.zone_and_node.iter().filter(|_| self.writable);
         rows.extend(outlook.map(|outlook| ["outlook".to_owned(), outlook.summary.clone()]));
         rows

@@ -75,6 +75,8 @@ impl Leader {
             return;
         }
         self.due.last_repeats = now;
+        // A node ignores a call to catch up a segment that it has not been assigned.
+        self.assign(now);
         if std::mem::take(&mut self.due.catch_up) {
             self.ask_to_catch_up(now);
         }
@@ -90,12 +92,11 @@ impl Leader {
         if is_due(&mut self.due.heartbeat, now, HEARTBEAT) {
             self.heartbeat(now);
         }
-        self.assign(now);
         self.announce_stall(now);
     }
 
     fn announce_stall(&mut self, now: Instant) {
-        let stalled_for = now.since(self.working_until).max(self.waited(now));
+        let stalled_for = self.stalled_for(now);
         if stalled_for > ANNOUNCED_STALL
             && is_due(&mut self.due.stall_notice, now, STALL_NOTICE_EVERY)
         {

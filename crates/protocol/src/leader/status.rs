@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::port::Room;
-use ledgerline_log::{GroupId, PAGE_SIZE};
+use ledgerline_log::{GroupId, Lsn, PAGE_SIZE};
 
 use super::{Leader, Phase};
 use crate::NodeId;
@@ -33,15 +33,26 @@ impl Leader {
         let mut copies = Vec::with_capacity(layout.groups.len());
         for (group, members) in layout.iter() {
             let expected = self.recent.front().map(|older| older.of(group)).unwrap_or_default();
-            for member in members {
-                let voter =
-                    nodes.get_mut(&member.voter.node).expect("a node with a segment is listed");
-                voter.segments += 1;
-                voter.segments_behind +=
-                    u32::from(self.quorum.complete(member.voter.id) < expected);
-                if let Some(new) = member.learner {
-                    nodes.get_mut(&new.node).expect("a node with a segment is listed").learners +=
-                        1;
+            let is_behind = |segment: Segment| self.quorum.complete(segment.id) < expected;
+            let is_ready = |it: Segment| !is_behind(it) && self.roster.answers(now, it.node);
+            let has_pages = expected > Lsn::ZERO;
+            for (index, member) in members.iter().enumerate() {
+                for segment in member.segments() {
+                    let node =
+                        nodes.get_mut(&segment.node).expect("a node with a segment is listed");
+                    node.filled += u32::from(self.quorum.complete(segment.id) > Lsn::ZERO);
+                    if segment == member.voter {
+                        let zone = layout.sibling(members, index).into_iter().chain([index]);
+                        let has_standby = zone.filter_map(|at| members[at].standby).any(is_ready);
+                        node.segments += 1;
+                        node.segments_behind += u32::from(is_behind(segment));
+                        node.without_standby += u32::from(has_pages && !has_standby);
+                    } else if Some(segment) == member.learner {
+                        node.learners += 1;
+                    } else {
+                        node.standbys += 1;
+                        node.standbys_behind += u32::from(!is_ready(segment));
+                    }
                 }
             }
             let is_reachable = |node| self.roster.answers(now, node) || self.awaits(now, node);
@@ -166,6 +177,10 @@ impl Leader {
             catching_up: self.caught_up.get(&id) != Some(&contact.mark.boot),
             boot: Some(contact.mark.boot),
             learners: 0,
+            standbys: 0,
+            standbys_behind: 0,
+            filled: 0,
+            without_standby: 0,
             health: contact.health,
         }
     }

@@ -2,6 +2,7 @@
 //! the fleet that leads to it. Commits wait for none of this.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -21,6 +22,8 @@ use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
 const REVIEW: Duration = Duration::from_millis(100);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
 const REVIEWS_KEPT: usize = 4;
+/// While a stall is this young, each step of a repair is taken at the next tick, and not the next review.
+const YOUNG_STALL: Range<Duration> = REVIEW..Duration::from_secs(1);
 /// How often the marks are recorded. A disk rolled back by more than this is caught even if the
 /// writer is lost too (R9).
 const MARKS: Duration = Duration::from_secs(1);
@@ -74,6 +77,9 @@ impl Leader {
         }
         if is_due(&mut self.due.review, now, REVIEW) {
             self.review(now);
+            self.revise_layout(now);
+        } else if YOUNG_STALL.contains(&self.stalled_for(now)) && self.lacks_voters(now) {
+            self.revise_layout(now);
         }
         // A successor would need the former voters for as long as they are recorded.
         let lists_former_voters = !self.state.former_voters.is_empty();
@@ -102,6 +108,16 @@ impl Leader {
             self.due.catch_up = true;
             self.note_who_has_caught_up(now);
         }
+    }
+
+    fn lacks_voters(&self, now: Instant) -> bool {
+        self.state.layout.groups.iter().any(|members| {
+            let prompt = members.iter().filter(|it| self.roster.is_prompt(now, it.voter.node));
+            prompt.count() < WRITE_QUORUM
+        })
+    }
+
+    fn revise_layout(&mut self, now: Instant) {
         if self.proposed.is_none() {
             let layout = self.next_layout(now);
             if layout != self.state.layout || now >= self.due.marks {
@@ -140,8 +156,8 @@ impl Leader {
         // R7: no segment is replaced before there is a cut for its successor to reach.
         if let Some(target) = self.phase.target() {
             let pressing = !self.is_open() || self.waited(now) > REVIEW || !self.changes.is_empty();
+            let recent = self.recent.front().unwrap_or(target);
             if may_change_voters && (pressing || now >= self.due.promotion) {
-                let recent = self.recent.front().unwrap_or(target);
                 // Any disk has all of an empty group, so a fleet that has started on the wrong folders
                 // would take every seat of it, and the real disks could not open the volume again.
                 // Its nodes need not all start at once, so groups with pages get their fourth copy first.
@@ -165,6 +181,9 @@ impl Leader {
                 }
             }
             self.repair.plan(now, &mut next, &self.roster, &self.changes);
+            let VolumeState { layout, history, .. } = &self.state;
+            let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
+            self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
         }
         let usurpers = self.roster.usurpers(now, &next);
         if self.is_open()

@@ -108,8 +108,8 @@ impl Leader {
             // Most full disks can still overwrite their hard state, and show it with their assignment.
             let can_store =
                 |it: &&Contact| !it.health.disk_full || self.assignments.is_stored(node, it);
-            let contact =
-                self.roster.get(node).filter(|_| self.roster.answers(now, node)).filter(can_store);
+            let answers = self.roster.answers(now, node) && !self.roster.is_suspect(node);
+            let contact = self.roster.get(node).filter(|_| answers).filter(can_store);
             self.testimony(now, node, contact.map(|it| it.mark.boot))
         })
     }

@@ -115,7 +115,7 @@ impl Group {
         }
         let member = |node| {
             let kept = self.held.get(&node).map(|held| Segment { id: held.segment, node });
-            Member { voter: kept.unwrap_or_else(|| layout.new_segment(node)), learner: None }
+            Member::new(kept.unwrap_or_else(|| layout.new_segment(node)))
         };
         Members::try_from(Vec::from_iter(voters.into_iter().map(member)))
             .map_err(|_| Unsafe::Misplaced(id))

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use ledgerline_host::Instant;
 
-use crate::repair::URGENT_GRACE;
+use crate::standby::SEAT_AFTER;
 
 /// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
 /// disk cannot make up for them.
-const OUT_OF_TOUCH: Duration = URGENT_GRACE;
+const OUT_OF_TOUCH: Duration = SEAT_AFTER;
+/// The metadata store's answer stands until the next is due, as a lease does.
+const STORE_ANSWER_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Lapse {
@@ -31,7 +33,7 @@ impl Lapse {
     }
 
     pub fn handle_store_answer(&mut self, now: Instant) {
-        (self.has_lapsed, self.confirmed) = (self.has_lapsed(now), now);
+        (self.has_lapsed, self.confirmed) = (self.has_lapsed(now), now + STORE_ANSWER_LIFE);
     }
 
     /// Storage has confirmed `round`, which gives a lease `until` then.

@@ -35,9 +35,11 @@ pub fn tails(world: &World, batch: BatchNo) -> Tails {
 /// Nodes are sorted by part, so the one that leaves is the sixth, and the learner the seventh.
 fn layout(world: &World, swapped: bool) -> Layout {
     let member = |group, index| match (index, world.nodes.len()) {
-        (5, 7) if swapped => Member { voter: segment(6, group), learner: None },
-        (5, 7) => Member { voter: segment(5, group), learner: Some(segment(6, group)) },
-        _ => Member { voter: segment(index, group), learner: None },
+        (5, 7) if swapped => Member::new(segment(6, group)),
+        (5, 7) => {
+            Member { voter: segment(5, group), learner: Some(segment(6, group)), standby: None }
+        }
+        _ => Member::new(segment(index, group)),
     };
     Layout {
         geometry: Geometry { stripe_groups: world.groups as u32, group_pages: 1 },

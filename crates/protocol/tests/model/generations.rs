@@ -136,6 +136,7 @@ fn layout(groups: &[[u8; COPIES]]) -> Layout {
     let member = |node: u8| Member {
         voter: Segment { id: SegmentId(node.into()), node: NodeId(node.into()) },
         learner: None,
+        standby: None,
     };
     Layout {
         geometry: Geometry { stripe_groups: 1, group_pages: 1 },

@@ -63,7 +63,7 @@ fn cut(fates: [Fate; COPIES]) -> Option<bool> {
         geometry: Geometry { stripe_groups: 1, group_pages: 1 },
         version: 0,
         nodes: BTreeMap::new(),
-        groups: vec![std::array::from_fn(|node| Member { voter: voter(node), learner: None })],
+        groups: vec![std::array::from_fn(|node| Member::new(voter(node)))],
         next_segment: SegmentId(0),
     };
     let (mut history, lsn) = (History::default(), Lsn::first(Epoch(1)));

@@ -22,7 +22,7 @@ fn witness(layout: &Layout, id: NodeId) -> Witness {
     let assigned = layout.iter().filter_map(|(group, members)| {
         let segment = members.iter().find(|member| member.voter.node == id)?.voter.id;
         let peers = nodes_of(layout, group).into_iter().filter(|peer| *peer != id).collect();
-        Some(Assigned { group, segment, voting: true, peers })
+        Some(Assigned { group, segment, voting: true, is_standby: false, peers })
     });
     let segments: Vec<_> = assigned.collect();
     let peers = segments.iter().flat_map(|segment| &segment.peers);
@@ -254,7 +254,8 @@ fn just_after_a_repair(complete: Lsn) -> (Layout, [Witness; 3]) {
         let peers = Vec::from_iter(named.iter().copied().filter(|peer| *peer != id));
         let assign = witness.description.assignment.as_mut().unwrap();
         assign.addresses = peers.iter().map(|it| (*it, layout.nodes[it].address.clone())).collect();
-        assign.segments = vec![Assigned { group: GroupId(0), segment, voting, peers }];
+        assign.segments =
+            vec![Assigned { group: GroupId(0), segment, voting, is_standby: false, peers }];
         witness.complete.insert(segment, complete);
         witness
     };

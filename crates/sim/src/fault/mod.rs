@@ -61,6 +61,7 @@ const FAULTS: &[(&str, Fault)] = &faults![
     process::pause_leader,
     process::raise_false_alarm,
     process::stop_zone,
+    process::stop_zone_and_later_a_node,
     process::stop_several,
     process::cut_all_power,
     process::stop_metadata,
@@ -108,6 +109,7 @@ const LATER_FAULTS: &[(&str, u32)] = &[
     ("put_back_three_disks", 3),
     ("replace_machine", 3),
     ("run_on_a_copy_of_the_store", 3),
+    ("stop_zone_and_later_a_node", 4),
 ];
 
 /// What lasts from one fault to the next.

@@ -88,6 +88,27 @@ pub async fn stop_zone(mut strike: Strike<'_>) {
     stop_somehow(strike, &nodes).await;
 }
 
+/// The node stops while the standbys that the zone's absence calls for are being made, or after that.
+pub async fn stop_zone_and_later_a_node(mut strike: Strike<'_>) {
+    let (zone, sim) = (strike.zone(), &strike.world.sim);
+    strike.announce(&zone);
+    for node in &zone {
+        strike.chaos.keep_down(node);
+        node.kill();
+    }
+    let head_start =
+        strike.world.plan.repair.away_grace + strike.rng.any_scale(Duration::from_secs(2));
+    sim.sleep(head_start.min(strike.end.saturating_sub(sim.now()) / 2)).await;
+    let mut nodes = vec![strike.any(Kind::Storage)];
+    if strike.rng.chance(0.5) {
+        nodes.push(strike.leader());
+    }
+    strike.take_down(&nodes, |node| node.kill()).await;
+    for node in &zone {
+        strike.chaos.let_up(node);
+    }
+}
+
 /// Often so many that recovery must wait (P5).
 pub async fn stop_several(mut strike: Strike<'_>) {
     let nodes = strike.some(strike.world.all());

@@ -33,6 +33,7 @@ mod room;
 mod seeds;
 mod snapshots;
 mod stage;
+mod standbys;
 mod stewardship;
 mod storms;
 mod witnesses;

@@ -8,9 +8,11 @@ use ledgerline_sim::cluster::Kind;
 use ledgerline_sim::plan::{ArchivePlan, Plan};
 use ledgerline_simhost::{BucketConditions, Rng};
 use ledgerline_storage::Limits;
+use ledgerline_volume::StandbyPolicy;
 
 use crate::client::{engine, idle_engines};
 use crate::stage::{SECOND, Stage, play_times};
+use crate::standbys::{await_ready, standbys};
 
 const DISK_BYTES: u64 = 48 << 20;
 
@@ -465,4 +467,36 @@ fn log_that_is_held_for_an_absent_archive_gives_way_once_writes_are_refused() {
         stage.site().bucket.set_conditions(FAIR_WEATHER);
         stage.demand_whole_archive().await;
     });
+}
+
+#[test]
+fn standbys_give_their_room_up_before_a_write_is_refused_and_return_when_there_is_more() {
+    let rows_that_fit = |policy| {
+        let fitted = std::cell::Cell::new(0);
+        let fleet = |plan: &mut Plan| {
+            smaller_journals(plan);
+            (plan.nodes_by_zone, plan.groups, plan.repair.standbys) = ([3; 3], 9, policy);
+        };
+        play_times(1, fleet, async |stage| {
+            let tree = tree_on_small_disks(stage).await;
+            let kept = standbys(stage).len();
+            assert_eq!(kept, if policy == StandbyPolicy::Always { 27 } else { 0 });
+            let mut rows = 0;
+            while insert(stage, tree, rows..rows + 250, 1000).await.is_ok() {
+                rows += 250;
+                stage.wait(SECOND / 4).await;
+            }
+            assert_eq!(standbys(stage), []);
+            fitted.set(rows);
+            for node in stage.of_kind(Kind::Storage) {
+                node.drive().change_conditions(|disk| disk.capacity = Some(4 * DISK_BYTES));
+            }
+            await_ready(stage, kept as u32).await;
+        });
+        fitted.get()
+    };
+    let (without, with) =
+        (rows_that_fit(StandbyPolicy::ZoneOut), rows_that_fit(StandbyPolicy::Always));
+    println!("{with} rows fit with standbys, and {without} without");
+    assert!(with >= without * 9 / 10);
 }

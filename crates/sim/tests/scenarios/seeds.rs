@@ -68,7 +68,7 @@ fn the_seeds_that_found_a_needless_refusal_to_rebuild_fail_in_no_other_way() {
 }
 
 fn plan(seed: u64, edition: u32) -> Plan {
-    Plan { edition, ..Plan::draw(seed) }
+    Plan::draw_in(edition, seed)
 }
 
 fn run_side_by_side(plans: impl Iterator<Item = Plan> + Send) {

@@ -62,7 +62,9 @@ fn after_a_zone_and_a_node_commits_resume_and_replicas_never_stop() {
     play_large(async |stage| {
         stage.wipe(&zone_and_node(stage));
         let lsn = stage.append(0..400);
+        stage.lose(|sent| sent.is_between_peers());
         stage.always("the commit waits for a fourth copy", SECOND, || !stage.is_kept(lsn)).await;
+        stage.stop_steering();
         let (resumed, ()) = futures::join!(
             stage.within(9 * SECOND, || stage.is_kept(lsn)),
             replicas_serve_for(stage, 4 * SECOND)

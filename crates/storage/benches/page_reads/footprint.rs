@@ -65,7 +65,13 @@ impl Stored {
             for (original, mut layers) in originals.iter().cloned() {
                 let number = original.0 + round * GROUPS as u32;
                 let (group, segment) = (GroupId(number), SegmentId(number));
-                assigned.push(Assigned { group, segment, voting: true, peers: Vec::new() });
+                assigned.push(Assigned {
+                    group,
+                    segment,
+                    voting: true,
+                    is_standby: false,
+                    peers: Vec::new(),
+                });
                 for layer in &mut layers {
                     layer.file = renumber(layer.file);
                 }

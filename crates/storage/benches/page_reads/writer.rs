@@ -141,6 +141,7 @@ impl Writer {
             group: GroupId(it),
             segment: SegmentId(it),
             voting: true,
+            is_standby: false,
             peers: vec![],
         };
         self.link.send(self.encode(RequestBody::Assign(Assign {

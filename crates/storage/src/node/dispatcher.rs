@@ -113,7 +113,10 @@ fn bypass_journal(
         }
         RequestBody::Peer(ref ask) if theirs.history_len == ours.history_len => {
             match codec::decode(ask) {
-                Ok(PeerRequest::Copy { call, step: step @ CopyStep::Read { .. } }) => {
+                Ok(PeerRequest::Copy {
+                    call,
+                    step: step @ (CopyStep::Read { .. } | CopyStep::Trial { .. }),
+                }) => {
                     let donation = Donation { link: link.clone(), call, step };
                     queues.donations.offer(donation, 1, donor::MAX_WAITING).ok();
                 }

@@ -294,7 +294,7 @@ impl Holes {
         Some(peer.get_or_insert_with(dial).clone())
     }
 
-    fn peers_of(&mut self, group: GroupId) -> Vec<Peer> {
+    pub fn peers_of(&mut self, group: GroupId) -> Vec<Peer> {
         let peers = self.peers.get(&group).cloned().unwrap_or_default();
         peers.into_iter().filter_map(|id| self.peer(id)).collect()
     }

@@ -10,6 +10,7 @@ mod holes;
 mod intake;
 mod queues;
 mod requests;
+mod trials;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use ledgerline_protocol::message::{Ack, Boot, Health, ReplyBody, Report};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
 use ledgerline_protocol::{BootNumber, DurablePoint};
+use trials::TrialSchedule;
 
 use crate::format::hard_state::{HardState, HardStateFiles};
 use crate::journal::{Journal, NotSaved, Stamp};
@@ -76,6 +78,7 @@ pub struct StorageNode {
     pub(crate) refuted: Option<Cut>,
     intake: Intake,
     holes: Holes,
+    trials: TrialSchedule,
     leader: OwedToLeader,
     heard: Instant,
     /// A flush is asked for when the journal holds this much. It is drawn again for each flush, so
@@ -130,6 +133,7 @@ impl StorageNode {
             refuted: None,
             intake: Intake::new(store.clone(), journal, headers),
             holes: Holes::new(store.clone(), queues.clone(), peer_inbox),
+            trials: TrialSchedule::new(store.host.now()),
             leader: OwedToLeader::default(),
             heard: store.host.now(),
             flush_at: draw_flush_size(&store),
@@ -228,6 +232,7 @@ impl StorageNode {
         if self.admitted && self.store.disk_full() {
             self.holes.shrink(now);
         }
+        self.trials.start_if_due(now, &self.store, &mut self.holes);
     }
 
     /// Writes and syncs the journal's frame, if anything calls for that, and asks for a flush if
@@ -322,6 +327,7 @@ impl StorageNode {
         let disk_full = store.disk_full();
         store.metrics.disk_full.set(disk_full.into());
         let layers = store.room.layers();
+        let link = store.link_trials.bytes_per_second().unwrap_or(u64::MAX);
         Health {
             fsync_micros: self.fsync.as_micros().try_into().unwrap_or(u32::MAX),
             disk_full,
@@ -330,7 +336,7 @@ impl StorageNode {
             copied_bytes: store.copied_bytes.load(Relaxed),
             live_bytes: layers.live_bytes,
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
-                .or(store.layer_writes.bytes_per_second())
+                .or(store.layer_writes.bytes_per_second().map(|disk| disk.min(link)))
                 .unwrap_or(0),
             short_of_room: store.room.is_short(),
             usable_bytes: store.room.usable_bytes(),

@@ -305,8 +305,9 @@ impl StorageNode {
             let group = assigned.group;
             let id = assigned.segment;
             let kept = old.get(&group).filter(|segment| segment.id == id).cloned();
-            segments
-                .insert(group, kept.unwrap_or_else(|| Segment::new(id, group, Stack::default())));
+            let segment = kept.unwrap_or_else(|| Segment::new(id, group, Stack::default()));
+            segment.is_standby.store(assigned.is_standby, Relaxed);
+            segments.insert(group, segment);
         }
         self.store.metrics.segments.set(segments.len() as i64);
         *self.store.segments.lock() = Arc::new(segments);

@@ -75,6 +75,8 @@ pub async fn run(store: Arc<Store>, donations: Arc<Queue<Donation>>, pins: Arc<P
                 }
                 None => None,
             },
+            CopyStep::Trial { length } => (length <= MAX_CHUNK_BYTES)
+                .then(|| PeerReply::Chunk { call, bytes: vec![0; length as usize].into() }),
             CopyStep::Close { pin } => {
                 pins.release(|&number, _| number == pin);
                 continue;

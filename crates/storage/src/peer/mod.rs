@@ -49,6 +49,8 @@ pub enum CopyStep {
     Read { pin: u64, file: u64, offset: u64, length: u32 },
     /// Releases the pin. This step has no answer.
     Close { pin: u64 },
+    /// Asks for a chunk of so many zeros, to time the link.
+    Trial { length: u32 },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -24,6 +24,8 @@ pub struct Segment {
     complete: AtomicU64,
     /// Commits are waiting for this copy, so no budget holds it back.
     pub urgent: AtomicBool,
+    /// As the assignment says.
+    pub is_standby: AtomicBool,
     /// When the disk last refused a merge of its layers.
     pub merge_refused: Mutex<Option<Instant>>,
 }
@@ -42,8 +44,13 @@ impl Segment {
         let tail = Tail::new(upto);
         let contents = Mutex::new(Contents { stack, tail, filters: Filters::default() });
         let complete = AtomicU64::new(upto.0);
-        let urgent = AtomicBool::new(false);
-        Arc::new(Self { id, group, contents, complete, urgent, merge_refused: Mutex::default() })
+        let (urgent, is_standby, merge_refused) = Default::default();
+        Arc::new(Self { id, group, contents, complete, urgent, is_standby, merge_refused })
+    }
+
+    /// Whether it may take only the room that nothing else needs.
+    pub fn is_spare(&self) -> bool {
+        self.is_standby.load(Ordering::Relaxed) && !self.urgent.load(Ordering::Relaxed)
     }
 
     /// Returns the complete point: on disk, and covered by the journal's position (R1).

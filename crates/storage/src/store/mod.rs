@@ -35,7 +35,7 @@ use crate::room::{Room, Space};
 use crate::segment::Segment;
 use crate::segment::key_filter::FilterRoom;
 use crate::tasks::Tasks;
-use crate::throughput::Throughput;
+use crate::throughput::{Throughput, Trials};
 
 pub use event::{CopyError, Event};
 pub use install::Additions;
@@ -115,6 +115,7 @@ pub struct Store {
     pub copied_bytes: AtomicU64,
     /// How fast the copies that commits waited for have been.
     pub urgent_copies: Throughput,
+    pub link_trials: Trials,
     pub layer_writes: Throughput,
     /// A leader has given this boot an assignment.
     pub is_admitted: AtomicBool,
@@ -171,6 +172,7 @@ impl Store {
             events: Queue::default(),
             copy_bytes_per_second: AtomicU64::new(DEFAULT_COPY_BYTES_PER_SECOND),
             copied_bytes: AtomicU64::new(0),
+            link_trials: Trials::default(),
             urgent_copies: Throughput::default(),
             layer_writes: Throughput::default(),
             is_admitted: AtomicBool::new(false),

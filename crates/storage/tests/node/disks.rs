@@ -173,6 +173,7 @@ async fn record_seats_of_the_first_group(fleet: &Fleet) {
     let members = std::array::from_fn(|node| Member {
         voter: Segment { id: segment_of(node, GroupId(0)), node: fleet.id(node) },
         learner: None,
+        standby: None,
     });
     let describe = |node: usize| Node {
         name: node_name(node),

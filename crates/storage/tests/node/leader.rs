@@ -240,6 +240,7 @@ impl Leader {
             group,
             segment: segment_of(node, group),
             voting: true,
+            is_standby: false,
             peers: peers.clone(),
         };
         let address = |&it: &usize| (self.id(it), self.nodes[it].registration.address.clone());

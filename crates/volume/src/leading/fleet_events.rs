@@ -16,6 +16,7 @@ const REPEAT_EVERY: Duration = Duration::from_secs(10);
 pub struct FleetEvents {
     conditions: BTreeMap<NodeId, &'static str>,
     learners: u32,
+    standbys: u32,
     blocked: Option<Blocked>,
     archive_is_held_up: bool,
     archive_has_gap: bool,
@@ -33,6 +34,12 @@ impl FleetEvents {
         match (std::mem::replace(&mut self.learners, learners), learners) {
             (0, 1..) => events.push(format!("building {learners} new segments")),
             (1.., 0) => events.push("no more segments are being built".to_owned()),
+            _ => {}
+        }
+        let standbys = fleet.standbys().total;
+        match (std::mem::replace(&mut self.standbys, standbys), standbys) {
+            (0, 1..) => events.push(format!("keeping {standbys} standbys")),
+            (1.., 0) => events.push("no more standbys are kept".to_owned()),
             _ => {}
         }
         if let Some(blockage) = &fleet.blockage {

@@ -19,6 +19,8 @@ pub struct Gauges {
     epoch: Gauge,
     groups_by_copies: Vec<Gauge>,
     learners: Gauge,
+    standbys: Gauge,
+    standbys_behind: Gauge,
     blocked_groups: Gauge,
     replica_lag: Gauge,
     snapshot_age: Gauge,
@@ -55,6 +57,8 @@ impl Gauges {
             epoch: metrics.gauge("held_epoch", "The epoch that this node holds, or 0"),
             groups_by_copies: (0..=COPIES).map(groups).collect(),
             learners: metrics.gauge("repair_newcomers", "Segments being built"),
+            standbys: metrics.gauge("standbys", "Segments that are kept ready to take a seat"),
+            standbys_behind: metrics.gauge("standbys_behind", "Standbys that have yet to catch up"),
             blocked_groups: metrics
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
             replica_lag: metrics
@@ -101,6 +105,9 @@ impl Gauges {
         self.blocked_groups
             .set(fleet.blockage.as_ref().map_or(0, |blockage| blockage.groups.len() as i64));
         self.learners.set(fleet.storage.iter().map(|node| i64::from(node.learners)).sum());
+        let standbys = fleet.standbys();
+        self.standbys.set(standbys.total.into());
+        self.standbys_behind.set((standbys.total - standbys.ready).into());
         self.report_archive(fleet.archive.as_ref());
     }
 
@@ -123,6 +130,8 @@ impl Gauges {
         let own = [
             &self.epoch,
             &self.learners,
+            &self.standbys,
+            &self.standbys_behind,
             &self.blocked_groups,
             &self.replica_lag,
             &self.loss_reports,

@@ -11,6 +11,7 @@ mod budget;
 mod plan;
 mod sources;
 mod transfer;
+pub mod trial;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -188,7 +189,11 @@ impl Copier {
         let new_layers = (transfer.plan.layers.len() + self.store.limits.copies) as u64;
         let layers = loop {
             let space = self.store.space_or_plenty().await;
-            match self.store.room.reserve(Purpose::Copy { bytes, new_layers }, space) {
+            let purpose = match transfer.job.segment.is_spare() {
+                true => Purpose::Standby { bytes, new_layers },
+                false => Purpose::Copy { bytes, new_layers },
+            };
+            match self.store.room.reserve(purpose, space) {
                 Ok(reservation) => {
                     holdings.room = Some(reservation);
                     if self.is_large(&transfer.plan.layers) {
@@ -268,8 +273,9 @@ impl Copier {
     }
 
     fn refused(&self, job: &CopyJob, error: &std::io::Error) -> CopyError {
-        // One that is made because the disk counts as full must not be what keeps it so.
-        if job.most_bytes.is_none() {
+        // One that is made because the disk counts as full must not be what keeps it so. Nor is
+        // a disk full for having no room to spare.
+        if job.most_bytes.is_none() && !job.segment.is_spare() {
             self.store.write_refused(error);
         }
         CopyError::Failed

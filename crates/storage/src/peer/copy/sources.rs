@@ -45,7 +45,9 @@ pub async fn call(store: &Store, source: &Peer, step: CopyStep) -> Result<PeerRe
     let call = store.host.random();
     let (_open, mut answer) = source.calls.open(call);
     let waits: &[Duration] = match step {
-        CopyStep::Read { length: BULK_BYTES.., .. } => &BULK_PATIENCE,
+        CopyStep::Read { length: BULK_BYTES.., .. } | CopyStep::Trial { length: BULK_BYTES.. } => {
+            &BULK_PATIENCE
+        }
         _ => &PATIENCE,
     };
     for &patience in waits {

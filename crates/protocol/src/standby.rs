@@ -1,0 +1,178 @@
+//! Standbys: copies that stay caught up and have no vote, so that a group which is left with three
+//! voters need not wait for a fourth to be copied.
+//!
+//! A standby is never counted. It is seated by becoming the learner of a member in its zone, and then
+//! as any learner is (R8). So all that this file decides can be wrong, and cost only time or room.
+
+mod room;
+
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, Lsn};
+
+use self::room::{Evictions, SpareRoom};
+use crate::layout::{COPIES, Member, Members, READ_QUORUM, Segment, WRITE_QUORUM};
+use crate::membership::Changes;
+use crate::placement::Placer;
+use crate::recovery::Facts;
+use crate::repair::Repair;
+use crate::roster::Condition;
+use crate::{Layout, NodeId};
+
+/// How long a group that cannot commit waits for a silent voter, if a standby could take its seat.
+pub const SEAT_AFTER: Duration = Duration::from_millis(300);
+
+/// When groups have standbys. A group that cannot commit gets one in any case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StandbyPolicy {
+    /// One in each other zone, once a zone has been away for longer than the grace.
+    #[default]
+    ZoneOut,
+    /// One in every zone, so that commits wait for no copy even if a zone and a node fail together.
+    /// It is off since it takes half as much disk, log traffic and merging again. Turn it on if the
+    /// wait that `status` forecasts is too long. See `journal/standbys.md`.
+    Always,
+}
+
+/// How much a group needs a standby in one zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    None,
+    /// One that is there stays, as the group has no voter to spare.
+    Keep,
+    /// One is made, if a node has room to spare.
+    Wanted,
+    /// Commits wait for it.
+    Urgent,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Standbys {
+    evictions: Evictions,
+}
+
+impl Standbys {
+    /// Adds standbys to `next` and removes them, and makes learners of those that commits wait for.
+    /// A copy that has reached `recent` has caught up.
+    pub fn plan(
+        &mut self,
+        now: Instant,
+        next: &mut Layout,
+        facts: Facts<'_>,
+        repair: &Repair,
+        changes: &Changes,
+        recent: &Tails,
+    ) {
+        let Facts { roster, quorum, .. } = facts;
+        let is_healthy = |it: &Member| it.standby.is_none() && roster.is_prompt(now, it.voter.node);
+        if repair.policy().standbys != StandbyPolicy::Always
+            && next.groups.iter().flatten().all(is_healthy)
+        {
+            return;
+        }
+        let usurpers = roster.usurpers(now, next);
+        let may_hold = |node| !repair.is_leaving(now, roster, node) && !usurpers.contains(&node);
+        let mut placer =
+            Placer::for_standbys(next, |node| may_hold(node) && roster.is_prompt(now, node));
+        let mut room = SpareRoom::new(now, next, facts, recent, &mut self.evictions);
+
+        for group in (0..next.groups.len() as u32).map(GroupId).filter(|&it| !changes.contains(it))
+        {
+            let mut members = next.groups[group.index()];
+            let upto = recent.of(group);
+            let judge = Judge { now, facts, repair, upto };
+            let zones = zones(next, &members);
+            for &zone in &zones {
+                let need = judge.need(&members, &zones, zone);
+                let is_urgent = need == Need::Urgent;
+                let Some((at, standby)) =
+                    zone.into_iter().find_map(|at| Some((at, members[at].standby?)))
+                else {
+                    let fits = |node| is_urgent || room.fits(node, group);
+                    if need >= Need::Wanted
+                        && let Some(node) = placer.standby(next, &members, zone[0], fits)
+                    {
+                        placer.shift(None, node);
+                        room.claim(node, group);
+                        members[zone[0]].standby = Some(next.new_segment(node));
+                    }
+                    continue;
+                };
+                let is_lost = judge.has_been_away(standby.node, repair.policy().away_grace);
+                let is_unwelcome = !may_hold(standby.node);
+                if need == Need::None
+                    || is_lost
+                    || !is_urgent && (is_unwelcome || room.evicts(standby.node, group))
+                {
+                    members[at].standby = None;
+                } else if is_urgent
+                    && quorum.complete(standby.id) >= upto
+                    && roster.is_prompt(now, standby.node)
+                    && !usurpers.contains(&standby.node)
+                    && let Some(vacant) = (zone.into_iter())
+                        .find(|&it| roster.silence(members[it].voter.node) >= SEAT_AFTER)
+                {
+                    members[vacant].learner = members[at].standby.take();
+                }
+            }
+            next.groups[group.index()] = members;
+        }
+    }
+}
+
+/// The places of a group's two members in one zone.
+type Zone = [usize; 2];
+
+fn zones(layout: &Layout, members: &Members) -> Vec<Zone> {
+    let pairs = (0..COPIES).filter_map(|at| Some([at, layout.sibling(members, at)?]));
+    pairs.filter(|[first, second]| first < second).collect()
+}
+
+/// Judges one group, whose copies should have reached `upto`.
+struct Judge<'a> {
+    now: Instant,
+    facts: Facts<'a>,
+    repair: &'a Repair,
+    upto: Lsn,
+}
+
+impl Judge<'_> {
+    fn need(&self, members: &Members, zones: &[Zone], zone: Zone) -> Need {
+        let (roster, policy) = (self.facts.roster, self.repair.policy());
+        let voters = || members.iter().map(|member| member.voter);
+        let is_prompt = |voter: &Segment| roster.is_prompt(self.now, voter.node);
+        let is_current = |voter: &Segment| self.facts.quorum.complete(voter.id) >= self.upto;
+        let has_learner = |zone: Zone| zone.iter().any(|&at| members[at].learner.is_some());
+        let is_out = |&other: &Zone| {
+            let is_away =
+                |&at: &usize| self.has_been_away(members[at].voter.node, policy.away_grace);
+            other != zone && !has_learner(other) && other.iter().all(is_away)
+        };
+        // With fewer than three voters no seat can change (R13).
+        let need = if voters().filter(is_prompt).count() == READ_QUORUM
+            && zone.iter().any(|&at| roster.is_suspect(members[at].voter.node))
+        {
+            Need::Urgent
+        } else if policy.standbys == StandbyPolicy::Always
+            || self.repair.have_arrivals_settled(self.now) && zones.iter().any(is_out)
+        {
+            Need::Wanted
+        } else if voters().filter(is_prompt).filter(is_current).count() <= WRITE_QUORUM {
+            Need::Keep
+        } else {
+            Need::None
+        };
+        // A learner is already the zone's next copy.
+        if has_learner(zone) { need.min(Need::Keep) } else { need }
+    }
+
+    fn has_been_away(&self, node: NodeId, grace: Duration) -> bool {
+        match self.facts.roster.condition(self.now, node) {
+            Condition::Up => false,
+            Condition::Away(time) => time > grace,
+            Condition::Gone => true,
+        }
+    }
+}
