@@ -323,6 +323,7 @@ impl<'a> Merger<'a> {
         let mut references = references.iter();
         let mut edits = Vec::new();
         let mut open = None;
+        let mut last_spot = None;
         let mut prefetched = false;
         let mut look_ahead = LookAhead::new(Target::Leaves);
         for (index, row) in rows.iter().enumerate() {
@@ -342,7 +343,8 @@ impl<'a> Merger<'a> {
                     Cell { key: row.key, value: reference, external: true }
                 }
             });
-            let Some((place, spot)) = self.locate(row).await? else { continue };
+            let Some((place, spot)) = self.locate(row, last_spot).await? else { continue };
+            last_spot = Some((place.id, spot));
             // A row in another leaf means that the previous leaf's edits are complete.
             if let Some(previous) = open.take_if(|open: &mut Open<'_>| open.place != place) {
                 self.plan_page(previous, &edits).await?;
@@ -374,16 +376,21 @@ impl<'a> Merger<'a> {
     }
 
     /// Finds a row's leaf and its spot there, or returns `None` if the tree has been freed.
+    /// `last` is where the row before it went.
     #[inline]
-    async fn locate(&mut self, row: Row<'_>) -> Result<Option<(TreePage, Spot)>> {
+    async fn locate(&mut self, row: Row<'_>, last: Option<(PageId, Spot)>) -> Result<Option<(TreePage, Spot)>> {
         let Row { tree, key, hint, .. } = row;
+        // A leaf that has lost cells since the hint may no longer be responsible for the key.
+        let follow_hint = |id, frame: &Frame| {
+            (frame.reshaped <= hint.lsn()).then(|| spot_in(id, &frame.page, row, last))
+        };
         let place = match self.last_leaf.as_ref().filter(|it| it.leads_to(tree, key)) {
             Some(path) => path.place,
             None => {
                 if let Some(id) = hint.searched_leaf()
                     && hint.lsn() >= self.notes.relinks.last(tree)
                     && let Some(spot) =
-                        read_frame(self.cache, id, |frame| follow_hint(frame, row)).await?
+                        read_frame(self.cache, id, |frame| follow_hint(id, frame)).await?
                 {
                     return Ok(Some((TreePage { tree, id }, spot?)));
                 }
@@ -396,10 +403,7 @@ impl<'a> Merger<'a> {
         };
         let search = |page: &Page| {
             place.check(page, 0)?;
-            match hint.searched_leaf() == Some(place.id) && hint.lsn() == page.lsn() {
-                true => Spot::at(page, key, hint.place()),
-                false => Spot::search(page, key),
-            }
+            spot_in(place.id, page, row, last)
         };
         Ok(Some((place, read_pinned(self.cache, place.id, search).await??)))
     }
@@ -468,12 +472,19 @@ impl<'a> Merger<'a> {
     }
 }
 
-/// Finds the row's spot in the leaf that its hint names, unless that leaf may have stopped being
-/// responsible for the key.
+/// Finds the row's spot in the leaf that is responsible for it. If that has changed since the hint, the
+/// spot is mostly near the hinted one, or near that of the `last` row if both go to one leaf.
 #[inline]
-fn follow_hint(frame: &Frame, Row { key, hint, .. }: Row<'_>) -> Option<Result<Spot>> {
-    match frame.page.lsn() == hint.lsn() {
-        true => Some(Spot::at(&frame.page, key, hint.place())),
-        false => (frame.reshaped <= hint.lsn()).then(|| Spot::search(&frame.page, key)),
+fn spot_in(id: PageId, leaf: &Page, row: Row<'_>, last: Option<(PageId, Spot)>) -> Result<Spot> {
+    let Row { key, hint, .. } = row;
+    let is_hinted = hint.searched_leaf() == Some(id);
+    if is_hinted && hint.lsn() == leaf.lsn() {
+        return Spot::at(leaf, key, hint.place());
+    }
+    let (Ok(hinted) | Err(hinted)) = hint.place();
+    let last = last.filter(|&(last_leaf, _)| last_leaf == id).map(|(_, spot)| spot.slot());
+    match is_hinted.then_some(hinted).max(last) {
+        Some(guess) => Spot::near(leaf, key, guess),
+        None => Spot::search(leaf, key),
     }
 }

@@ -1,6 +1,7 @@
 //! Turning edits of one page into a record. Planning changes no page: the writer's pages change by
 //! `Page::apply`, as everyone else's do.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use ledgerline_log::page::{CAPACITY, Cell, Change, compare_keys};
@@ -12,6 +13,8 @@ use crate::cache::Cache;
 
 /// A record that no page could rightly take would ruin that page on all six copies.
 pub(super) const BAD_EDIT: Malformed = Malformed("change to a page, which was not logged");
+/// So many cells are looked at one by one, before a guess is given up for a search.
+const NEARBY_CELLS: usize = 4;
 
 /// Some of a batch's records, by what the writer's cache does with them.
 #[derive(Default)]
@@ -178,6 +181,32 @@ impl Spot {
     #[inline]
     pub fn search(page: &Page, key: &[u8]) -> Result<Self> {
         Self::at(page, key, page.search(0, key))
+    }
+
+    /// Searches a leaf in which the key is probably at `guess`, or a few cells after it.
+    #[inline]
+    pub fn near(page: &Page, key: &[u8], guess: usize) -> Result<Self> {
+        let compare = |slot: usize| match slot < page.len() {
+            true => compare_keys(page.cell(slot).key, key),
+            false => Ordering::Greater,
+        };
+        let guess = guess.min(page.len());
+        for slot in guess..guess + NEARBY_CELLS {
+            match compare(slot) {
+                Ordering::Less => {}
+                Ordering::Equal => return Self::at(page, key, Ok(slot)),
+                Ordering::Greater if slot == 0 || compare(slot - 1).is_lt() => {
+                    return Self::at(page, key, Err(slot));
+                }
+                Ordering::Greater => break,
+            }
+        }
+        Self::search(page, key)
+    }
+
+    #[inline]
+    pub fn slot(self) -> usize {
+        self.slot.into()
     }
 
     /// `place` is what a search for `key` would give.
@@ -435,6 +464,20 @@ mod tests {
         assert!(check(0, &["a", "b"]).is_ok() && check(1, &["z", "a", "b"]).is_ok());
         for keys in [&["b", "a"][..], &["a", "a"], &[]] {
             assert_eq!(check(0, keys), Err(BAD_EDIT.into()), "{keys:?}");
+        }
+    }
+
+    #[test]
+    fn no_guess_changes_the_spot_that_is_found() {
+        let keys = ["b", "d", "f", "h", "j", "l", "n"];
+        for leaf in (0..=keys.len()).map(|cells| page_with(0, &keys[..cells])) {
+            for key in (b'a'..=b'o').map(|letter| [letter]) {
+                let wanted = Spot::search(&leaf, &key).unwrap();
+                for guess in 0..10 {
+                    let found = Spot::near(&leaf, &key, guess).unwrap();
+                    assert_eq!((found.slot, found.present), (wanted.slot, wanted.present));
+                }
+            }
         }
     }
 
