@@ -4,6 +4,7 @@
 //! prefetched two strides early, its buckets one stride early, and its pages just before its turn.
 
 use ledgerline_log::prefetch::PrefetchBatch;
+use smallvec::SmallVec;
 
 use super::{AsRow, Hint};
 use crate::cache::Cache;
@@ -49,10 +50,19 @@ impl LookAhead {
 
         let mut are_cached = true;
         let mut last_leaf = None;
+        let mut inserts = SmallVec::<[_; STRIDE]>::new();
         for hint in rows[next..first].iter().map(|row| row.as_row().hint) {
             if std::mem::replace(&mut last_leaf, hint.leaf()) != hint.leaf() {
                 are_cached &= self.note_page(cache, hint);
+                if self.target == Target::Leaves {
+                    inserts.extend(hint.searched_leaf().zip(hint.place().err()));
+                }
             }
+        }
+        self.batch.issue();
+        // An insert is checked against the keys beside it, whose places the slots have to tell first.
+        for (leaf, slot) in inserts {
+            cache.peek_if_ready(leaf, |page| page.prefetch_neighbours(slot, &mut self.batch));
         }
         self.batch.issue();
         are_cached

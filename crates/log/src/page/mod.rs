@@ -176,6 +176,15 @@ impl Page {
         self.visit_cell(offset, |byte| prefetches.add(byte));
     }
 
+    /// Notes for prefetching the cells on both sides of a new one in `slot`. This reads the slots, so
+    /// it is best called some time after [`Page::prefetch_change`].
+    #[inline]
+    pub fn prefetch_neighbours(&self, slot: usize, prefetches: &mut PrefetchBatch) {
+        for slot in slot.saturating_sub(1)..self.len().min(slot + 1) {
+            prefetches.add(self.byte(self.offset(slot)));
+        }
+    }
+
     /// Notes for prefetching the header, the slots from `slot` to the next, and ranges of the heap.
     #[inline]
     pub fn prefetch_ranges(
