@@ -22,9 +22,10 @@ impl Batch {
     /// Makes the batch that follows `tails`, and moves `tails` past it.
     pub fn new(geometry: Geometry, tails: &mut Tails, lsn: Lsn, records: &[Record<'_>]) -> Self {
         assert!(lsn > tails.lsn && !records.is_empty());
-        let mut order: Vec<(GroupId, u32)> = (0..)
+        // A group and a record's index share one word, since plain words sort several times as fast.
+        let mut order: Vec<u64> = (0..)
             .zip(records)
-            .map(|(index, record)| (geometry.group_of(record.page), index))
+            .map(|(index, record)| u64::from(geometry.group_of(record.page).0) << 32 | index)
             .collect();
         order.sort_unstable();
 
@@ -32,11 +33,11 @@ impl Batch {
         let mut encoded = Vec::with_capacity(estimate);
         let mut slices = Vec::new();
         let mut body = Vec::new();
-        for members in order.chunk_by(|a, b| a.0 == b.0) {
-            let group = members[0].0;
+        for members in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+            let group = GroupId((members[0] >> 32) as u32);
             body.clear();
-            for &(_, index) in members {
-                records[index as usize].encode(&mut body);
+            for &member in members {
+                records[member as u32 as usize].encode(&mut body);
             }
             let start = encoded.len() as u32;
             Slice { group, previous: tails.of(group), records: &body }.encode(lsn, &mut encoded);

@@ -246,8 +246,8 @@ fn ends_are_adjacent(rows: &[Sortable<'_>], anchored: Anchored<'_>) -> bool {
 /// One write, with what most comparisons need at hand.
 #[derive(Clone, Copy)]
 struct Sortable<'a> {
-    /// The tree, and the key's first bytes.
-    prefix: u128,
+    tree: TreeId,
+    prefix: Prefix,
     writes: &'a Writes,
     write: &'a Write,
 }
@@ -255,22 +255,50 @@ struct Sortable<'a> {
 impl<'a> Sortable<'a> {
     #[inline]
     fn new(writes: &'a Writes, write: &'a Write) -> Self {
-        let key = writes.key(write);
-        let padded = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
-        let start = key.first_chunk().copied().unwrap_or_else(padded);
-        let prefix = u128::from(write.tree.0) << 64 | u128::from(u64::from_be_bytes(start));
-        Self { prefix, writes, write }
+        Self { tree: write.tree, prefix: Prefix::of(writes.key(write)), writes, write }
     }
 
     #[inline]
     fn tree(&self) -> TreeId {
-        TreeId((self.prefix >> 64) as u64)
+        self.tree
     }
 
     #[inline]
     fn compare(&self, other: &Self) -> Ordering {
-        let keys = || compare_keys(self.writes.key(self.write), other.writes.key(other.write));
-        self.prefix.cmp(&other.prefix).then_with(keys)
+        let keys = || match self.prefix.is_whole_key() {
+            true => Ordering::Equal,
+            false => compare_keys(self.writes.key(self.write), other.writes.key(other.write)),
+        };
+        (self.tree, self.prefix.number()).cmp(&(other.tree, other.prefix.number())).then_with(keys)
+    }
+}
+
+/// A key's first 15 bytes, padded with zeros, and then its length up to 16. Keys whose prefixes differ
+/// are in the order of those. It is two words so that it needs no more than their alignment.
+#[derive(Clone, Copy)]
+struct Prefix([u64; 2]);
+
+impl Prefix {
+    const BYTES: usize = size_of::<Self>();
+
+    #[inline]
+    fn of(key: &[u8]) -> Self {
+        let word = |bytes: &[u8]| match bytes.first_chunk() {
+            Some(word) => u64::from_be_bytes(*word),
+            None => (bytes.iter().enumerate()).map(|(at, &byte)| u64::from(byte) << (56 - 8 * at)).sum(),
+        };
+        let second = word(key.get(8..).unwrap_or_default());
+        Self([word(key), second & !0xff | key.len().min(Self::BYTES) as u64])
+    }
+
+    #[inline]
+    fn number(self) -> u128 {
+        u128::from(self.0[0]) << 64 | u128::from(self.0[1])
+    }
+
+    #[inline]
+    fn is_whole_key(self) -> bool {
+        usize::from(self.0[1] as u8) < Self::BYTES
     }
 }
 
@@ -289,5 +317,25 @@ impl AsRow for Sortable<'_> {
     fn prefetch(&self) {
         prefetch::for_reading(self.write);
         prefetch::for_reading(self.writes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefixes_order_keys_as_their_bytes_do() {
+        let mut keys = vec![Vec::new()];
+        for length in 0..18 {
+            for (filler, last) in [(0, 0), (0, 1), (255, 0), (255, 255)] {
+                keys.push([vec![filler; length], vec![last]].concat());
+            }
+        }
+        for (left, right) in keys.iter().flat_map(|left| keys.iter().map(move |it| (left, it))) {
+            let order = Prefix::of(left).number().cmp(&Prefix::of(right).number());
+            let is_undecided = order.is_eq() && !Prefix::of(left).is_whole_key();
+            assert!(is_undecided || order == left.cmp(right), "{left:?} and {right:?}");
+        }
     }
 }
