@@ -47,10 +47,6 @@ const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// How many old chunks one round may free. Freeing all that a long snapshot held at once would stop
 /// commits for tens of milliseconds.
 const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// The applier has one more apply worker for so many cores, up to a bound.
-const CORES_PER_WORKER_THREAD: usize = 2;
-const MAX_WORKER_THREADS: usize = 3;
-const MIN_CORES_FOR_WORKER_THREADS: usize = 4;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -115,9 +111,11 @@ impl Applier {
     ) -> Self {
         let host = &writer.host.clone();
         let cache = &cut.cache;
+        // Only heavy rounds wake them all. Each makes a pass over all the commits, so more would gain little.
         let threads = match host.runtime.cores() {
-            ..MIN_CORES_FOR_WORKER_THREADS => 0,
-            cores => (cores / CORES_PER_WORKER_THREAD).min(MAX_WORKER_THREADS),
+            ..4 => 0,
+            4..6 => 2,
+            cores => (cores / 4).clamp(3, 7),
         };
         Self {
             notes: writer.notes.clone(),
@@ -234,7 +232,7 @@ impl Applier {
 
         // The workers each merge one range of keys, and the levels above them are merged last.
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
-        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
+        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits.changes_of_worker(1));
         let rows = closed.pending.rows;
         let threads = self.threads.len();
         let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
@@ -354,7 +352,7 @@ impl Applier {
                 self.writer.counters.spilled_commits.inc();
                 self.replaced = Some(shadow.replaced.clone());
                 let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
-                let merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
+                let merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits.changes_of_worker(1));
                 *plan = Box::pin(merger.link_shadow(std::mem::take(plan), *shadow)).await?;
             }
         }

@@ -67,8 +67,8 @@ impl Round {
     pub async fn plan(&self, worker: usize) -> Result<Planned> {
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let merger =
-            Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, self.shares);
+        let room = self.shares.changes_of_worker(1 + self.ranges.threads());
+        let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, room);
         let mut spoiled = Spoiled::default();
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
@@ -89,7 +89,7 @@ impl Round {
             work.prebuilt_runs.sort_by_key(|anchored| (anchored.tree, anchored.ends[0]));
             work.full_leaves = self.notes.full_leaves.take(self.last_batch, |tree, key| {
                 self.may_split_ahead
-                    && self.ranges.worker_of(tree, || key) == worker
+                    && self.ranges.is_for(worker, tree, || key)
                     && work.rows.binary_search_by_key(&tree, Sortable::tree).is_ok()
             });
             let samples = self.grain.sample(&work.rows);
@@ -99,8 +99,8 @@ impl Round {
     }
 
     #[inline]
-    fn worker_of(&self, writes: &Writes, write: &Write) -> usize {
-        self.ranges.worker_of(write.tree, || writes.key(write))
+    fn is_for(&self, worker: usize, writes: &Writes, write: &Write) -> bool {
+        self.ranges.is_for(worker, write.tree, || writes.key(write))
     }
 
     /// Sorts what a large commit has prepared for this worker into `work`. Returns the ranges of its
@@ -120,7 +120,7 @@ impl Round {
             assert_eq!(ends[1].tree, tree, "a prebuilt run lies in one tree");
             let is_spoiled =
                 spoiled.prebuilt_runs.iter().any(|it| std::ptr::eq(it.prebuilt_run, prebuilt_run));
-            if self.worker_of(writes, ends[0]) == worker && !is_spoiled {
+            if self.is_for(worker, writes, ends[0]) && !is_spoiled {
                 taken.push(prebuilt_run.rows.clone());
                 work.prebuilt_runs.push(Anchored {
                     prebuilt_run,
@@ -130,7 +130,7 @@ impl Round {
             }
         }
         let Some(staged) = &large.staged else { return taken };
-        let is_own = |first_row| self.worker_of(writes, write(first_row)) == worker;
+        let is_own = |first_row| self.is_for(worker, writes, write(first_row));
         for leaf in staged.leaves.iter().filter(|leaf| is_own(leaf.rows.start)) {
             let candidate = Candidate { staged, leaf, key: writes.key(write(leaf.rows.start)) };
             let is_spoiled =
@@ -157,7 +157,7 @@ impl Round {
         let mut rows = Vec::with_capacity(commits.len() * 8);
         let mut has_blind_hints = false;
         let mut add = |writes: &'a Writes, write: &'a Write| {
-            if self.worker_of(writes, write) == worker {
+            if self.is_for(worker, writes, write) {
                 rows.push(Sortable::new(writes, write));
                 has_blind_hints |= write.hint.is_blind();
             }

@@ -364,7 +364,7 @@ fn count_leaves_that_can_be_shadowed(writes: &[Write]) -> usize {
 /// out of room in the batch, and read and move their leaves after all. Also says how many are left out.
 fn needed_leaves(writes: &Writes, shares: Shares) -> (Vec<PageId>, usize) {
     let spares_blind =
-        writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_worker();
+        writes.all().len() < MIN_STAGED_ROWS && writes.memory() < shares.changes_of_worker(1);
     let (mut leaves, mut demands) = (Vec::new(), FxHashMap::<PageId, Demand>::default());
     for write in writes.all() {
         let Some(leaf) = write.hint.leaf().filter(|leaf| leaves.last() != Some(leaf)) else {

@@ -20,7 +20,7 @@ use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
 use super::{
-    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Shares, Space, TreeId,
+    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId,
 };
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
@@ -112,7 +112,8 @@ pub(crate) struct Merger<'a> {
     pub(super) columns: FirstColumn,
     /// The batch before this one.
     pub(super) last_batch: Lsn,
-    shares: Shares,
+    /// How many bytes of changes to existing pages it may log.
+    room_in_batch: usize,
     pub(super) plan: Plan,
     pub(super) blind_rows: u64,
     /// The prebuilt runs that go into the leaf being planned.
@@ -157,7 +158,7 @@ impl<'a> Merger<'a> {
         space: &'a Mutex<Space>,
         notes: &'a LeafNotes,
         last_batch: Lsn,
-        shares: Shares,
+        room_in_batch: usize,
     ) -> Self {
         Self {
             cache,
@@ -165,7 +166,7 @@ impl<'a> Merger<'a> {
             notes,
             columns: cache.first_column,
             last_batch,
-            shares,
+            room_in_batch,
             plan: Plan::default(),
             blind_rows: 0,
             prebuilt_runs: VecDeque::new(),
@@ -305,7 +306,7 @@ impl<'a> Merger<'a> {
     /// Whether the worker may log more changes to existing pages.
     #[inline]
     pub(super) fn has_room_in_batch(&self) -> bool {
-        self.plan.changes.bytes() + self.plan.unheld.bytes() < self.shares.changes_of_worker()
+        self.plan.changes.bytes() + self.plan.unheld.bytes() < self.room_in_batch
     }
 
     pub(super) async fn allocate(&self, pages: u32) -> Result<PageId> {

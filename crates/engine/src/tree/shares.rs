@@ -18,10 +18,9 @@ impl Shares {
     }
 
     /// Past this many bytes of changes in place by one worker, pages are moved instead, since new pages
-    /// can go in earlier batches.
-    #[inline]
-    pub fn changes_of_worker(self) -> usize {
-        self.0 / 10
+    /// can go in earlier batches. However many `workers` there are, they get two fifths at most.
+    pub fn changes_of_worker(self, workers: usize) -> usize {
+        (self.0 / 10).min(self.0 / 5 * 2 / workers)
     }
 
     /// Bounds what the staged leaves of a round's commits add to its batch.
