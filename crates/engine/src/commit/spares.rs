@@ -16,8 +16,8 @@ use super::writes::Buffers;
 
 /// Threads take this many spares at a time.
 const SPARES_PER_BUNDLE: usize = 32;
-/// Bounds the pool at a few megabytes.
-const MAX_BUNDLES: usize = 128;
+/// Bounds the pool at 16 MB, which is about as many small commits as may be in flight.
+const MAX_BUNDLES: usize = 512;
 
 thread_local! {
     /// What is left of the last bundle that this thread took.
@@ -63,7 +63,9 @@ impl Spares {
 
     /// Keeps those of the commits that are small, as far as there is room.
     pub(super) fn recycle(&self, commits: impl Iterator<Item = Box<Commit>>) {
-        let small = commits.filter(|commit| commit.large.is_none());
+        // Every worker has read them, so each must first be taken back from other cores' caches.
+        let commits: Vec<_> = commits.inspect(|commit| prefetch::whole(&**commit)).collect();
+        let small = commits.into_iter().filter(|commit| commit.large.is_none());
         let mut spares = small.filter_map(|mut commit| {
             let buffers = std::mem::take(&mut commit.writes).into_buffers()?;
             Some(Spare { commit, buffers })
