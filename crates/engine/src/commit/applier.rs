@@ -31,6 +31,10 @@ use crate::{Config, Error, Result, TreeId};
 /// for storage the longer one stays open, while a few clients are not held up at all.
 const LINGER_PER_COMMIT: Duration = Duration::from_micros(10);
 const MAX_LINGERING_COMMITS: u64 = 200;
+/// With this many commits waiting the cluster is short of processor time rather than of clients, and
+/// fewer batches give it some back. So even a full batch then stays open, for this long.
+const CROWD_COMMITS: u64 = 1000;
+const CROWD_LINGER: Duration = Duration::from_millis(3);
 /// How many batches of new pages that go ahead of a round's last may be in flight (R3).
 const EARLY_BATCHES_IN_FLIGHT: usize = 8;
 /// A round of no more bytes than this goes without early batches, if one batch is sure to hold its
@@ -169,10 +173,14 @@ impl Applier {
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
         let waiting = self.writer.last_commit().since(progress.durable_commit());
-        let earliest =
-            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
+        let is_crowded = waiting >= CROWD_COMMITS;
+        let linger = match is_crowded {
+            true => CROWD_LINGER,
+            false => LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32,
+        };
+        let earliest = self.last_close + linger;
         while earliest > host.now()
-            && !self.writer.has_full_batch()
+            && (is_crowded || !self.writer.has_full_batch())
             && !progress.has_urgent_commit()
         {
             host.timeout(earliest.since(host.now()), self.writer.work.notified()).await;
