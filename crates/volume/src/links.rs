@@ -5,6 +5,10 @@ use ledgerline_host::{Host, Inbox, Link};
 use ledgerline_protocol::{Layout, NodeId};
 use rustc_hash::FxHashMap;
 
+/// A larger frame takes longer to encrypt and write than its link's task takes to wake. Left to those
+/// tasks, a batch's frames go out side by side, and the leader is free to count acknowledgments.
+const MAX_DIRECT_BYTES: usize = 32 << 10;
+
 pub struct Links {
     host: Host,
     inbox: Inbox,
@@ -28,7 +32,10 @@ impl Links {
     }
 
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
-        self.get(layout, node).is_some_and(|link| link.send(frame))
+        self.get(layout, node).is_some_and(|link| match frame.len() > MAX_DIRECT_BYTES {
+            true => link.send_soon(frame),
+            false => link.send(frame),
+        })
     }
 
     /// Closes the links to nodes that have left or moved.
