@@ -25,7 +25,8 @@ use volume::Volume;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CLIENTS: u64 = 1024;
+/// Enough that the wait for the volume does not bound the rate.
+const CLIENTS: u64 = 8192;
 const LARGE_CACHE_MB: u64 = 16 << 10;
 const PERIOD: Duration = Duration::from_secs(3);
 const PERIODS: usize = 6;

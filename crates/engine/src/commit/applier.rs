@@ -240,7 +240,13 @@ impl Applier {
 
         // The workers each merge one range of keys, and the levels above them are merged last.
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
-        let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits.changes_of_worker(1));
+        let mut merger = Merger::new(
+            &self.cache,
+            &self.space,
+            &self.notes,
+            last_batch,
+            limits.changes_of_worker(1),
+        );
         let rows = closed.pending.rows;
         let threads = self.threads.len();
         let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
@@ -360,7 +366,13 @@ impl Applier {
                 self.writer.counters.spilled_commits.inc();
                 self.replaced = Some(shadow.replaced.clone());
                 let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
-                let merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits.changes_of_worker(1));
+                let merger = Merger::new(
+                    &self.cache,
+                    &self.space,
+                    &self.notes,
+                    last_batch,
+                    limits.changes_of_worker(1),
+                );
                 *plan = Box::pin(merger.link_shadow(std::mem::take(plan), *shadow)).await?;
             }
         }

@@ -75,7 +75,8 @@ impl Grain {
         let mut before = 0;
         for Sample { tree, key, weight } in samples {
             let worker = starts.len() + 1;
-            if worker < workers && before * halves_before(workers) >= total * halves_before(worker) {
+            if worker < workers && before * halves_before(workers) >= total * halves_before(worker)
+            {
                 starts.push((*tree, merger.start_of_parent(*tree, key).await?));
             }
             before += weight;

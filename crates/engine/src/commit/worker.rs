@@ -285,7 +285,9 @@ impl Prefix {
     fn of(key: &[u8]) -> Self {
         let word = |bytes: &[u8]| match bytes.first_chunk() {
             Some(word) => u64::from_be_bytes(*word),
-            None => (bytes.iter().enumerate()).map(|(at, &byte)| u64::from(byte) << (56 - 8 * at)).sum(),
+            None => {
+                (bytes.iter().enumerate()).map(|(at, &byte)| u64::from(byte) << (56 - 8 * at)).sum()
+            }
         };
         let second = word(key.get(8..).unwrap_or_default());
         Self([word(key), second & !0xff | key.len().min(Self::BYTES) as u64])

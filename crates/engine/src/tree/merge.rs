@@ -19,9 +19,7 @@ use super::split::is_small_change_to_root;
 use super::staging::Prepared;
 use super::summary::FirstColumn;
 use super::upkeep::Effect;
-use super::{
-    Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId,
-};
+use super::{Anchored, Candidate, Extent, External, Hint, LeafNotes, NO_TREE, Plan, Space, TreeId};
 use crate::cache::{Cache, Frame};
 use crate::{Error, Key, Result};
 
@@ -379,7 +377,11 @@ impl<'a> Merger<'a> {
     /// Finds a row's leaf and its spot there, or returns `None` if the tree has been freed.
     /// `last` is where the row before it went.
     #[inline]
-    async fn locate(&mut self, row: Row<'_>, last: Option<(PageId, Spot)>) -> Result<Option<(TreePage, Spot)>> {
+    async fn locate(
+        &mut self,
+        row: Row<'_>,
+        last: Option<(PageId, Spot)>,
+    ) -> Result<Option<(TreePage, Spot)>> {
         let Row { tree, key, hint, .. } = row;
         // A leaf that has lost cells since the hint may no longer be responsible for the key.
         let follow_hint = |id, frame: &Frame| {
