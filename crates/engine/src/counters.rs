@@ -14,6 +14,7 @@ pub(crate) struct Counters {
     pub pages_freed: Counter,
     pub probes: Counter,
     pub cache_misses: Counter,
+    pub inner_page_misses: Counter,
     pub cache_unpacks: Counter,
     pub cache_filters: Counter,
     pub lock_waits: Counter,
@@ -37,6 +38,8 @@ impl Counters {
             pages_freed: metrics.counter("engine_pages_freed", "Pages that were given back"),
             probes: metrics.counter("engine_probes", "Times that storage was asked about a key"),
             cache_misses: metrics.counter("cache_misses", "Pages read from storage"),
+            inner_page_misses: metrics
+                .counter("cache_inner_page_misses", "Inner pages read into a full cache"),
             cache_unpacks: metrics.counter("cache_unpacks", "Cached pages that were unpacked"),
             cache_filters: metrics
                 .counter("cache_filters", "Evicted leaves that left a filter of their keys"),

@@ -80,6 +80,8 @@ pub struct Stats {
     /// Times that storage was asked whether a leaf may hold a key.
     pub probes: u64,
     pub cache_misses: u64,
+    /// The misses of inner pages while the cache was full.
+    pub inner_page_misses: u64,
     pub cache_unpacks: u64,
     pub cached_bytes: u64,
     pub lock_waits: u64,
@@ -283,6 +285,7 @@ impl Engine {
             pages_freed: counters.pages_freed.get(),
             probes: counters.probes.get(),
             cache_misses: counters.cache_misses.get(),
+            inner_page_misses: counters.inner_page_misses.get(),
             cache_unpacks: counters.cache_unpacks.get(),
             cached_bytes: view.base.cache.cached_bytes() as u64,
             lock_waits: counters.lock_waits.get(),

@@ -178,6 +178,7 @@ impl Cache {
     /// the writer has read its parents, though it may never change them.
     pub(super) fn note_miss(self: &Arc<Self>, page: &Page) {
         if !self.has_room() {
+            self.counters.inner_page_misses.inc();
             return;
         }
         let is_hurried =

@@ -337,3 +337,34 @@ fn a_new_replica_is_warm_only_once_it_has_the_inner_pages_of_a_tree_that_is_chan
         assert_eq!(replica.stats().cache_misses - before, KEYS / 2 / 20, "only unchanged leaves");
     });
 }
+
+#[tokio::test]
+async fn inner_pages_that_do_not_fit_are_counted_and_cost_one_miss_for_each_level() {
+    const KEYS: u64 = 4000;
+    // Neighbours differ only at their ends, so that separators are long and inner pages many.
+    let key = |row: u64| {
+        let mut key = vec![0; 1000];
+        SmallRng::seed_from_u64(row / 8).fill_bytes(&mut key);
+        [&(row / 8).to_be_bytes()[..], &key, &row.to_be_bytes()].concat()
+    };
+    let volume = MemoryVolume::new();
+    let (writer, tree) = loaded_writer(&volume, &[]).await;
+    for first in (0..KEYS).step_by(50) {
+        let mut transaction = begin(&writer);
+        for row in first..first + 50 {
+            transaction.put(tree, &key(row), b"there").await.unwrap();
+        }
+        commit(transaction).await;
+    }
+    for (cache_bytes, is_short) in [(64 << 20, false), (160 << 10, true)] {
+        let replica = volume.replica_with(Config::with_cache(cache_bytes));
+        let mut transaction = begin(&replica);
+        let snapshot = transaction.statement().unwrap();
+        for row in (0..KEYS).map(|step| step * 1237 % KEYS) {
+            assert!(transaction.get(&snapshot, tree, &key(row)).await.unwrap().is_some());
+        }
+        let stats = replica.stats();
+        assert_eq!(stats.inner_page_misses > 0, is_short);
+        assert!(stats.cache_misses <= 5 * KEYS, "{} misses", stats.cache_misses);
+    }
+}

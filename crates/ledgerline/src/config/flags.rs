@@ -130,7 +130,7 @@ pub struct Tuning {
     /// The size at which a new volume's groups are full, and it gains more [default: 10240]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 30))]
     group_mb: Option<u64>,
-    /// A database node's page cache [default: 2048; for `up`, a share of the machine's memory]
+    /// A database node's page cache [default: a share of the machine's memory]
     #[arg(long, value_parser = value_parser!(u32).range(i64::from(MIN_CACHE_MB)..))]
     cache_mb: Option<u32>,
     /// What a database node may hold for its clients, beside the cache [default: 4096]

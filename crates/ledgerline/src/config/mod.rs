@@ -3,6 +3,7 @@
 
 mod address;
 pub mod archive;
+mod cache_size;
 mod file;
 mod flags;
 pub mod metadata;
@@ -22,7 +23,6 @@ pub const DEFAULT_GROUPS: u32 = 400;
 pub const MAX_GROUPS: u32 = 10_000;
 pub const MAX_JOURNAL_MB: u64 = ledgerline_storage::Limits::MAX_JOURNAL_BYTES >> 20;
 pub const DEFAULT_GROUP_MB: u64 = 10_240;
-pub const DEFAULT_CACHE_MB: u32 = 2048;
 pub const MIN_CACHE_MB: u32 = 1;
 pub const MAX_REPLICAS: usize = 15;
 const DEFAULT_SQL_PORT: u16 = 5432;

@@ -24,12 +24,13 @@ use ledgerline_volume::{self as volume, Creation, RepairPolicy, Volume};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::cache_shortage::CacheShortage;
 use super::console;
 use super::health::{self, CommitAges};
 use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
-use crate::config::{Cluster, DEFAULT_CACHE_MB, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
+use crate::config::{Cluster, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node};
 use crate::status::{DbReport, Observer};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
@@ -55,6 +56,7 @@ pub struct Db {
     history: Mutex<History>,
     stages: Mutex<Stages>,
     commit_ages: Mutex<CommitAges>,
+    cache_shortage: Mutex<CacheShortage>,
     /// This says why the last login through this node's own SQL port failed, if nothing else
     /// explains it.
     login_failure: Mutex<Option<String>>,
@@ -71,7 +73,7 @@ impl Db {
         let server_config = server_config(cluster, node)?;
         let store = metadata::connect(cluster, host)?;
         let volume = Volume::new(host.clone(), store.clone(), volume_config(cluster, node, url));
-        let engine = new_engine(cluster, host, volume.pages());
+        let engine = new_engine(cluster, node, host, volume.pages());
         let server = Server::start(engine.clone(), server_config)
             .with_context(|| format!("cannot listen on {}", node.sql_listen()))?;
         volume.start(engine.clone())?;
@@ -86,6 +88,7 @@ impl Db {
             history: Mutex::default(),
             stages: Mutex::new(Stages::new(&host.metrics)),
             commit_ages: Mutex::default(),
+            cache_shortage: Mutex::default(),
             login_failure: Mutex::default(),
         });
         // Register the metrics, and start the tasks that watch, probe and sample the node.
@@ -99,6 +102,8 @@ impl Db {
                 let (stats, status) = (sampled.server.stats(), sampled.volume.status());
                 sampled.history.lock().record(stats, status.fleet.as_ref());
                 sampled.stages.lock().record();
+                let misses = sampled.engine.stats().inner_page_misses;
+                sampled.cache_shortage.lock().record(misses);
             }
         });
         Ok(db)
@@ -147,6 +152,7 @@ impl Db {
             connections: self.server.stats().connections,
             connection_limit: Some(self.server.connection_limit() as u64),
             compaction_error: self.compaction_error(),
+            inner_page_misses: self.cache_shortage.lock().misses_per_second(),
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
             stages: self.stages.lock().last_second.clone(),
@@ -299,8 +305,13 @@ impl Db {
     }
 }
 
-pub fn new_engine(cluster: &Cluster, host: &Host, pages: Arc<dyn Pages>) -> Arc<Engine> {
-    let engine = Engine::new(host.clone(), server::engine_config(cache_bytes(cluster)), pages);
+pub fn new_engine(
+    cluster: &Cluster,
+    node: &Node,
+    host: &Host,
+    pages: Arc<dyn Pages>,
+) -> Arc<Engine> {
+    let engine = Engine::new(host.clone(), server::engine_config(cluster.cache_bytes(node)), pages);
     if let Some(megabytes) = cluster.client_memory_mb {
         engine.memory().set_limit((megabytes as usize) << 20);
     }
@@ -336,10 +347,6 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
     Ok(config)
 }
 
-fn cache_bytes(cluster: &Cluster) -> usize {
-    (cluster.cache_mb.unwrap_or(DEFAULT_CACHE_MB) as usize) << 20
-}
-
 fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config {
     let mut repair = RepairPolicy::default();
     if let Some(seconds) = cluster.repair_grace_s {
@@ -369,8 +376,8 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
             Some(FanOut::Relays) => volume::FanOut::Relays,
         },
         repair,
-        cache_bytes: cache_bytes(cluster),
         kept_cuts: KEPT_CUTS,
+        cache_bytes: cluster.cache_bytes(node),
         snapshot_log_bytes: (cluster.snapshot_log_mb)
             .map_or(retention::DEFAULT_LIMIT_BYTES, |megabytes| u64::from(megabytes) << 20),
     }

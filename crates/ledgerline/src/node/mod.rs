@@ -1,5 +1,6 @@
 //! Running one node: what every role shares, and the two roles that need little else.
 
+mod cache_shortage;
 pub mod console;
 mod db;
 mod health;

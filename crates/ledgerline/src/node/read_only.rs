@@ -48,7 +48,7 @@ impl ReadOnly {
             turns: Semaphore::new(MAX_READS),
             last_error: Mutex::default(),
         }));
-        let engine = new_engine(cluster, host, Arc::new(pages));
+        let engine = new_engine(cluster, node, host, Arc::new(pages));
         engine.skip(ReadPoint(Arc::new(Tails { lsn: origin.lsn, groups: Vec::new() })), None);
         // The past is never stale.
         engine.fresh(Instant::from_nanos(i64::MAX as u64));

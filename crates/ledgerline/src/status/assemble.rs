@@ -123,6 +123,8 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
+    // A small cache costs only time, so the cluster still counts as healthy.
+    status.problems.extend(databases.iter().filter_map(|db| diagnose::small_cache(db)));
     status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
         false => headline(&status),

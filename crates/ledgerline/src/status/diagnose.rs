@@ -454,6 +454,14 @@ pub(super) fn uncompacted_store(db: &DbReport) -> Option<Problem> {
     Some(problem(what, "Turn its own compaction on. See MetadataFilling in the runbook."))
 }
 
+pub(super) fn small_cache(db: &DbReport) -> Option<Problem> {
+    let (name, misses) = (&db.volume.name, db.inner_page_misses?);
+    let what = format!(
+        "{name} is slowed by a cache that is too small: it reads {misses} inner pages a second."
+    );
+    Some(problem(what, "Give it more memory, or raise cache_mb."))
+}
+
 pub(super) fn full_connections(db: &DbReport) -> Option<Problem> {
     let limit = db.connection_limit.filter(|&limit| db.connections >= limit)?;
     let what =

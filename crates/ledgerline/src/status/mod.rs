@@ -81,6 +81,9 @@ pub struct DbReport {
     /// This says why the metadata store keeps old values, which will fill it.
     #[serde(default)]
     pub compaction_error: Option<String>,
+    /// While the cache is too small for the inner pages in use: how many of them are read a second.
+    #[serde(default)]
+    pub inner_page_misses: Option<u64>,
     pub repair: Option<Repair>,
     pub traffic: Vec<Second>,
     #[serde(default)]

@@ -1,6 +1,5 @@
 //! Which nodes a local cluster has, and on which ports.
 
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -18,8 +17,6 @@ pub const ZONES: [&str; 3] = ["a", "b", "c"];
 const DEFAULT_PORT: u16 = 5440;
 const DEFAULT_STORAGE_NODES: usize = 9;
 const DEFAULT_REPLICAS: usize = 2;
-/// For a cache that is sized from the memory.
-const CACHE_MB: RangeInclusive<u64> = 128..=16_384;
 
 /// A flag that is left out keeps the value that an existing cluster has.
 #[derive(Clone, Default, clap::Args)]
@@ -129,7 +126,7 @@ impl Shape {
         grow(&mut cluster, dir, Role::Db, replicas.map(|replicas| replicas + 1))?;
         grow(&mut cluster, dir, Role::Storage, self.storage_nodes.map(usize::from).or(defaults.1))?;
         if is_new && cluster.cache_mb.is_none() {
-            cluster.cache_mb = memory_mb().map(|memory| cache_mb(memory, &cluster));
+            cluster.cache_mb = cluster.local_cache_mb();
         }
         if is_new && cluster.etcd.is_empty() && !cluster.read_only {
             add(&mut cluster, dir, Role::Meta, None)?;
@@ -155,20 +152,6 @@ impl Shape {
             ..Cluster::default()
         })
     }
-}
-
-/// The database nodes share two thirds of the memory. The rest is for storage and clients.
-fn cache_mb(memory_mb: u64, cluster: &Cluster) -> u32 {
-    let share = memory_mb * 2 / 3 / cluster.with_role(Role::Db).count() as u64;
-    share.clamp(*CACHE_MB.start(), *CACHE_MB.end()) as u32
-}
-
-/// The machine's memory, or the container's limit if that is lower.
-fn memory_mb() -> Option<u64> {
-    let read = |path| std::fs::read_to_string(path).ok();
-    let machine = read("/proc/meminfo")?.split_whitespace().nth(1)?.parse::<u64>().ok()? >> 10;
-    let limit = read("/sys/fs/cgroup/memory.max").and_then(|text| text.trim().parse::<u64>().ok());
-    Some(limit.map_or(machine, |bytes| machine.min(bytes >> 20)))
 }
 
 /// Writes the cluster's secrets, unless it has some, and its file, and reads that back.

@@ -1,0 +1,84 @@
+//! The size of a database node's page cache, where `cache_mb` does not give it.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use super::{Cluster, Node, Role};
+
+const LEAST_MB: u64 = 128;
+/// For the nodes that `up` starts, on a machine that has other uses.
+const LOCAL_MB: RangeInclusive<u64> = LEAST_MB..=16_384;
+/// For a node that cannot tell how much memory there is, or how many others share it.
+const MODEST_MB: u64 = 2048;
+
+impl Cluster {
+    pub fn cache_bytes(&self, node: &Node) -> usize {
+        let default = || memory_mb().map_or(MODEST_MB, |memory| self.share_mb(node, memory));
+        (self.cache_mb.map_or_else(default, u64::from) as usize) << 20
+    }
+
+    /// What `up` gives each database node. They share two thirds of the memory, and the rest is for
+    /// storage and clients.
+    pub fn local_cache_mb(&self) -> Option<u32> {
+        let share = memory_mb()? * 2 / 3 / self.with_role(Role::Db).count() as u64;
+        Some(share.clamp(*LOCAL_MB.start(), *LOCAL_MB.end()) as u32)
+    }
+
+    /// A machine's database nodes share half of its memory. The rest is for what their clients hold.
+    fn share_mb(&self, node: &Node, memory_mb: u64) -> u64 {
+        let address = node.advertised();
+        let sharers = self.with_role(Role::Db).filter(|it| it.advertised().host == address.host);
+        let share = (memory_mb / 2 / sharers.count().max(1) as u64).max(LEAST_MB);
+        // On loopback the whole cluster is on this machine, and flags do not say how large it is.
+        if address.is_loopback() { share.min(MODEST_MB) } else { share }
+    }
+}
+
+fn memory_mb() -> Option<u64> {
+    memory_mb_under(Path::new("/"))
+}
+
+/// The machine's memory, or the lowest limit of a container or service that this process is in.
+fn memory_mb_under(root: &Path) -> Option<u64> {
+    let read = |path: &Path| std::fs::read_to_string(root.join(path)).ok();
+    let machine_kb: u64 = read("proc/meminfo".as_ref())?.split_whitespace().nth(1)?.parse().ok()?;
+    let groups = read("proc/self/cgroup".as_ref()).unwrap_or_default();
+    let own_group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let files = Path::new(own_group).ancestors().map(|group| group.join("memory.max"));
+    let limits = files.chain(["memory/memory.limit_in_bytes".into()]).filter_map(|file| {
+        read(&Path::new("sys/fs/cgroup").join(file))?.trim().parse::<u64>().ok()
+    });
+    Some(limits.fold(machine_kb << 10, u64::min) >> 20)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_database_nodes_of_a_machine_share_half_of_it() {
+        let node = |host| format!("[[node]]\nname = 'db'\nrole = 'db'\nlisten = '{host}:7000'\n");
+        let file = ["alone", "shared", "shared", "127.0.0.1"].map(node).concat();
+        let cluster: Cluster = toml::from_str(&file).unwrap();
+        let shares =
+            |memory| Vec::from_iter(cluster.nodes.iter().map(|it| cluster.share_mb(it, memory)));
+        assert_eq!(shares(65_536), [32_768, 16_384, 16_384, 2048]);
+        assert_eq!(shares(400), [200, 128, 128, 200]);
+    }
+
+    #[test]
+    fn the_lowest_limit_around_the_process_counts() {
+        let root = tempfile::tempdir().unwrap();
+        let memory_with = |path: &str, text: &str| {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+            memory_mb_under(root.path())
+        };
+        assert_eq!(memory_with("proc/self/cgroup", "0::/slice/service\n"), None);
+        assert_eq!(memory_with("proc/meminfo", "MemTotal:  8388608 kB\n"), Some(8192));
+        assert_eq!(memory_with("sys/fs/cgroup/slice/service/memory.max", "max\n"), Some(8192));
+        assert_eq!(memory_with("sys/fs/cgroup/memory.max", "4294967296\n"), Some(4096));
+        assert_eq!(memory_with("sys/fs/cgroup/slice/memory.max", "1073741824\n"), Some(1024));
+    }
+}
