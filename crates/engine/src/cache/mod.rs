@@ -178,6 +178,8 @@ struct Tally {
     packed_inner_pages: AtomicUsize,
     /// The requests for pages that storage has yet to answer.
     requests: AtomicUsize,
+    /// The value of `round` until which inner pages count as not fitting.
+    short_until_round: AtomicU32,
     /// The clock's next bucket.
     hand: AtomicUsize,
     /// The frames that are inner pages or are held, as the clock's last whole pass counted them.

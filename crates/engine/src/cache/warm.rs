@@ -39,6 +39,8 @@ const MAX_COUNT: u8 = 2 * HOT_COUNT;
 /// A tree's inner pages are all fetched once this many have been missed. A tree that only grows at its
 /// end, or that is looked at once, misses fewer.
 const INNER_MISSES_FOR_PREFETCH: u8 = 12;
+/// One such miss marks a full cache as short for so many starts and ends of rounds.
+const SHORT_TURNS: u32 = 8;
 /// Bounds the trees whose misses are counted.
 const MAX_COUNTED_TREES: usize = 4096;
 
@@ -169,6 +171,13 @@ impl Cache {
         }
     }
 
+    /// Whether an inner page was read into a full cache within the applier's last few rounds.
+    pub fn lacks_inner_pages(&self) -> bool {
+        let left =
+            self.tally.short_until_round.load(Relaxed).wrapping_sub(self.round.load(Relaxed));
+        (1..=SHORT_TURNS).contains(&left)
+    }
+
     /// Whether the cache has what the writer is using, as far as that fits.
     pub fn is_warm(&self) -> bool {
         !self.hurry.is_on(self.host.now()) && self.hurry.walks.load(Relaxed) == 0
@@ -177,8 +186,13 @@ impl Cache {
     /// Notes that a page has come from storage. In a hurry a leaf counts as an inner page does, since
     /// the writer has read its parents, though it may never change them.
     pub(super) fn note_miss(self: &Arc<Self>, page: &Page) {
-        if !self.has_room() {
+        // A small cache that is full seems to have room just after each eviction.
+        if page.level() > 0 && (!self.has_room() || self.turnover() > 0) {
             self.counters.inner_page_misses.inc();
+            let until = self.round.load(Relaxed).wrapping_add(SHORT_TURNS);
+            self.tally.short_until_round.store(until, Relaxed);
+        }
+        if !self.has_room() {
             return;
         }
         let is_hurried =

@@ -224,6 +224,9 @@ impl<'a> Merger<'a> {
             has_blind_hints,
         } = work;
         self.freed.extend(superseded);
+        if self.cache.lacks_inner_pages() {
+            Box::pin(self.send_for_parents(&rows)).await?;
+        }
         // Log first the rows that need no leaf (R14).
         self.plan.changes.reserve(rows.len());
         if has_blind_hints || !self.cache.has_room() || self.cache.turnover() > 0 {

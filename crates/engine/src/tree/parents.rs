@@ -8,7 +8,7 @@ use super::merge::{Merger, Open, TreePage, read_pinned};
 use super::path::Path;
 use super::plan::{Action, Edit};
 use super::split::Child;
-use super::{CHILD_ID_BYTES, ChildValue, Plan, TreeId, child, inner_cell, route};
+use super::{AsRow, CHILD_ID_BYTES, ChildValue, Plan, Row, TreeId, child, inner_cell, route};
 use crate::{Error, Key, Result};
 
 /// The changes that one worker asks of the level above, in order of tree and key.
@@ -141,6 +141,19 @@ impl Merger<'_> {
             };
         }
         Ok(self.last_parent.as_ref().filter(|path| path.level == Some(1)))
+    }
+
+    /// Pins the parents of the rows' leaves, and sends for those that are not cached. Met one by one,
+    /// each would cost a round trip, during which the cache would lose more of the others.
+    pub(super) async fn send_for_parents(&mut self, rows: &[impl AsRow]) -> Result<()> {
+        let cache = self.cache;
+        for row in rows {
+            let Row { tree, key, .. } = row.as_row();
+            if let Some(parent) = self.parent_for(tree, key).await? {
+                cache.prefetch_for_applier(parent.place.id);
+            }
+        }
+        Ok(())
     }
 
     /// Finds the cell that leads to a leaf other than the root.

@@ -368,3 +368,53 @@ async fn inner_pages_that_do_not_fit_are_counted_and_cost_one_miss_for_each_leve
         assert!(stats.cache_misses <= 5 * KEYS, "{} misses", stats.cache_misses);
     }
 }
+
+#[test]
+fn the_parents_that_a_round_has_lost_are_read_side_by_side() {
+    // Long separators make some twenty parents of a few hundred leaves.
+    let key = |row: u64| [&[7; 190][..], &row.to_be_bytes()].concat();
+    let sim = Sim::new(1);
+    let volume = MemoryVolume::on(sim.machine("writer").start().host());
+    sim.run(async {
+        let (engine, other) = loaded_writer(&volume, &wide_rows(2000)).await;
+        let tree = tree_with(&engine, &[]).await;
+        for first in (0..2400).step_by(20) {
+            let mut transaction = begin(&engine);
+            for row in first..first + 20 {
+                transaction.put(tree, &key(row), &[b'x'; 1500]).await.unwrap();
+            }
+            commit(transaction).await;
+        }
+        let engine = volume.replica_with(Config::with_cache(256 << 10));
+        volume.promote(&engine);
+
+        // The first batch stays in flight, so the others' commits wait until their pages are gone.
+        volume.set_pace(Duration::from_secs(3600));
+        volume.set_stalled(true);
+        let mut tickets = Vec::new();
+        for row in (0..2400).step_by(100) {
+            let mut transaction = begin(&engine);
+            transaction.put(tree, &key(row), b"short").await.unwrap();
+            tickets.push(transaction.commit().await.unwrap());
+            sim.sleep(Duration::from_millis(10)).await;
+        }
+        sim.sleep(Duration::from_secs(2)).await;
+        for step in 0..100_000 {
+            read(&mut begin(&engine), other, step * 1237 % 2000 * ROWS_PER_WIDE_LEAF).await;
+        }
+        let stats = engine.stats();
+        assert!(stats.inner_page_misses < stats.cache_misses / 10, "leaves do not count");
+
+        volume.set_stalled(false);
+        let mut most_reads = 0;
+        while engine.stats().batches == stats.batches {
+            most_reads = volume.reads_held().max(most_reads);
+            tokio::task::yield_now().await;
+        }
+        assert!(most_reads >= 10, "{most_reads} reads");
+        for ticket in tickets {
+            ticket.wait().await.unwrap();
+        }
+    });
+    sim.shut_down();
+}
