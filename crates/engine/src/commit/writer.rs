@@ -1,7 +1,7 @@
 //! One term as the writer: the order of its commits (R12), and the bound on those in flight (R3).
 
 use std::collections::BTreeSet;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
@@ -31,11 +31,12 @@ use crate::view::{State, View, Views};
 use crate::{Engine, Error, Padded, Result, TreeId};
 
 /// Bounds the commits that are ordered and not durable. A unit of weight is a row, which may hold a
-/// page in the cache, or [`BYTES_PER_WEIGHT`] of them.
-const MAX_WEIGHT_IN_FLIGHT: u64 = 96 << 10;
+/// page in the cache, or [`BYTES_PER_WEIGHT`] of them. Within this range, the bound is a quarter of
+/// the cache's pages.
+const WEIGHT_IN_FLIGHT: Range<u64> = 96 << 10..256 << 10;
 const BYTES_PER_WEIGHT: usize = 512;
 /// One large commit must not shut all others out.
-const MAX_COMMIT_WEIGHT: u64 = MAX_WEIGHT_IN_FLIGHT / 3;
+const MAX_COMMIT_WEIGHT: u64 = WEIGHT_IN_FLIGHT.start / 3;
 /// About what the commit in a spill's stand-in takes.
 const STAND_IN_BYTES: usize = 1024;
 /// By this size a batch's fixed cost is a small part of its rows', and lingering only adds to their wait.
@@ -69,6 +70,7 @@ pub(crate) struct Writer {
     order: Padded<Mutex<Order>>,
     /// The weight ordered as of the last chunk's start or step of new pages. Changes seldom, so it is cheap to read.
     weight_ordered: AtomicU64,
+    max_weight_in_flight: u64,
     /// Wakes the applier.
     pub(super) work: Notify,
     pub(super) promised: Promised,
@@ -248,6 +250,8 @@ impl Writer {
             views: views.clone(),
             order: Padded(Mutex::new(order)),
             weight_ordered: AtomicU64::new(0),
+            max_weight_in_flight: (cut.base.cache.capacity_in_pages() as u64 / 4)
+                .clamp(WEIGHT_IN_FLIGHT.start, WEIGHT_IN_FLIGHT.end),
             work: Notify::new(),
             promised: Promised::default(),
             crowd: Crowd::default(),
@@ -287,7 +291,8 @@ impl Writer {
     /// Whether the commits in flight are within their bound, so that another may be ordered (R3).
     #[inline]
     pub fn has_room(&self) -> bool {
-        self.weight_ordered.load(Relaxed) < self.progress.durable_weight() + MAX_WEIGHT_IN_FLIGHT
+        self.weight_ordered.load(Relaxed)
+            < self.progress.durable_weight() + self.max_weight_in_flight
     }
 
     /// Waits until there is room in flight, however long that takes. Only background work may wait
