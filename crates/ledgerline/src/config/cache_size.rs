@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
+use ledgerline_memory::DEFAULT_LIMIT_BYTES;
+
 use super::{Cluster, Node, Role};
 
 const LEAST_MB: u64 = 128;
@@ -24,11 +26,14 @@ impl Cluster {
         Some(share.clamp(*LOCAL_MB.start(), *LOCAL_MB.end()) as u32)
     }
 
-    /// A machine's database nodes share half of its memory. The rest is for what their clients hold.
+    /// A machine's database nodes share half of its memory, or less if their clients may hold the rest.
     fn share_mb(&self, node: &Node, memory_mb: u64) -> u64 {
         let address = node.advertised();
         let sharers = self.with_role(Role::Db).filter(|it| it.advertised().host == address.host);
-        let share = (memory_mb / 2 / sharers.count().max(1) as u64).max(LEAST_MB);
+        let own_mb = memory_mb / sharers.count().max(1) as u64;
+        let clients_mb = self.client_memory_mb.map_or(DEFAULT_LIMIT_BYTES as u64 >> 20, u64::from);
+        let spare_mb = own_mb.saturating_sub(clients_mb) * 3 / 4;
+        let share = (own_mb / 2).clamp(LEAST_MB, spare_mb.max(MODEST_MB));
         // On loopback the whole cluster is on this machine, and flags do not say how large it is.
         if address.is_loopback() { share.min(MODEST_MB) } else { share }
     }
@@ -63,6 +68,7 @@ mod tests {
         let shares =
             |memory| Vec::from_iter(cluster.nodes.iter().map(|it| cluster.share_mb(it, memory)));
         assert_eq!(shares(65_536), [32_768, 16_384, 16_384, 2048]);
+        assert_eq!(shares(8192), [3072, 2048, 2048, 2048]);
         assert_eq!(shares(400), [200, 128, 128, 200]);
     }
 
