@@ -23,3 +23,21 @@ pub use port::ReadPoint;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
+
+/// Whether the change with this number is switched off, for a race.
+#[inline]
+pub fn off(bit: u32) -> bool {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    static OFF: AtomicU32 = AtomicU32::new(0);
+    static START: std::sync::Once = std::sync::Once::new();
+    START.call_once(|| {
+        let Ok(path) = std::env::var("SWITCHES") else { return };
+        std::thread::spawn(move || loop {
+            if let Some(bits) = std::fs::read_to_string(&path).ok().and_then(|it| it.trim().parse().ok()) {
+                OFF.store(bits, Relaxed);
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        });
+    });
+    OFF.load(Relaxed) & bit != 0
+}

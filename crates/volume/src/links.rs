@@ -32,7 +32,7 @@ impl Links {
     }
 
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
-        self.get(layout, node).is_some_and(|link| match frame.len() > MAX_DIRECT_BYTES {
+        self.get(layout, node).is_some_and(|link| match frame.len() > MAX_DIRECT_BYTES && !ledgerline_log::off(16) {
             true => link.send_soon(frame),
             false => link.send(frame),
         })

@@ -119,7 +119,7 @@ impl Applier {
         let threads = match host.runtime.cores() {
             ..4 => 0,
             4..6 => 2,
-            cores => (cores / 4).clamp(3, 7),
+            cores => (cores / 4).clamp(3, if ledgerline_log::off(4) { 3 } else { 7 }),
         };
         Self {
             notes: writer.notes.clone(),
@@ -173,7 +173,7 @@ impl Applier {
     async fn keep_pace(&mut self) {
         let Writer { host, progress, .. } = &*self.writer;
         let waiting = self.writer.last_commit().since(progress.durable_commit());
-        let is_crowded = waiting >= CROWD_COMMITS;
+        let is_crowded = waiting >= CROWD_COMMITS && !ledgerline_log::off(8);
         let linger = match is_crowded {
             true => CROWD_LINGER,
             false => LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32,

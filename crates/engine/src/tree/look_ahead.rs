@@ -54,7 +54,7 @@ impl LookAhead {
         for hint in rows[next..first].iter().map(|row| row.as_row().hint) {
             if std::mem::replace(&mut last_leaf, hint.leaf()) != hint.leaf() {
                 are_cached &= self.note_page(cache, hint);
-                if self.target == Target::Leaves {
+                if self.target == Target::Leaves && !ledgerline_log::off(2) {
                     inserts.extend(hint.searched_leaf().zip(hint.place().err()));
                 }
             }

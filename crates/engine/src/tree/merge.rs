@@ -224,7 +224,7 @@ impl<'a> Merger<'a> {
             has_blind_hints,
         } = work;
         self.freed.extend(superseded);
-        if self.cache.lacks_inner_pages() {
+        if self.cache.lacks_inner_pages() && !ledgerline_log::off(32) {
             Box::pin(self.send_for_parents(&rows)).await?;
         }
         // Log first the rows that need no leaf (R14).
@@ -489,7 +489,7 @@ fn spot_in(id: PageId, leaf: &Page, row: Row<'_>, last: Option<(PageId, Spot)>) 
     }
     let (Ok(hinted) | Err(hinted)) = hint.place();
     let last = last.filter(|&(last_leaf, _)| last_leaf == id).map(|(_, spot)| spot.slot());
-    match is_hinted.then_some(hinted).max(last) {
+    match is_hinted.then_some(hinted).max(last).filter(|_| !ledgerline_log::off(1)) {
         Some(guess) => Spot::near(leaf, key, guess),
         None => Spot::search(leaf, key),
     }
