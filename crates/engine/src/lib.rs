@@ -16,6 +16,7 @@ mod escrow;
 mod lock;
 mod roles;
 mod spill;
+mod spin;
 mod stages;
 #[cfg(feature = "testing")]
 pub mod testing;

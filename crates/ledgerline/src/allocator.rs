@@ -11,7 +11,8 @@ use ledgerline_memory::meter::Metered;
 use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
+static ALLOCATOR: Metered<ledgerline_memory::recent::Recent<MiMalloc>> =
+    Metered(ledgerline_memory::recent::Recent(MiMalloc));
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: c_int = 15;

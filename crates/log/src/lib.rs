@@ -23,3 +23,14 @@ pub use port::ReadPoint;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
+
+/// TEMPORARY: a switch for racing designs.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static KNOB: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *KNOB
+    }};
+}

@@ -5,6 +5,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod meter;
+pub mod recent;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;

@@ -86,7 +86,10 @@ impl Balancer {
             let used = cpu_time_of(in_use) - before;
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
-            nap = naps::adjust(nap, used);
+            nap = match ledgerline_log::knob!("NAP", 1) {
+                1 => naps::adjust(nap, used),
+                n => Duration::from_micros(n),
+            };
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
             self.review.fetch_add(1, Relaxed);
             let width = governor.review(ran, waited);
@@ -116,10 +119,14 @@ impl Governor {
 
     /// Takes how many loops have just been running, and waiting for a core. Gives the width.
     fn review(&mut self, load: f64, waiting: f64) -> usize {
-        let enough = |load: f64| ((load / COMFORTABLE).ceil() as usize).clamp(1, self.most);
+        let enough = |load: f64| {
+            ((load / (COMFORTABLE + ledgerline_log::knob!("BUSY", 0) as f64 / 100.0)).ceil()
+                as usize)
+                .clamp(1, self.most)
+        };
         self.reviews += 1;
         self.loads += load;
-        if load > CROWDED * self.width as f64 {
+        if load > (CROWDED + ledgerline_log::knob!("BUSY", 0) as f64 / 130.0) * self.width as f64 {
             self.width = enough(load);
         } else if load + waiting > SATURATED * self.width as f64 {
             self.width = self.most.min(self.width + 1);

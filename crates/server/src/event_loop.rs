@@ -226,6 +226,9 @@ impl EventLoop {
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
             event_loop.cpu.add_this_thread();
+            if ledgerline_log::knob!("RECENT", 0) == 1 {
+                ledgerline_memory::recent::keep_blocks();
+            }
             while event_loop.wait_for_vacancy() {
                 event_loop.run();
                 // A hand-over holds this lock until it has put the thread in the crowd.

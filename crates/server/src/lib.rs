@@ -5,6 +5,7 @@
 mod balancer;
 mod catalog_reader;
 mod client;
+mod commit_waiters;
 mod config;
 mod connection;
 mod cpu_time;

@@ -14,6 +14,7 @@ use ledgerline_value::stack::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::balancer::{Balancer, LoopAssignment};
+use crate::commit_waiters::CommitWaiters;
 use crate::event_loop::EventLoop;
 use crate::stats::Counters;
 use crate::watchdog::{self, Alarm};
@@ -54,6 +55,15 @@ impl Lane {
 pub struct Loop {
     pub events: Arc<EventLoop>,
     pub counters: Counters,
+    pub commit_waiters: Arc<CommitWaiters>,
+}
+
+impl Loop {
+    fn new(events: &Arc<EventLoop>) -> Self {
+        let commit_waiters = Arc::<CommitWaiters>::default();
+        events.spawn(commit_waiters.clone().run());
+        Self { events: events.clone(), counters: Counters::default(), commit_waiters }
+    }
 }
 
 /// Counts a connection's finished requests, for whoever polls it.
@@ -70,9 +80,7 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
     watchdog::start(threads.loops.clone(), threads.alarm.clone(), node, count)?;
     let (fast, lanes) = threads.loops.split_at(count);
     let (slow, logins) = lanes.split_at(count);
-    let with_counters =
-        |events: &Arc<EventLoop>| Loop { events: events.clone(), counters: Counters::default() };
-    let balancer = Balancer::new(fast.iter().map(with_counters).collect());
+    let balancer = Balancer::new(fast.iter().map(Loop::new).collect());
     let (slow_pool, logins) = (Lane(slow.into()), Lane(logins.into()));
 
     let mut builder = Builder::new_multi_thread();

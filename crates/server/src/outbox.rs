@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -39,6 +39,8 @@ pub struct Outbox {
     holds: VecDeque<Hold>,
     /// The wait for the first hold's ticket. It is made only if that ticket is found not ready.
     waiting: Option<BoxFuture<'static, Result<(), Error>>>,
+    /// The task that the loop will wake once the first hold's commit is settled, if it has been asked to.
+    enlisted: Option<Waker>,
     /// Fires at the first hold's `give_up`.
     timer: Option<Pin<Box<Sleep>>>,
     /// Nothing more will be taken: the connection's last message is in `bytes`, or it is gone.
@@ -77,6 +79,7 @@ impl Outbox {
             cleared: 0,
             holds,
             waiting: None,
+            enlisted: None,
             timer: None,
             is_sealed: false,
             backend,
@@ -158,6 +161,7 @@ impl Outbox {
             (!self.holds.is_empty()).then(|| self.poll_first(task))
         {
             self.waiting = None;
+            self.enlisted = None;
             self.timer = None;
             match verdict {
                 Ok(()) => self.clear_first(),
@@ -173,6 +177,17 @@ impl Outbox {
         let first = &mut self.holds[0];
         let ticket = &first.clearance.ticket;
         let verdict = ticket.check().map(Poll::Ready).unwrap_or_else(|| {
+            if first.clearance.has_commit
+                && !ticket.is_settled()
+                && ledgerline_log::knob!("WAKE", 1) == 1
+            {
+                // A connection that has moved is another task.
+                if !self.enlisted.as_ref().is_some_and(|it| it.will_wake(task.waker())) {
+                    let connection = self.enlisted.insert(task.waker().clone());
+                    self.assignment.commit_waiters.add(ticket, connection);
+                }
+                return Poll::Pending;
+            }
             let waiting = self.waiting.get_or_insert_with(|| {
                 let ticket = ticket.clone();
                 Box::pin(async move { ticket.wait().await })

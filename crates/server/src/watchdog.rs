@@ -96,6 +96,6 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: us
             alarm.is_asleep.store(false, SeqCst);
             continue;
         }
-        thread::sleep(TICK);
+        thread::sleep(TICK * ledgerline_log::knob!("DOG", 1) as u32);
     }
 }

@@ -18,6 +18,12 @@ const MIN_TICK: Duration = Duration::from_micros(200);
 /// A request that was due before the end may still be sent for this long after it.
 pub(super) const LATE_SENDING: Duration = Duration::from_secs(1);
 
+static TICKS: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("TICK").map_or(0, |it| it.parse().unwrap()));
+fn min_tick() -> Duration {
+    MIN_TICK.max(Duration::from_micros(*TICKS))
+}
+
 /// Tokio's own timers would add up to two milliseconds to each wait.
 pub(super) struct Timer(AsyncFd<OwnedFd>);
 
@@ -63,10 +69,19 @@ impl Schedule {
 
     /// The due time of the oldest request that nobody has taken.
     pub(super) fn take(&self, now: Instant) -> Option<Instant> {
-        if self.next.get() > now || self.is_over(now) {
+        let horizon = if self.rate.is_some() && *TICKS > 0 { self.tick(now) } else { now };
+        if self.next.get() > horizon || self.is_over(now) {
             return None;
         }
         Some(self.rate.map_or(now, |rate| self.advance(rate)))
+    }
+
+    /// Returns the time of the last tick, which is `now` if another is due.
+    fn tick(&self, now: Instant) -> Instant {
+        if now >= self.last_tick.get() + min_tick() {
+            self.last_tick.set(now);
+        }
+        self.last_tick.get()
     }
 
     fn advance(&self, rate: f64) -> Instant {
@@ -89,8 +104,17 @@ impl Schedule {
     pub(super) async fn turn(&self) {
         let timer = self.timer.lock().await;
         let next = self.next.get();
-        if next > Instant::now() && next < self.end.get() {
-            timer.until(next.max(self.last_tick.get() + MIN_TICK)).await;
+        let now = Instant::now();
+        if next > (if self.rate.is_some() && *TICKS > 0 { self.tick(now) } else { now })
+            && next < self.end.get()
+        {
+            let tick = self.last_tick.get() + min_tick();
+            if *TICKS % 2 == 1 && next <= tick {
+                tokio::task::yield_now().await;
+                std::thread::sleep(tick.saturating_duration_since(Instant::now()));
+            } else {
+                timer.until(next.max(tick)).await;
+            }
             self.last_tick.set(Instant::now());
         }
     }

@@ -221,6 +221,16 @@ impl Chunk {
         self.len() < self.commits.len() && writes < self.buckets.len()
     }
 
+    /// Prefetches the buckets that `push` will change, so that it does not wait for them under the lock.
+    #[inline]
+    pub fn prefetch_push(&self, commit: &Commit) {
+        if !self.buckets.is_empty() && commit.large.is_none() {
+            for write in commit.writes.all() {
+                prefetch::for_writing(self.bucket(write.hash));
+            }
+        }
+    }
+
     /// Appends a commit, and makes it visible to readers. The caller must hold the writer's lock on
     /// the order.
     #[inline]

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Waker;
 
 use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
@@ -79,6 +80,8 @@ pub(crate) struct Progress {
     durable_times: Mutex<VecDeque<(CommitNumber, Instant)>>,
     /// Replies wait here, so that a batch wakes only its own.
     wait_lists: [Padded<WaitList>; WAIT_LISTS],
+    /// Tasks that wait on behalf of many replies. The next durable batch wakes them all.
+    watchers: Padded<Mutex<Vec<Waker>>>,
     /// Every wait but that of a reply is on this. It is notified whenever anything above changes.
     pub changed: Notify,
 }
@@ -165,6 +168,16 @@ impl Progress {
         _ = woken.await;
     }
 
+    /// Wakes the task once more is durable, or the term has ended.
+    pub(super) fn watch(&self, task: &Waker) {
+        let mut watchers = self.watchers.lock();
+        if self.is_deposed() {
+            task.wake_by_ref();
+        } else if !watchers.iter().any(|it| it.will_wake(task)) {
+            watchers.push(task.clone());
+        }
+    }
+
     /// Notes which commits a batch holds. This must come before the batch is handed to the log,
     /// which may report it durable at once.
     pub(super) fn ship(&self, shipped: Shipped) {
@@ -241,6 +254,8 @@ impl Progress {
     }
 
     fn wake(&self) {
+        let watchers = std::mem::take(&mut *self.watchers.lock());
+        watchers.into_iter().for_each(Waker::wake);
         let mut woken = Vec::new();
         // Waking takes a while, so the lists take turns at being first. In a fixed order some clients
         // would always be answered sooner than others, and would get more than their share.

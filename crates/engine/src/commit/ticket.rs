@@ -1,6 +1,7 @@
 //! Holding a reply back until it is safe to send.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -62,6 +63,21 @@ impl Ticket {
             && writer.progress.make_urgent(self.seen.commit)
         {
             writer.wake_applier();
+        }
+    }
+
+    /// Whether all that the reply depends on is durable, or never will be in its term.
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        let Some(writer) = &self.writer else { return true };
+        writer.progress.is_durable(self.seen) || writer.progress.is_deposed()
+    }
+
+    /// Wakes the task once another batch of the ticket's term is durable, or that term has ended.
+    /// One such call serves all the term's tickets that are found unsettled after it.
+    pub fn wake_on_progress(&self, task: &Waker) {
+        if let Some(writer) = &self.writer {
+            writer.progress.watch(task);
         }
     }
 

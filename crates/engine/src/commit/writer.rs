@@ -23,6 +23,7 @@ use crate::cache::Base;
 use crate::counters::Counters;
 use crate::escrow::Escrow;
 use crate::spill::Spill;
+use crate::spin::LockSpinning;
 use crate::transaction::Sequences;
 use crate::tree::{
     Backlog, ChangedPages, Extent, LeafNotes, Records, Reservation, Shadow, Shares, Watch,
@@ -320,19 +321,23 @@ impl Writer {
     }
 
     /// Gives a commit its number and makes it visible, unless `validate`, which sees every earlier
-    /// commit, objects.
+    /// commit, objects. If this sets `owes_wake`, the caller must soon call [`Writer::wake_applier`].
+    /// That is a system call, and may cost the caller its core, so it frees its row locks first.
     #[inline]
     pub fn offer(
         self: &Arc<Self>,
         commit: Box<Commit>,
+        owes_wake: &mut bool,
         validate: impl FnOnce() -> Result<()>,
     ) -> Result<Ordered> {
-        self.order_with(commit, 0, |_| validate())
+        let owes_wake =
+            (commit.large.is_none() && ledgerline_log::knob!("LATE", 1) == 1).then_some(owes_wake);
+        self.order_with(commit, 0, owes_wake, |_| validate())
     }
 
     /// Orders a commit to built-in trees, or to trees that no other transaction can see.
     pub fn order(self: &Arc<Self>, commit: Box<Commit>) -> Result<CommitNumber> {
-        self.offer(commit, || Ok(())).map(Ordered::number)
+        self.order_with(commit, 0, None, |_| Ok(())).map(Ordered::number)
     }
 
     /// Orders a task, together with some writes to built-in trees.
@@ -351,7 +356,7 @@ impl Writer {
             _ => 0,
         };
         let add_task = |pending: &mut Pending| validate().map(|()| pending.tasks.push(task));
-        self.order_with(commit, bytes, add_task).map(Ordered::number)
+        self.order_with(commit, bytes, None, add_task).map(Ordered::number)
     }
 
     /// Starts holding back commits to `trees`. Returns false, and does nothing, if the gate is
@@ -389,6 +394,7 @@ impl Writer {
         self: &Arc<Self>,
         commit: Box<Commit>,
         task_bytes: usize,
+        owes_wake: Option<&mut bool>,
         first: impl FnOnce(&mut Pending) -> Result<()>,
     ) -> Result<Ordered> {
         let bytes = size_of::<Commit>() + commit.writes.memory();
@@ -402,7 +408,7 @@ impl Writer {
         };
         let changes_catalog = commit.changes_catalog;
 
-        let mut order = self.order.lock();
+        let mut order = self.order.lock_spinning();
         if order.refusing {
             return Err(Error::Deposed);
         }
@@ -450,8 +456,10 @@ impl Writer {
         // The applier is woken by a batch's first commit, and again by the one that fills it.
         let idle = std::mem::take(&mut order.idle);
         drop(order);
-        if idle || fills {
-            self.work.notify_one();
+        match owes_wake {
+            Some(owes_wake) => *owes_wake = idle || fills,
+            None if idle || fills => self.wake_applier(),
+            None => {}
         }
         Ok(Ordered::As(number))
     }

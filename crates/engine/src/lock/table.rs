@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::mode::{Modes, TRANSACTION_MODES};
 use super::{LockMode, Owner};
 use crate::Padded;
+use crate::spin::LockSpinning;
 
 const SHARDS: usize = 4096;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
@@ -75,6 +76,8 @@ struct Queue {
 
 struct Waiter {
     owner: Arc<Owner>,
+    /// The owner's id, so that a search of the queue reads no owner's memory.
+    id: u32,
     mode: LockMode,
     /// For a row's lock: whether it only wants a reservation.
     session: bool,
@@ -174,7 +177,7 @@ impl Table {
     ) -> Outcome {
         let Request { key, mode, session } = request;
         let bit = mode.bit(session);
-        let mut shard = self.shard(key).lock();
+        let mut shard = self.shard(key).lock_spinning();
         let Some(lock) = shard.get(key) else {
             shard.insert(key, Lock::Sole(owner.id, bit));
             self.guarded(key).occupied.store(true, Relaxed);
@@ -208,7 +211,7 @@ impl Table {
 
     /// Records a lock that its owner already has, by the fast path for weak locks or in a run.
     pub fn adopt(&self, owner: u32, key: u64, mode: LockMode) {
-        let mut shard = self.shard(key).lock();
+        let mut shard = self.shard(key).lock_spinning();
         match shard.get(key) {
             Some(lock) => _ = lock.queue().grant(owner, mode.bit(false)),
             None => shard.insert(key, Lock::Sole(owner, mode.bit(false))),
@@ -285,13 +288,13 @@ impl Table {
         let Some(Lock::Shared(queue)) = shard.get(request.key) else { return Vec::new() };
         let Some(place) = queue.place(owner) else { return Vec::new() };
         let waiters = queue.waiters_in_the_way(request.mode, if with_waiters { place } else { 0 });
-        queue.holders_in_the_way(owner, request.mode).chain(waiters.map(|it| it.owner.id)).collect()
+        queue.holders_in_the_way(owner, request.mode).chain(waiters.map(|it| it.id)).collect()
     }
 
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
         let Guarded { shard, releases, occupied, .. } = self.guarded(key);
-        let mut shard = shard.lock();
+        let mut shard = shard.lock_spinning();
         let Some(lock) = shard.get(key) else { return };
         change(lock);
         let (unused, woken) = match lock {
@@ -322,7 +325,7 @@ impl Table {
     }
 
     pub fn count_waiters(&self, key: u64) -> usize {
-        match self.shard(key).lock().get(key) {
+        match self.shard(key).lock_spinning().get(key) {
             Some(Lock::Shared(queue)) => queue.waiters.len(),
             _ => 0,
         }
@@ -420,6 +423,7 @@ impl Queue {
                 Some(place) => self.remove_waiter(place),
                 None => Waiter {
                     owner: owner.clone(),
+                    id: owner.id,
                     mode,
                     session: request.session,
                     insists,
@@ -451,7 +455,7 @@ impl Queue {
         if first.insists || first.session || !first.mode.conflicts_with(mode.bit(false)) {
             return;
         }
-        let (waiter, wanted) = (first.owner.id, first.mode);
+        let (waiter, wanted) = (first.id, first.mode);
         let in_the_way = || {
             let others = self.holders.iter().filter(|(holder, _)| *holder != waiter);
             others.filter(|(_, held)| wanted.conflicts_with(*held)).map(|(holder, _)| holder)
@@ -482,7 +486,7 @@ impl Queue {
             return false;
         }
         mode != LockMode::RowExclusive
-            || self.waiters.iter().any(|it| it.owner.id != owner && it.mode.conflicts_with(held))
+            || self.waiters.iter().any(|it| it.id != owner && it.mode.conflicts_with(held))
     }
 
     fn grant(&mut self, owner: u32, bit: Modes) -> Outcome {
@@ -505,11 +509,11 @@ impl Queue {
         let mut rivals = 1 + usize::from(self.streak >= LUCKY_STREAK);
         let mut awake = 0;
         for place in 0..self.waiters.len() {
-            let Waiter { owner, mode, .. } = &self.waiters[place];
+            let Waiter { id, mode, .. } = &self.waiters[place];
             let yields_to = if *mode == LockMode::RowExclusive { wanted } else { claimed };
             wanted |= mode.bit(false);
             let blocked = mode.conflicts_with(yields_to)
-                || self.holders_in_the_way(owner.id, *mode).next().is_some();
+                || self.holders_in_the_way(*id, *mode).next().is_some();
             let waiter = &mut self.waiters[place];
             let is_news = !blocked && !std::mem::replace(&mut waiter.woken, true);
             if is_news {
@@ -530,7 +534,7 @@ impl Queue {
     }
 
     fn place(&self, owner: u32) -> Option<usize> {
-        self.waiters.iter().position(|waiter| waiter.owner.id == owner)
+        self.waiters.iter().position(|waiter| waiter.id == owner)
     }
 
     fn remove_waiter(&mut self, place: usize) -> Waiter {

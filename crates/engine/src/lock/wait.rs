@@ -93,7 +93,7 @@ impl Locks {
                     owner.spins_in_vain.store(0, Relaxed);
                     return outcome;
                 }
-                patience = SPINS_PER_HOLDER >> in_vain;
+                patience = SPINS_PER_HOLDER >> in_vain >> ledgerline_log::knob!("PAT", 0);
             }
             patience -= 1;
             if patience == 0 {

@@ -92,6 +92,8 @@ pub struct Transaction {
     writes: Writes,
     /// The memory that its commit will take, if it was given some with its buffers.
     spare_commit: Option<Box<Commit>>,
+    /// Whether the applier has yet to be woken for its commit. Nothing is awaited while this is set.
+    owes_wake: bool,
     /// The increments that are not settled yet. Each of their rows is locked, by a lock that was
     /// taken no later than its first increment.
     increments: increments::Pending,
@@ -153,6 +155,7 @@ impl Transaction {
             rows_since_yield: 0,
             trees: None,
             spare_commit: None,
+            owes_wake: false,
             locked_trees: TreeMask::default(),
             is_spill_due: false,
             spilling: None,

@@ -51,8 +51,16 @@ impl Transaction {
         if outcome.is_err() {
             self.depend_on_overwriter();
         }
+        self.wake_applier_if_owed();
         self.end();
         outcome
+    }
+
+    #[inline]
+    fn wake_applier_if_owed(&mut self) {
+        if std::mem::take(&mut self.owes_wake) {
+            self.writer.as_ref().expect("it has been ordered").wake_applier();
+        }
     }
 
     /// Gives the transaction its place in the commit order, and releases its row locks without
@@ -104,6 +112,7 @@ impl Transaction {
 
         // Release the row locks. A large transaction lets other tasks run in between.
         while let Some(keep) = self.row_locks.len().checked_sub(ROWS_BETWEEN_YIELDS as usize * 4) {
+            self.wake_applier_if_owed();
             self.unlock_rows(keep);
             tokio::task::yield_now().await;
         }
@@ -125,7 +134,13 @@ impl Transaction {
             // Most of the checking is done before the order is locked.
             let mut validate = || self.fixed.as_mut().map_or(Ok(()), |fixed| fixed.validate());
             validate()?;
-            match handle.offer_within_room(need, || handle.writer.offer(commit, validate))? {
+            if let Some(open) = self.view.chunks.last()
+                && ledgerline_log::knob!("PUSH", 1) == 1
+            {
+                open.prefetch_push(&commit);
+            }
+            let offer = || handle.writer.offer(commit, &mut self.owes_wake, validate);
+            match handle.offer_within_room(need, offer)? {
                 Ordered::As(number) => {
                     if let Some(place) = place {
                         place.fill(number);

@@ -187,7 +187,8 @@ impl KeyPrefetch {
                 frame.touch();
                 base.offer_top(*id, page);
             }
-            *search = Search::new(page, usize::from(page.level() > 0));
+            *search =
+                Search::new(page, usize::from(page.level() > 0), &self.bytes[descent.key.clone()]);
             search.prefetch(page);
             descent.tree.check(page, descent.above).is_ok()
         });

@@ -142,7 +142,7 @@ impl Page {
 
     /// Searches the slots from `first` on, answering as [`slice::binary_search`] does.
     pub fn search(&self, first: usize, key: &[u8]) -> Result<usize, usize> {
-        let mut search = Search::new(self, first);
+        let mut search = Search::new(self, first, key);
         loop {
             search.prefetch(self);
             if let Some(place) = search.narrow(self, key) {

@@ -14,12 +14,14 @@ const WAYS: usize = 8;
 pub struct Search {
     low: usize,
     high: usize,
+    /// The start of the key, as from [`head_of`].
+    head: u64,
 }
 
 impl Search {
     #[inline]
-    pub fn new(page: &Page, first: usize) -> Self {
-        Self { low: first, high: page.len().max(first) }
+    pub fn new(page: &Page, first: usize, key: &[u8]) -> Self {
+        Self { low: first, high: page.len().max(first), head: head_of(key) }
     }
 
     /// How many cells the next round may look at, and the slot of each.
@@ -40,15 +42,51 @@ impl Search {
     #[inline]
     pub fn narrow(&mut self, page: &Page, key: &[u8]) -> Option<Result<usize, usize>> {
         let (mut left, (mut right, pivot)) = (0, self.pivots());
+        let mode = crate::knob!("SRCH", 1);
+        if mode == 2 {
+            let (mut below, mut above) = (0, 0);
+            for index in 0..right {
+                let head = head_in(page, pivot(index));
+                below += usize::from(head < self.head);
+                above += usize::from(head > self.head);
+            }
+            (left, right) = (below, right - above);
+            self.low =
+                std::hint::select_unpredictable(below > 0, pivot(below.max(1) - 1) + 1, self.low);
+            self.high = std::hint::select_unpredictable(above > 0, pivot(right), self.high);
+        }
         while left < right {
             let middle = (left + right) / 2;
             let slot = pivot(middle);
-            match compare_keys(page.key(slot), key) {
+            let by_heads =
+                if mode == 1 { head_in(page, slot).cmp(&self.head) } else { Ordering::Equal };
+            match by_heads.then_with(|| compare_keys(page.key(slot), key)) {
                 Ordering::Less => (left, self.low) = (middle + 1, slot + 1),
                 Ordering::Equal => return Some(Ok(slot)),
                 Ordering::Greater => (right, self.high) = (middle, slot),
             }
         }
         (self.low == self.high).then_some(Err(self.low))
+    }
+}
+
+/// A key's first eight bytes as a number, with zeros for any that it lacks. Keys whose heads differ
+/// are in the order of their heads.
+#[inline]
+fn head_of(key: &[u8]) -> u64 {
+    match key.first_chunk() {
+        Some(head) => u64::from_be_bytes(*head),
+        None => key.iter().rfold(0, |head, &byte| head >> 8 | u64::from(byte) << 56),
+    }
+}
+
+/// The head of the key in `slot`. For the usual lengths that is one load, however short the key is.
+#[inline(always)]
+fn head_in(page: &Page, slot: usize) -> u64 {
+    match page.0.get(page.offset(slot)..).and_then(<[u8]>::first_chunk::<10>) {
+        Some(&[length @ ..0x80, ..0x80, ref bytes @ ..]) => {
+            u64::from_be_bytes(*bytes) & !u64::MAX.unbounded_shr(u32::from(length) * 8)
+        }
+        _ => head_of(page.cell(slot).key),
     }
 }

@@ -23,6 +23,8 @@ use super::{Block, Formats, Output, Session, Statement, Tag};
 const MAX_PREPARED: usize = 10_000;
 /// The unnamed portal is not worth a charge while its parameters take less than this.
 const FREE_PARAMETER_BYTES: usize = 64 << 10;
+/// A prepared statement that has run this often on other threads than its own is worth compiling there.
+const USES_BEFORE_MOVING: u8 = 16;
 
 pub(super) struct Prepared {
     pub statement: Arc<Statement>,
@@ -31,6 +33,7 @@ pub(super) struct Prepared {
     pub created: i64,
     /// For the parts that it shares with a cache. `None` for the unnamed statement, where those are small.
     memory: Option<Charge>,
+    uses_on_other_threads: u8,
 }
 
 /// False for any statement after which PostgreSQL may commit without waiting for a Sync.
@@ -275,7 +278,7 @@ impl Session {
         let created = self.cx.env.statement_time;
         let charge = || self.cx.account().charge_for(name.len() + statement.uncharged_bytes());
         let memory = (!name.is_empty()).then(charge).transpose()?;
-        let prepared = Prepared { statement, from_sql, created, memory };
+        let prepared = Prepared { statement, from_sql, created, memory, uses_on_other_threads: 0 };
         self.cx.session.prepared.insert(name.to_owned(), prepared);
         Ok(())
     }
@@ -313,8 +316,25 @@ impl Session {
                 }
                 prepared.statement = statement.clone();
             }
+        } else if statement.is_from_another_thread() && ledgerline_log::knob!("HOME_", 1) == 1 {
+            self.move_prepared_here(name);
         }
         Ok(statement)
+    }
+
+    /// Lets a current prepared statement follow its connection to this thread. Connections mostly prepare
+    /// theirs on one idle loop, and all cores would then fight over one statement's reference counts.
+    #[cold]
+    fn move_prepared_here(&mut self, name: &str) -> Option<()> {
+        let prepared = self.cx.session.prepared.get_mut(name)?;
+        prepared.uses_on_other_threads = prepared.uses_on_other_threads.saturating_add(1);
+        if prepared.uses_on_other_threads != USES_BEFORE_MOVING {
+            return None;
+        }
+        let local = prepared.statement.clone().for_this_thread(&self.cx)?;
+        let prepared = self.cx.session.prepared.get_mut(name)?;
+        (prepared.statement, prepared.uses_on_other_threads) = (local, 0);
+        Some(())
     }
 
     async fn enter_prepared(&mut self, name: &str) -> Result<Arc<Statement>> {

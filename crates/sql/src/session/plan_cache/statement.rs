@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{Oid, altered_concurrently};
@@ -46,6 +46,8 @@ pub struct Statement {
     /// Set if a literal depends on the time zone or the clock.
     moment: Option<Arc<Moment>>,
     pub kind: Kind,
+    /// The address of the thread's cache that it was put in, if any.
+    home: OnceLock<usize>,
 }
 
 #[derive(Clone)]
@@ -69,6 +71,11 @@ struct Cache {
 thread_local! {
     // Kept by thread so that reference counts stay in one core's cache.
     static CACHE: RefCell<Cache> = RefCell::default();
+}
+
+#[inline]
+fn this_cache() -> usize {
+    CACHE.with(|cache| std::ptr::from_ref(cache).addr())
 }
 
 impl Statement {
@@ -107,6 +114,7 @@ impl Statement {
             scope,
             moment,
             kind,
+            home: OnceLock::new(),
         })
     }
 
@@ -129,6 +137,7 @@ impl Statement {
             scope: self.scope,
             moment: None,
             kind,
+            home: OnceLock::new(),
         }
     }
 
@@ -265,6 +274,19 @@ impl Statement {
         found.filter(|statement| statement.declared == declared)
     }
 
+    /// Whether it is another thread's, whose sessions may be using its reference counts too.
+    #[inline]
+    pub fn is_from_another_thread(&self) -> bool {
+        self.home.get().is_some_and(|&home| home != this_cache())
+    }
+
+    /// Gives this thread's statement of the same meaning, for one that is current. It has none if
+    /// a literal was fixed by the time zone.
+    pub fn for_this_thread(&self, cx: &Context) -> Option<Arc<Statement>> {
+        let local = self.moment.is_none().then(|| self.compile_again(cx))?.ok()?;
+        (local.param_types == self.param_types && self.has_columns_of(&local)).then_some(local)
+    }
+
     /// Whether a literal has read the clock. The plan then has that time in it, and suits no other statement.
     pub fn has_read_clock(&self) -> bool {
         self.moment.as_ref().is_some_and(|it| it.reads_clock())
@@ -281,6 +303,7 @@ impl Statement {
             && !self.has_read_clock()
         {
             self.footprints().for_each(Footprint::release);
+            self.home.get_or_init(this_cache);
             let text = self.text.clone();
             let length = self.text.len();
             CACHE.with_borrow_mut(|cache| {

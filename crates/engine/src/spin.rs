@@ -1,0 +1,32 @@
+//! Taking a mutex that every core wants, and that each holds for well under a microsecond.
+
+use parking_lot::{Mutex, MutexGuard};
+
+/// Some tens of microseconds, which outlasts a turn for every other core.
+const MAX_SPINS: usize = 2048;
+
+pub(crate) trait LockSpinning<T> {
+    /// Locks the mutex, and sleeps only if its holder seems to have lost its core.
+    ///
+    /// `lock` gives the core away after a few pauses. On a crowded machine that costs a whole time
+    /// slice, for which the caller's row locks hold up every other thread.
+    fn lock_spinning(&self) -> MutexGuard<'_, T>;
+}
+
+impl<T> LockSpinning<T> for Mutex<T> {
+    #[inline]
+    fn lock_spinning(&self) -> MutexGuard<'_, T> {
+        self.try_lock().unwrap_or_else(|| spin_for(self))
+    }
+}
+
+#[cold]
+fn spin_for<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    for _ in 0..MAX_SPINS * ledgerline_log::knob!("SPIN", 1) as usize {
+        std::hint::spin_loop();
+        if let Some(guard) = mutex.try_lock() {
+            return guard;
+        }
+    }
+    mutex.lock()
+}
