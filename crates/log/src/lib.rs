@@ -28,9 +28,35 @@ pub struct Malformed(pub &'static str);
 #[macro_export]
 macro_rules! knob {
     ($name:literal, $default:expr) => {{
-        static KNOB: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *KNOB
+        static KNOB: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(u64::MAX);
+        match KNOB.load(std::sync::atomic::Ordering::Relaxed) {
+            u64::MAX => $crate::follow_knob(&KNOB, $name, $default),
+            value => value,
+        }
     }};
+}
+
+/// TEMPORARY: keeps a switch as the file that `KNOBS` names has it.
+#[cold]
+pub fn follow_knob(
+    knob: &'static std::sync::atomic::AtomicU64,
+    name: &'static str,
+    default: u64,
+) -> u64 {
+    use std::sync::atomic::Ordering::Relaxed;
+    if knob.swap(default, Relaxed) == u64::MAX
+        && let Ok(path) = std::env::var("KNOBS")
+    {
+        _ = std::thread::Builder::new().name("knob".into()).spawn(move || {
+            loop {
+                let text = std::fs::read_to_string(&path).unwrap_or_default();
+                let value = text
+                    .split(',')
+                    .find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
+                knob.store(value.unwrap_or(default), Relaxed);
+                std::thread::sleep(std::time::Duration::from_millis(50));
+            }
+        });
+    }
+    default
 }

@@ -129,6 +129,21 @@ impl WorkingSet {
         self.add_bytes(items.as_ptr().addr(), Self::BUFFER_BYTES.min(capacity * size_of::<T>()));
     }
 
+    /// Adds the start of a large future, which is where its own variables and its state tend to be.
+    pub fn add_start_of<T: ?Sized>(&mut self, future: &T) {
+        self.add_bytes(std::ptr::from_ref(future).addr(), size_of_val(future).min(9 * LINE_BYTES));
+    }
+
+    pub fn add_all(&mut self, other: &WorkingSet) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    /// Prefetches the list of addresses, and not what is there.
+    #[inline]
+    pub fn prefetch_list(&self) {
+        start_of(&self.0, usize::MAX);
+    }
+
     fn add_bytes(&mut self, start: usize, length: usize) {
         if length > 0 {
             self.0.push(start - start % LINE_BYTES..start + length);

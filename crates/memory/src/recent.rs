@@ -20,8 +20,8 @@ thread_local! {
 }
 
 /// Lets this thread keep blocks. This prototype does not free them when the thread ends.
-pub fn keep_blocks() {
-    DEPTH.set(BLOCKS_PER_CLASS);
+pub fn keep_blocks(keeps: bool) {
+    DEPTH.set(if keeps { BLOCKS_PER_CLASS } else { 0 });
 }
 
 pub struct Recent<A>(pub A);

@@ -127,7 +127,11 @@ impl Governor {
         self.reviews += 1;
         self.loads += load;
         if load > (CROWDED + ledgerline_log::knob!("BUSY", 0) as f64 / 130.0) * self.width as f64 {
-            self.width = enough(load);
+            self.width = if load > SATURATED * self.width as f64 {
+                self.most.min(2 * self.width)
+            } else {
+                enough(load)
+            };
         } else if load + waiting > SATURATED * self.width as f64 {
             self.width = self.most.min(self.width + 1);
         } else if self.reviews == CALM_REVIEWS {

@@ -48,7 +48,7 @@ struct Connection<'a> {
     client: Client<'a>,
     assignment: &'a LoopAssignment,
     request_count: &'a RequestCount,
-    prefetcher: Prefetcher,
+    prefetcher: &'a Prefetcher,
     /// After an error in the extended protocol, all is ignored up to the next Sync.
     is_skipping: bool,
     /// A message of the request at hand was refused, and not for a mistake of the client's.
@@ -72,18 +72,26 @@ pub async fn serve(
     ));
     let Some(Ok(Some((handshake, session)))) = slot.during(admitted).await else { return };
     let request_count = Arc::new(RequestCount::default());
+    let prefetcher = Arc::new(Prefetcher::default());
     let connection = converse(
         handshake,
         Box::new(session),
         shared.clone(),
         assignment.clone(),
         request_count.clone(),
+        prefetcher.clone(),
         socket,
     );
     let assignment = assignment.clone();
     let slow_pool = shared.loops.slow_pool.clone();
-    ConnectionTask { connection: Box::pin(connection), request_count, assignment, slow_pool }
-        .spawn();
+    ConnectionTask {
+        connection: Box::pin(connection),
+        request_count,
+        prefetcher,
+        assignment,
+        slow_pool,
+    }
+    .spawn();
 }
 
 /// Serves a client that has logged in, until it leaves or its session is ended.
@@ -93,6 +101,7 @@ async fn converse(
     shared: Arc<Shared>,
     assignment: Arc<LoopAssignment>,
     request_count: Arc<RequestCount>,
+    prefetcher: Arc<Prefetcher>,
     _socket: OwnedSemaphorePermit,
 ) {
     let backend = session.backend().clone();
@@ -114,7 +123,7 @@ async fn converse(
             client,
             assignment: &assignment,
             request_count: &request_count,
-            prefetcher: Prefetcher::default(),
+            prefetcher: &prefetcher,
             is_skipping: false,
             is_refused: false,
         };
@@ -217,7 +226,9 @@ impl Connection<'_> {
         let mut idle = None;
         let in_transaction = self.session.in_transaction();
         poll_fn(|task| {
-            self.prefetcher.after_wait();
+            if ledgerline_log::knob!("LOOK", 2) == 0 {
+                self.prefetcher.prefetch();
+            }
             let backend = self.session.backend();
             if backend.is_terminated() {
                 backend.check_interrupt()?;

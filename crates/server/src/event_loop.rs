@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use async_task::{Runnable, ScheduleInfo, WithInfo};
+use async_task::{ScheduleInfo, WithInfo};
 use ledgerline_value::pause::Pausable;
 use ledgerline_value::stack::STACK_BYTES;
 use parking_lot::{Condvar, Mutex};
@@ -27,7 +27,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
+use crate::prefetch::Prefetcher;
 use crate::watchdog::Alarm;
+
+type Runnable = async_task::Runnable<Option<Arc<Prefetcher>>>;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
 const POLLS_BETWEEN_EVENTS: usize = 61;
@@ -131,6 +134,15 @@ impl EventLoop {
     }
 
     pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_with(None, future);
+    }
+
+    /// Starts a task whose memory the loop will prefetch before each of its turns.
+    pub fn spawn_with(
+        self: &Arc<Self>,
+        prefetcher: Option<Arc<Prefetcher>>,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) {
         let key = self.tasks.lock().insert(None);
         let registration = Registration(self.clone(), key);
         let registered = async move {
@@ -140,7 +152,8 @@ impl EventLoop {
         let event_loop = self.clone();
         let schedule =
             move |task, info: ScheduleInfo| event_loop.schedule(task, info.woken_while_running);
-        let (task, outcome) = async_task::spawn(registered, WithInfo(schedule));
+        let builder = async_task::Builder::new().metadata(prefetcher);
+        let (task, outcome) = builder.spawn(|_| registered, WithInfo(schedule));
         outcome.detach();
         self.tasks.lock()[key] = Some(task.waker());
         task.schedule();
@@ -226,9 +239,6 @@ impl EventLoop {
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
             event_loop.cpu.add_this_thread();
-            if ledgerline_log::knob!("RECENT", 0) == 1 {
-                ledgerline_memory::recent::keep_blocks();
-            }
             while event_loop.wait_for_vacancy() {
                 event_loop.run();
                 // A hand-over holds this lock until it has put the thread in the crowd.
@@ -265,6 +275,7 @@ impl EventLoop {
         let mut newest_first = self.queue.lock().count_holder().is_multiple_of(2);
         while self.wait_for_events() {
             let woke = Instant::now();
+            ledgerline_memory::recent::keep_blocks(ledgerline_log::knob!("RECENT", 0) == 1);
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
                 let Some(task) = self.queue.lock().take_ready(newest_first) else { break };
@@ -339,7 +350,26 @@ impl Queue {
 
     #[inline]
     fn take_ready(&mut self, newest: bool) -> Option<Runnable> {
-        if newest { self.ready.pop_back() } else { self.ready.pop_front() }
+        let task = if newest { self.ready.pop_back() } else { self.ready.pop_front() }?;
+        self.prefetch_from(&task);
+        Some(task)
+    }
+
+    /// Prefetches for `task`, if that is still to do, and for the next few. Each of those gets one
+    /// step further, so that no step waits for the memory that tells it its addresses.
+    #[inline]
+    fn prefetch_from(&self, task: &Runnable) {
+        let tasks = std::iter::once(task)
+            .chain(&self.ready)
+            .take([0, 1, 4][ledgerline_log::knob!("LOOK", 2) as usize]);
+        for (turns_away, task) in tasks.enumerate() {
+            let Some(prefetcher) = task.metadata().as_deref() else { continue };
+            match turns_away {
+                0 | 1 => prefetcher.prefetch(),
+                2 => prefetcher.prefetch_lists(),
+                _ => ledgerline_log::prefetch::whole(prefetcher),
+            }
+        }
     }
 
     fn is_idle(&self) -> bool {

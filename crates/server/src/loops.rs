@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
+use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::session::SharedState;
 use ledgerline_value::stack::STACK_BYTES;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -16,6 +17,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::balancer::{Balancer, LoopAssignment};
 use crate::commit_waiters::CommitWaiters;
 use crate::event_loop::EventLoop;
+use crate::prefetch::Prefetcher;
 use crate::stats::Counters;
 use crate::watchdog::{self, Alarm};
 
@@ -94,6 +96,7 @@ pub fn start(count: usize, node: Arc<SharedState>) -> io::Result<(Threads, Loops
 pub struct ConnectionTask {
     pub connection: BoxFuture<'static, ()>,
     pub request_count: Arc<RequestCount>,
+    pub prefetcher: Arc<Prefetcher>,
     pub assignment: Arc<LoopAssignment>,
     pub slow_pool: Lane,
 }
@@ -108,7 +111,7 @@ impl ConnectionTask {
     /// Runs the connection on its assigned loop, but lends it to the slow pool for the rest of any
     /// long request. Its socket stays with the loop, which goes on passing it readiness.
     pub fn spawn(mut self) {
-        self.assignment.events.clone().spawn(async move {
+        self.assignment.events.clone().spawn_with(Some(self.prefetcher.clone()), async move {
             match self.run_on_loop().await {
                 Leave::Closed => {}
                 Leave::Moved => self.spawn(),
@@ -117,7 +120,16 @@ impl ConnectionTask {
         });
     }
 
+    fn working_set(&self) -> WorkingSet {
+        let mut set = WorkingSet::default();
+        set.add(self);
+        set.add(&*self.request_count);
+        set.add_start_of(&*self.connection);
+        set
+    }
+
     async fn run_on_loop(&mut self) -> Leave {
+        self.prefetcher.set_task(self.working_set());
         let (mut request, mut spent) = (self.request_count.read(), Duration::ZERO);
         poll_fn(|task| {
             if self.assignment.moves() {

@@ -53,6 +53,7 @@ struct Descent {
     /// The next page to search, or `None` once the descent has ended, at a leaf or short of one.
     next: Option<PageId>,
     above: Option<u8>,
+    heads: (u64, u64),
     /// The newest of the pages on its way.
     lsn: Lsn,
     hint: Hint,
@@ -110,6 +111,7 @@ impl KeyPrefetch {
             purpose,
             next,
             above: None,
+            heads: (0, u64::MAX),
             lsn: Lsn::ZERO,
             hint,
             hint_if_absent: None,
@@ -189,6 +191,9 @@ impl KeyPrefetch {
             }
             *search =
                 Search::new(page, usize::from(page.level() > 0), &self.bytes[descent.key.clone()]);
+            if descent.above.is_some() && ledgerline_log::knob!("GUESS", 0) == 1 {
+                search.guess(descent.heads);
+            }
             search.prefetch(page);
             descent.tree.check(page, descent.above).is_ok()
         });
@@ -289,6 +294,9 @@ impl Descent {
         let Ok(next) = child(page, slot) else { return };
         base.cache.prefetch_bucket(next);
         self.next = Some(next);
+        if ledgerline_log::knob!("GUESS", 0) == 1 {
+            self.heads = Search::heads_below(page, slot, self.heads);
+        }
         if page.level() > 1 {
             return;
         }

@@ -16,19 +16,45 @@ pub struct Search {
     high: usize,
     /// The start of the key, as from [`head_of`].
     head: u64,
+    /// The slot beside which the first round looks, if there is a guess.
+    guess: Option<usize>,
 }
 
 impl Search {
     #[inline]
     pub fn new(page: &Page, first: usize, key: &[u8]) -> Self {
-        Self { low: first, high: page.len().max(first), head: head_of(key) }
+        Self { low: first, high: page.len().max(first), head: head_of(key), guess: None }
+    }
+
+    /// Guesses the key's slot, supposing that the page's keys are spread evenly between these heads.
+    #[inline]
+    pub fn guess(&mut self, (low, high): (u64, u64)) {
+        if (low..high).contains(&self.head) && self.high - self.low > WAYS {
+            let share =
+                if high == u64::MAX { 1.0 } else { (self.head - low) as f32 / (high - low) as f32 };
+            let slot = (share * self.high as f32) as usize;
+            self.guess = Some(slot.clamp(self.low, self.high - 2));
+        }
+    }
+
+    /// The heads between which the keys of the child in `slot` lie, given those for its parent.
+    #[inline]
+    pub fn heads_below(page: &Page, slot: usize, (low, high): (u64, u64)) -> (u64, u64) {
+        (
+            if slot > 0 { head_in(page, slot) } else { low },
+            if slot + 1 < page.len() { head_in(page, slot + 1) } else { high },
+        )
     }
 
     /// How many cells the next round may look at, and the slot of each.
     #[inline(always)]
     fn pivots(self) -> (usize, impl Fn(usize) -> usize) {
         let step = (self.high - self.low).div_ceil(WAYS + 1).max(1);
-        (((self.high - self.low) / step).min(WAYS), move |index| self.low + index * step + step - 1)
+        let (count, first, step) = match self.guess {
+            Some(slot) => (2, slot, 1),
+            None => (((self.high - self.low) / step).min(WAYS), self.low + step - 1, step),
+        };
+        (count, move |index| first + index * step)
     }
 
     /// Prefetches the cells of the next round.
@@ -42,6 +68,7 @@ impl Search {
     #[inline]
     pub fn narrow(&mut self, page: &Page, key: &[u8]) -> Option<Result<usize, usize>> {
         let (mut left, (mut right, pivot)) = (0, self.pivots());
+        self.guess = None;
         let mode = crate::knob!("SRCH", 1);
         if mode == 2 {
             let (mut below, mut above) = (0, 0);
