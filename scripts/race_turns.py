@@ -27,14 +27,18 @@ try:
         hogs = [sp.Popen(['sh', '-c', 'while :; do :; done']) for _ in range(8 if load.startswith('busy') else 0)]
         args = shlex.split(load.removeprefix('busy'))
         order = [s for _ in range(rounds) for s in random.sample(a[:i], i)]
+        fine = turn < 1
+        if fine: order = [' '.join(a[:i])] * len(order)
         start = int(time.time()) + 4; switch(a[0])
         p = sp.Popen([B, 'bench', '--dir', d, '-q', '-T', str(math.ceil(len(order)*turn)), '--warmup', '2', '--start-at', str(start), '--check', 'payments', '--json', top+'/j']+args, stdout=sp.DEVNULL, stderr=sp.DEVNULL)
         seen = []
+        until(start+2); open(top+'/k.log', 'w').close()
         for k, s in enumerate(order):
             at = 2 + k*turn; until(start+at); switch(s); until(start+at+settle)
             t0, c0 = time.time(), threads(w); until(start+at+turn); t1, c1 = time.time(), threads(w)
             used = lambda f: sum(v-c0.get(k, 0) for k, v in c1.items() if f(k[1]))/(t1-t0)
             seen.append((s, at, used(lambda n: n == 'sql'), used(lambda n: n != 'knob')))
+        log = [l.split() for l in open(top+'/k.log')]
         rc = p.wait()
         for h in hogs: h.kill(); h.wait()
         line = [t['payments'] for t in json.load(open(top+'/j'))['timeline']]
@@ -44,8 +48,15 @@ try:
             rate = max(1, st.mean(t['done'] for t in secs))
             R[s].append((rate/1e3, st.median(t['p50_ms'] for t in secs), st.median(t['p99_ms'] for t in secs), sql/rate, total/rate))
         print(load, f'rc{rc}' if rc else '')
+        if fine: print(' %.0fk %.1f/%.1f sql%.1f w%.1f' % tuple(st.median(c) for c in zip(*R[order[0]])))
         for s in a[:i]:
+            rows = [list(map(int, l[1:])) for l in log if l[0] == s]
+            ns, n, spin, waits, width = map(sum, zip(*rows))
+            locks = f"sp{spin/n/1e3:.1f} q{100*waits/n:.1f}"
+            if fine:
+                print(f" {s} {ns/n/1e3:.1f}~{sum((r[0]-r[1]*ns/n)**2 for r in rows)**.5/n/1e3:.1f} {locks}")
+                continue
             m = [st.median(c) for c in zip(*R[s])]
-            print(f" {s} {m[0]:.0f}k {m[1]:.1f}/{m[2]:.1f} sql{m[3]:.1f}~{st.stdev(r[3] for r in R[s])/rounds**.5:.1f} w{m[4]:.1f}", flush=True)
+            print(f" {s} {m[0]:.0f}k {m[1]:.1f}/{m[2]:.1f} sql{m[3]:.1f}~{st.stdev(r[3] for r in R[s])/rounds**.5:.1f} w{m[4]:.1f} {locks} L{width/len(rows):.0f}", flush=True)
 finally:
     sp.run([B, 'down', '--dir', d], capture_output=True); shutil.rmtree(top, ignore_errors=True)

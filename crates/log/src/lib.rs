@@ -44,19 +44,22 @@ pub fn follow_knob(
     default: u64,
 ) -> u64 {
     use std::sync::atomic::Ordering::Relaxed;
-    if knob.swap(default, Relaxed) == u64::MAX
-        && let Ok(path) = std::env::var("KNOBS")
-    {
-        _ = std::thread::Builder::new().name("knob".into()).spawn(move || {
-            loop {
-                let text = std::fs::read_to_string(&path).unwrap_or_default();
-                let value = text
-                    .split(',')
-                    .find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
-                knob.store(value.unwrap_or(default), Relaxed);
-                std::thread::sleep(std::time::Duration::from_millis(50));
-            }
-        });
-    }
+    knob.store(default, Relaxed);
+    KNOBS.lock().unwrap().push((knob, name, default));
     default
+}
+
+static KNOBS: std::sync::Mutex<Vec<(&std::sync::atomic::AtomicU64, &str, u64)>> =
+    std::sync::Mutex::new(Vec::new());
+/// TEMPORARY: nanoseconds of spinning for rows, and waits for them.
+pub static RACE_COUNTS: [std::sync::atomic::AtomicU64; 2] =
+    [const { std::sync::atomic::AtomicU64::new(0) }; 2];
+
+/// TEMPORARY
+pub fn set_knobs(text: &str) {
+    for (knob, name, default) in KNOBS.lock().unwrap().iter() {
+        let value =
+            text.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok());
+        knob.store(value.unwrap_or(*default), std::sync::atomic::Ordering::Relaxed);
+    }
 }

@@ -78,6 +78,23 @@ impl Balancer {
         let mut governor = Governor::new(self.loops.len());
         let mut nap = Duration::ZERO;
         loop {
+            let path = std::env::var("KNOBS").unwrap_or_default();
+            let text = std::fs::read_to_string(&path).unwrap_or_default();
+            let settings: Vec<_> = text.split(' ').collect();
+            let setting =
+                settings[std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
+                    as usize
+                    % settings.len()];
+            ledgerline_log::set_knobs(setting);
+            let counts = || {
+                [
+                    cpu_time_of(&self.loops).ran.as_nanos() as u64,
+                    self.loops.iter().map(|it| it.counters.statements.load(Relaxed)).sum(),
+                    ledgerline_log::RACE_COUNTS[0].load(Relaxed),
+                    ledgerline_log::RACE_COUNTS[1].load(Relaxed),
+                ]
+            };
+            let first = counts();
             let in_use = &self.loops[..self.width()];
             let started = Instant::now();
             let before = cpu_time_of(in_use);
@@ -85,6 +102,14 @@ impl Balancer {
             let interval = started.elapsed();
             let used = cpu_time_of(in_use) - before;
 
+            if let Ok(mut file) = std::fs::File::options().append(true).open(path + ".log") {
+                let used: Vec<_> =
+                    counts().iter().zip(first).map(|(a, b)| (a - b).to_string()).collect();
+                _ = std::io::Write::write_all(
+                    &mut file,
+                    format!("{setting} {} {}\n", used.join(" "), in_use.len()).as_bytes(),
+                );
+            }
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             nap = match ledgerline_log::knob!("NAP", 1) {
                 1 => naps::adjust(nap, used),

@@ -217,7 +217,10 @@ impl Connection<'_> {
     /// Waits for the next message, and for room for its replies. Gives `None` if the client has gone,
     /// and an error if the session has been terminated or idle for too long.
     async fn next_frame(&mut self) -> Result<Option<Frame>> {
-        if self.client.requests_this_turn >= REQUESTS_PER_TURN && !self.session.in_transaction() {
+        if self.client.requests_this_turn
+            >= REQUESTS_PER_TURN + ledgerline_log::knob!("TURN", 0) as u32
+            && !self.session.in_transaction()
+        {
             self.client.requests_this_turn = 0;
             self.client.backlog.grew(std::time::Instant::now());
             tokio::task::yield_now().await;

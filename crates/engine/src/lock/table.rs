@@ -523,7 +523,10 @@ impl Queue {
                 rivals -= usize::from(is_news);
                 awake += 1;
                 // Whoever is behind is woken by that waiter's release.
-                if rivals == 0 || awake == MAX_AWAKE || waiter.insists {
+                if rivals == 0
+                    || awake == ledgerline_log::knob!("AWAKE", MAX_AWAKE as u64)
+                    || waiter.insists
+                {
                     break;
                 }
             } else if !blocked || waiter.insists {

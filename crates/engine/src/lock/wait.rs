@@ -68,7 +68,15 @@ impl Locks {
     #[inline]
     pub(super) fn spin(&self, owner: &Arc<Owner>, request: Request, queued: bool) -> Outcome {
         match self.table.attempt(owner, request, Stance::Leave, queued) {
-            Outcome::Busy if self.parallel => self.keep_spinning(owner, request, queued),
+            Outcome::Busy if self.parallel => {
+                let started = self.host.now();
+                let outcome = self.keep_spinning(owner, request, queued);
+                ledgerline_log::RACE_COUNTS[0].fetch_add(
+                    self.host.now().since(started).as_nanos().min(400_000) as u64,
+                    Relaxed,
+                );
+                outcome
+            }
             outcome => outcome,
         }
     }
@@ -114,6 +122,7 @@ impl Locks {
         name: Option<LockName>,
     ) -> Result<Outcome> {
         self.counters.lock_waits.inc();
+        ledgerline_log::RACE_COUNTS[1].fetch_add(1, Relaxed);
         let started = self.host.now();
         let waiting = Waiting { request, name, serial: 0 };
         if !waiting.is_for_reservation() {

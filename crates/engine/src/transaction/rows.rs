@@ -148,6 +148,18 @@ impl Transaction {
         if self.refresh().is_err() {
             return;
         }
+        if ledgerline_log::knob!("EARLY", 0) == 1
+            && let Some(writer) = &self.writer
+        {
+            for (tree, key) in key_prefetch.keys() {
+                let hash = RowKey::new(tree, key).hash;
+                self.client.engine().locks.prefetch_row(hash ^ writer.term);
+                self.view.chunks.iter().for_each(|chunk| chunk.prefetch(hash));
+            }
+            self.send_for(&mut key_prefetch, false);
+            self.key_prefetch = Some(key_prefetch);
+            return;
+        }
         self.send_for(&mut key_prefetch, false);
         let Some(writer) = &self.writer else { return };
         for (tree, key) in key_prefetch.keys() {
@@ -227,6 +239,13 @@ impl Transaction {
         let row = RowKey::new(tree, key);
         let held = self.row_locks.len();
         let stamp = self.writes.stamp();
+        if ledgerline_log::knob!("WARM", 0) == 1 {
+            for chunk in self.view.chunks.iter().rev().filter(|it| !it.is_large()) {
+                if std::hint::black_box(chunk.find(row, usize::MAX)).is_ok_and(|it| it.is_some()) {
+                    break;
+                }
+            }
+        }
         // Take the lock, as part of a run if possible. Without a snapshot the caller may be
         // following a row, and may want to free this lock alone.
         let in_run = mode == RUN_LOCK && snapshot.is_some() && self.lock_in_run(row).await?;
