@@ -192,6 +192,12 @@ impl Connection<'_> {
                 self.client.begin_request();
             }
             if self.client.has_new_input {
+                if ledgerline_log::knob!("PHASE", 0) == 1
+                    && !self.session.in_transaction()
+                    && self.assignment.events.has_ready_tasks()
+                {
+                    crate::event_loop::go_to_back().await;
+                }
                 self.client.has_new_input = !self.session.admit_requests().await;
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;

@@ -43,6 +43,7 @@ const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_BLOCKING_THREADS: usize = 4;
 
 thread_local! {
+    static TO_BACK: Cell<bool> = const { Cell::new(false) };
     /// While this thread polls a task: the address of its loop, and how many more tasks may jump.
     static POLLING: Cell<(usize, u8)> = const { Cell::new((0, 0)) };
     /// This is set while this thread is inside its reactor's wait for events.
@@ -127,6 +128,10 @@ impl EventLoop {
     /// Returns the runtime with which this loop's sockets must be registered.
     pub fn handle(&self) -> &Handle {
         self.reactor().handle()
+    }
+
+    pub fn has_ready_tasks(&self) -> bool {
+        !self.queue.lock().ready.is_empty()
     }
 
     pub fn task_count(&self) -> usize {
@@ -214,7 +219,9 @@ impl EventLoop {
     fn schedule(&self, task: Runnable, has_yielded: bool) {
         let (polling, jumps) = POLLING.get();
         let mut queue = self.queue.lock();
-        if has_yielded {
+        if has_yielded && TO_BACK.take() {
+            queue.ready.push_back(task);
+        } else if has_yielded {
             queue.yielded.push(task);
         } else if polling == self.address() && jumps > 0 {
             POLLING.set((0, jumps - 1));
@@ -340,6 +347,20 @@ impl EventLoop {
             drop(task);
         }
     }
+}
+
+/// Lets the tasks that are ready run first.
+pub async fn go_to_back() {
+    let mut has_gone = false;
+    poll_fn(|task| {
+        if std::mem::replace(&mut has_gone, true) {
+            return Poll::Ready(());
+        }
+        TO_BACK.set(true);
+        task.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
 }
 
 impl Queue {
