@@ -16,6 +16,7 @@ use ledgerline_log::{Epoch, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Encoding, Message};
+use crate::confirmation::Answer;
 use crate::message::Shipment;
 use crate::status::ReplicaStatus;
 use crate::{History, Layout};
@@ -54,12 +55,21 @@ pub enum Call {
     },
     /// Answered by [`Notice::Identity`], once the node has found its name free.
     Identify,
+    /// Requests wait at a replica that has subscribed. The fields are as in a [`Probe`], and the answer is
+    /// [`Notice::Answer`].
+    Confirm {
+        claim: u64,
+        reader: u64,
+        sent: Instant,
+        /// The replica has sent echoes too.
+        has_echoed: bool,
+    },
 }
 
 impl Message for Call {
     fn encoding(&self) -> Encoding {
         match self {
-            Call::PassedOn { .. } => Encoding::Positional,
+            Call::PassedOn { .. } | Call::Confirm { .. } => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
@@ -84,9 +94,6 @@ pub struct Probe {
     /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_claimed: bool,
-    /// Requests wait for the answer, so it is not to wait for a heartbeat.
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub is_awaited: bool,
     /// When the probe was sent, by the replica's clock. The writer only echoes it.
     pub sent: Instant,
     pub applied: Option<Lsn>,
@@ -150,12 +157,15 @@ pub enum Notice {
     Offer {
         sent: Instant,
     },
+    /// Answers a [`Call::Confirm`], with the writer's map as in [`Notice::Fresh`]. It says nothing of the
+    /// writer's health, since the leader's thread has no part in it.
+    Answer(Answer, MapVersion),
 }
 
 impl Message for Notice {
     fn encoding(&self) -> Encoding {
         match self {
-            Notice::Batches { .. } => Encoding::Positional,
+            Notice::Batches { .. } | Notice::Answer(..) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
@@ -327,21 +337,35 @@ impl Feed {
         found.map_or(Duration::ZERO, |(durable, _)| now.since(*durable))
     }
 
-    /// Offers each replica what it lacks. `send` says whether the notice was taken; `durable` must
-    /// be the point of the last batch pushed.
+    /// Whether the replica has yet to be sent the batch `lsn`.
+    pub fn owes(&self, reader: u64, lsn: Lsn) -> bool {
+        self.subscribers.get(&reader).is_some_and(|subscriber| subscriber.cursor < Some(lsn))
+    }
+
+    /// Whether all that the replica has yet to be sent comes to no more than `bytes`.
+    pub fn owes_at_most(&self, reader: u64, bytes: usize) -> bool {
+        let cursor = self.subscribers.get(&reader).and_then(|subscriber| subscriber.cursor);
+        let mut owed = self.kept.iter().rev().take_while(|(_, it)| Some(it.header.lsn) > cursor);
+        owed.try_fold(bytes, |left, (_, batch)| left.checked_sub(batch.slices.len())).is_some()
+    }
+
+    /// Offers each replica that `is_due` what it lacks, and so the neighbours that share its message too.
+    /// `send` says whether the notice was taken; `durable` must be the point of the last batch pushed.
     pub fn publish(
         &mut self,
         now: Instant,
         durable: &Tails,
+        is_due: impl Fn(u64) -> bool,
         mut send: impl FnMut(u64, &Notice) -> bool,
     ) {
         assert_eq!(durable.lsn, self.head);
         for (cursor, readers) in self.neighbourhoods(now) {
-            for readers in readers.chunks(1 + MAX_NEIGHBOURS).filter(|it| it.len() > 1) {
+            let is_shared = |it: &&[u64]| it.len() > 1 && it.iter().copied().any(&is_due);
+            for readers in readers.chunks(1 + MAX_NEIGHBOURS).filter(is_shared) {
                 self.publish_to_neighbours(cursor, readers, &mut send);
             }
         }
-        for (&reader, subscriber) in &mut self.subscribers {
+        for (&reader, subscriber) in self.subscribers.iter_mut().filter(|it| is_due(*it.0)) {
             while subscriber.cursor.is_none_or(|cursor| cursor < self.head) {
                 let (notice, upto) = match subscriber.cursor.and_then(|it| parcel(&self.kept, it)) {
                     Some((batches, upto)) => {

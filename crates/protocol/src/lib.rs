@@ -6,12 +6,15 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod archiving;
+pub mod asking;
 pub mod assignment;
 pub mod batching;
 mod boot;
 pub mod catch_up;
 pub mod codec;
+pub mod confirmation;
 pub mod cut;
+pub mod demand;
 pub mod doubt;
 pub mod durable;
 pub mod failover;

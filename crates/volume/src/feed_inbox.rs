@@ -18,7 +18,16 @@ const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
 /// A notice, which counts against the bound until it is dropped.
 pub struct Delivery {
     pub notice: Result<Notice, codec::DecodeError>,
-    _room: Room,
+    /// Its bytes, with those of the notices ahead of it that have yet to be handled.
+    pub backlog_bytes: usize,
+    room: Room,
+}
+
+impl Delivery {
+    /// Whether every earlier notice had been handled when this one came.
+    pub fn is_first(&self) -> bool {
+        self.backlog_bytes == self.room.bytes
+    }
 }
 
 struct Room {
@@ -82,13 +91,13 @@ impl FeedInbox {
 
     fn queue(&self, notice: Result<Notice, codec::DecodeError>, bytes: usize) {
         if self.queued_bytes.load(Relaxed) < MAX_QUEUED_BYTES {
-            self.queued_bytes.fetch_add(bytes, Relaxed);
+            let backlog_bytes = bytes + self.queued_bytes.fetch_add(bytes, Relaxed);
             if let Ok(Notice::Batches { batches, .. }) = &notice {
                 let mut received = self.received.lock();
                 *received = batches.last().map(|batch| batch.header.lsn).max(*received);
             }
             let room = Room { bytes, queued_bytes: self.queued_bytes.clone() };
-            (self.deliver)(Delivery { notice, _room: room });
+            (self.deliver)(Delivery { notice, backlog_bytes, room });
         }
     }
 

@@ -1,11 +1,13 @@
 //! The replica's role: follow the writer's feed, and take over if the writer is gone.
 
+mod subscribing;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use ledgerline_host::{Instant, Link, jitter};
 use ledgerline_meta as meta;
+use ledgerline_protocol::confirmation::Answer;
 use ledgerline_protocol::failover::Suspicion;
 use ledgerline_protocol::feed::{Call, Map, MapVersion, Notice, Probe, ReplicaLocation};
 use ledgerline_protocol::message::{ReplyBody, RequestBody};
@@ -14,9 +16,11 @@ use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
+use self::subscribing::Loan;
+use crate::asker::Asker;
 use crate::claim::{Claim, ClaimId, Ground};
 use crate::failed_writes::FailedWrites;
-use crate::feed_inbox::{Delivery, FeedInbox};
+use crate::feed_inbox::Delivery;
 use crate::leading::DRAIN_TIMEOUT;
 use crate::node::{RoleState, VolumeNode};
 use crate::replica::Replica;
@@ -47,6 +51,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 enum Input {
     /// From the leader of this claim.
     Notice(ClaimId, Delivery),
+    /// An answer that is known to hold.
+    Confirmed(Answer),
     Looked {
         outcome: Result<Option<Box<VolumeState>>, meta::Error>,
         thoroughly: bool,
@@ -70,13 +76,15 @@ struct KnownLeader {
     /// It has stopped, and given its lease up (R11).
     has_released: bool,
     link: Link,
+    asker: Arc<Asker>,
     place: Option<ReplicaLocation>,
     suspicion: Suspicion,
 }
 
 struct Follower<'a> {
     node: &'a Arc<VolumeNode>,
-    replica: &'a mut Replica,
+    replica: Box<Replica>,
+    loan: Arc<Loan>,
     reader: u64,
     leader: Option<KnownLeader>,
     inputs: mpsc::UnboundedSender<Input>,
@@ -97,19 +105,17 @@ struct Follower<'a> {
     seen_by_fleet: Revision,
     has_new_evidence: bool,
     uneasy_since: Option<Instant>,
-    /// When the last probe that requests waited for was sent, and when the last that has its answer.
-    awaited_probe: Instant,
-    answered_probe: Instant,
     next_look: Instant,
     next_complaint: Instant,
 }
 
 /// Follows until this node has claimed an epoch.
-pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
+pub async fn follow(node: &Arc<VolumeNode>, replica: Box<Replica>) -> (Box<Replica>, Claim) {
     let (inputs, mut received) = mpsc::unbounded_channel();
     let mut follower = Follower {
         node,
         replica,
+        loan: Arc::default(),
         reader: node.host.random(),
         leader: None,
         inputs,
@@ -123,8 +129,6 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
         seen_by_fleet: node.status().old_metadata.map(|old| old.seen).unwrap_or_default(),
         has_new_evidence: false,
         uneasy_since: None,
-        awaited_probe: Instant::default(),
-        answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
     };
@@ -139,16 +143,21 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
                 follower.consider_claim(now);
             }
         }
-        follower.probe_for_requests(now);
-        tokio::select! {
+        let asker = follower.leader.as_ref().map(|leader| leader.asker.clone());
+        *follower.loan.lock() = Some(follower.replica);
+        let input = tokio::select! {
             biased;
-            Some(input) = received.recv() => follower.handle(input).await,
-            () = node.reader.demand().raised() => {}
-            () = node.host.runtime.sleep_until(next_probe) => {}
+            input = received.recv() => input,
+            Some(()) = async { asker?.run().await } => None,
+            () = node.host.runtime.sleep_until(next_probe) => None,
+        };
+        follower.replica = follower.loan.lock().take().expect("a borrower leaves it in place");
+        if let Some(input) = input {
+            follower.handle(input).await;
         }
         if let Some(claim) = follower.poll_won(node.host.now()) {
             node.shared_status.lock().status.blockage = None;
-            return claim;
+            return (follower.replica, claim);
         }
         // Weighing the evidence reads every group, so it waits for the answers that have come.
         if follower.has_new_evidence && received.is_empty() {
@@ -174,6 +183,7 @@ impl Follower<'_> {
                 Ok(notice) => self.handle_notice(now, from, notice).await,
                 Err(cause) => self.node.bad_frames.record::<Notice>(&cause),
             },
+            Input::Confirmed(answer) => self.replica.handle_confirmed(&answer),
             Input::Looked { outcome, thoroughly, seen } => {
                 let asked = self.looking_since.take().unwrap_or(now);
                 let took = now.since(asked);
@@ -248,8 +258,7 @@ impl Follower<'_> {
         let leader = self.leader.as_mut().filter(|leader| leader.claim == from);
         match notice {
             Notice::Batches { batches, .. } => {
-                if let Err(cause) = batches.iter().try_for_each(|batch| self.replica.follow(batch))
-                {
+                if let Err(cause) = self.replica.follow_all(&batches) {
                     self.complain(now, &format!("the writer sent a {cause}"));
                 }
             }
@@ -264,14 +273,16 @@ impl Follower<'_> {
             {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
-                self.answered_probe = self.answered_probe.max(sent);
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.shared_status.lock().failed_writes = FailedWrites::default();
                 if let Some(leader) = leader {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
+                    leader.asker.handle_probe_answer(now, sent);
                 }
             }
+            // The asker takes these.
+            Notice::Answer(..) => {}
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => {
                 self.halt_if_contradicted(&map.history).await;
@@ -340,15 +351,12 @@ impl Follower<'_> {
         {
             return;
         }
-        let inputs = self.inputs.clone();
-        let deliver = move |delivery| drop(inputs.send(Input::Notice(claim, delivery)));
-        let feed = Arc::new(FeedInbox::new(self.node.host.clone(), leader.nonce, deliver));
-        *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
-        let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
-        let link = self.node.host.network.dial(&leader.address, Arc::new(inbox));
+        let asker = self.subscribe(claim, &leader.address);
+        let link = asker.link().clone();
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&leader.address);
-        self.leader = Some(KnownLeader { claim, has_released: false, link, place, suspicion });
+        self.leader =
+            Some(KnownLeader { claim, has_released: false, link, asker, place, suspicion });
         self.node.shared_status.lock().status.epoch = epoch;
         if leader.name != self.node.config.name {
             tracing::info!("following {} in epoch {}", leader.name, epoch.0);
@@ -372,22 +380,7 @@ impl Follower<'_> {
         })
     }
 
-    /// One such probe is under way at a time. Should it be lost, the regular ones do its work.
-    fn probe_for_requests(&mut self, now: Instant) {
-        if self.is_awaited() && self.answered_probe >= self.awaited_probe {
-            self.probe(now);
-        }
-    }
-
-    fn is_awaited(&self) -> bool {
-        self.node.reader.demand().latest() >= self.answered_probe
-    }
-
     fn probe(&mut self, now: Instant) {
-        let is_awaited = self.is_awaited();
-        if is_awaited {
-            self.awaited_probe = now;
-        }
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
         let inbox = self.node.feed_inbox.lock().upgrade();
@@ -401,7 +394,6 @@ impl Follower<'_> {
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
             has_claimed: self.won.is_some(),
-            is_awaited,
             sent: now,
             applied: self.replica.freshness.applied(),
             received: inbox.and_then(|inbox| inbox.received()),

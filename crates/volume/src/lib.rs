@@ -9,8 +9,10 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod admin;
+mod alarm;
+mod asker;
 mod claim;
-mod demand;
+mod confirmer;
 mod failed_writes;
 mod feed_inbox;
 mod following;
@@ -125,9 +127,10 @@ impl Volume {
         node.host.spawn(skipped::end_snapshots_over_the_limit(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;
-            let mut replica = Replica::new(node.clone(), compute);
+            let mut replica = Box::new(Replica::new(node.clone(), compute));
             loop {
-                let claim = following::follow(&node, &mut replica).await;
+                let claim;
+                (replica, claim) = following::follow(&node, replica).await;
                 leading::lead(&node, &mut replica, claim).await;
             }
         };

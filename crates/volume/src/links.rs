@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use ledgerline_host::{Host, Inbox, Link};
-use ledgerline_protocol::{Layout, NodeId};
+use ledgerline_protocol::message::Request;
+use ledgerline_protocol::{Layout, NodeId, codec};
 use rustc_hash::FxHashMap;
 
 pub struct Links {
@@ -29,6 +30,22 @@ impl Links {
 
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
         self.get(layout, node).is_some_and(|link| link.send(frame))
+    }
+
+    /// Encodes the requests to nodes that have been dialled, for a caller who sends them outside its lock.
+    pub fn address(&self, requests: impl Iterator<Item = Request>) -> Vec<(Link, Bytes)> {
+        requests
+            .filter_map(|it| Some((self.open.get(&it.to)?.1.clone(), codec::encode(&it))))
+            .collect()
+    }
+
+    /// Dials these nodes, and closes every other link.
+    pub fn keep_only(&mut self, layout: &Layout, nodes: impl Iterator<Item = NodeId> + Clone) {
+        self.prune(layout);
+        self.open.retain(|id, _| nodes.clone().any(|node| node == *id));
+        for node in nodes {
+            self.get(layout, node);
+        }
     }
 
     /// Closes the links to nodes that have left or moved.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_log::port::{Compute, Tails};
 use ledgerline_log::{Malformed, PageId, ReadPoint, Records, Slices};
+use ledgerline_protocol::confirmation::Answer;
 use ledgerline_protocol::freshness::Freshness;
 use ledgerline_protocol::message::Shipment;
 use ledgerline_protocol::retention::Retention;
@@ -40,8 +41,19 @@ impl Replica {
         self.point.as_ref().map(|point| &*point.0)
     }
 
+    /// Applies durable batches. The requests that wait for one do not wait for those after it.
+    pub fn follow_all(&mut self, batches: &[Shipment]) -> Result<(), Malformed> {
+        batches.iter().try_for_each(|batch| self.follow(batch).map(|()| self.refresh()))
+    }
+
+    /// Takes an answer of the writer's that is known to hold (R10).
+    pub fn handle_confirmed(&mut self, answer: &Answer) {
+        self.freshness.handle_answer(self.node.host.now(), answer.sent, answer.durable);
+        self.refresh();
+    }
+
     /// Applies a durable batch, whole, if it is the next one.
-    pub fn follow(&mut self, batch: &Shipment) -> Result<(), Malformed> {
+    fn follow(&mut self, batch: &Shipment) -> Result<(), Malformed> {
         let (true, Some(point)) = (self.freshness.is_next(&batch.header), &self.point) else {
             return Ok(());
         };

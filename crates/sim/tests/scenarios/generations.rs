@@ -35,7 +35,11 @@ pub enum Restore {
 
 impl Backup {
     pub async fn take(stage: &Stage) -> Self {
-        let kept = stage.commit().await;
+        Self::take_after(stage, stage.commit().await).await
+    }
+
+    /// `kept` is the last batch so far.
+    pub async fn take_after(stage: &Stage, kept: Lsn) -> Self {
         stage.wait(2 * SECOND).await;
         let (keys, state) = (stage.bystander.list("").await.unwrap(), stored_volume(stage).await);
         Self { image: stage.named("meta").drive().image(), keys, state, kept }

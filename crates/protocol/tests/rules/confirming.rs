@@ -1,0 +1,106 @@
+//! Rounds of echoes for the reads that wait (R10, R11).
+
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+use ledgerline_log::Lsn;
+use ledgerline_protocol::NodeId;
+use ledgerline_protocol::asking::Asking;
+use ledgerline_protocol::confirmation::{Answer, Confirmations, Panel, Panelist, Question};
+use ledgerline_protocol::demand::Turn;
+use ledgerline_protocol::message::{Reply, ReplyBody};
+
+fn at(micros: u64) -> Instant {
+    Instant::default() + Duration::from_micros(micros)
+}
+
+fn panel(sets: &[[u64; 6]], trusted: impl Iterator<Item = u64>) -> Panel {
+    let (boot, position) = Default::default();
+    let panelists = trusted.map(|node| Panelist { node: NodeId(node), boot, position }).collect();
+    Panel { sets: sets.iter().map(|set| set.map(NodeId)).collect(), panelists, ..Panel::default() }
+}
+
+fn with_sets(sets: &[[u64; 6]], trusted: impl Iterator<Item = u64>) -> Confirmations {
+    let mut confirmations = Confirmations::default();
+    confirmations.set_panel(panel(sets, trusted));
+    confirmations
+}
+
+fn reply(node: u64, sent: Instant) -> Reply {
+    let (view, boot) = Default::default();
+    Reply { from: NodeId(node), view, body: ReplyBody::Echoed { sent, boot } }
+}
+
+fn echo(confirmations: &mut Confirmations, nodes: &[u64], sent: Instant) -> Option<Instant> {
+    nodes.iter().filter_map(|&node| confirmations.handle_reply(&reply(node, sent))).max()
+}
+
+fn answered(confirmations: &mut Confirmations) -> Vec<u64> {
+    confirmations.poll_answers().iter().map(|answer| answer.reader).collect()
+}
+
+#[test]
+fn a_change_of_voters_needs_four_trusted_echoes_of_each_set() {
+    let mut confirmations = with_sets(&[[1, 2, 3, 4, 5, 6], [1, 2, 3, 7, 8, 6]], 1..=7);
+    confirmations.handle_read(at(1));
+    assert_eq!(confirmations.poll(at(2)), Turn::Ask);
+    assert_eq!(echo(&mut confirmations, &[1, 2, 3, 3, 4, 5, 8], at(2)), None);
+    assert_eq!(echo(&mut confirmations, &[1, 2, 3, 6], at(3)), None, "no such round was begun");
+    assert_eq!(echo(&mut confirmations, &[7], at(2)), Some(at(2)));
+}
+
+#[test]
+fn a_question_is_answered_only_by_a_round_that_began_after_it_came() {
+    let mut confirmations = with_sets(&[[1, 2, 3, 4, 5, 6]], 1..=6);
+    let [first, second] =
+        [1, 2].map(|reader| Question { reader, sent: at(0), durable: Lsn(9), has_echoed: false });
+    confirmations.handle_question(at(1), first);
+    assert_eq!(confirmations.poll(at(2)), Turn::Ask);
+    // The clock stands still.
+    confirmations.handle_question(at(2), second);
+    assert_eq!(confirmations.poll(at(2)), Turn::Idle);
+    echo(&mut confirmations, &[1, 2, 3, 4], at(2));
+    assert_eq!(answered(&mut confirmations), [1]);
+    assert!(matches!(confirmations.poll(at(2)), Turn::Wait(_)));
+
+    assert_eq!(confirmations.poll(at(3)), Turn::Ask);
+    echo(&mut confirmations, &[5, 6], at(2));
+    echo(&mut confirmations, &[1, 2, 3], at(3));
+    assert!(answered(&mut confirmations).is_empty());
+    echo(&mut confirmations, &[6], at(3));
+    assert_eq!(answered(&mut confirmations), [2]);
+}
+
+#[test]
+fn a_replica_judges_its_echoes_by_the_panel_in_the_writers_answer() {
+    let old = panel(&[[1, 2, 3, 4, 5, 6]], 1..=6);
+    let mut others =
+        [panel(&[[1, 2, 3, 7, 8, 6]], 1..=8), old.clone(), old.clone(), Panel::default()];
+    others[1].panelists[0].boot.0 += 1;
+    others[2].view.epoch.0 += 1;
+    for current in [&old].into_iter().chain(&others) {
+        let answer = |sent, needs_echoes, panel: &Panel| Answer {
+            reader: 1,
+            sent: at(sent),
+            durable: Lsn(9),
+            needs_echoes,
+            panel: Some(panel.clone()),
+        };
+        let mut asking = Asking::default();
+        asking.handle_request(at(1));
+        assert_eq!(asking.poll(at(2)), Turn::Ask);
+        asking.handle_answer(answer(2, false, &old));
+        assert!(asking.poll_confirmed().is_some());
+
+        asking.handle_request(at(3));
+        assert_eq!(asking.poll(at(4)), Turn::Ask);
+        assert_eq!(asking.panel(at(4)), Some(&old));
+        asking.handle_answer(answer(4, true, current));
+        for (node, sent) in [(1, 4), (2, 4), (3, 4), (4, 2)] {
+            asking.handle_reply(&reply(node, at(sent)));
+        }
+        assert_eq!(asking.poll_confirmed(), None);
+        asking.handle_reply(&reply(4, at(4)));
+        assert_eq!(asking.poll_confirmed().is_some(), *current == old);
+    }
+}
