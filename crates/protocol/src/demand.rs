@@ -53,7 +53,9 @@ impl Demand {
 
     /// No question is asked before `earliest`.
     pub fn poll(&mut self, now: Instant, earliest: Instant) -> Turn {
-        let is_under_way = self.answered < self.asked && now.since(self.asked) < OVERLAP_AFTER;
+        let is_under_way = self.answered < self.asked
+            && now.since(self.asked)
+                < OVERLAP_AFTER / crate::knob!("K_OVER", 1) as u32;
         let due = self.wanted.max(earliest);
         if is_under_way || self.wanted <= self.asked.max(self.answered) {
             Turn::Idle

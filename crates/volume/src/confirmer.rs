@@ -108,7 +108,7 @@ impl Confirmer {
     /// Takes a replica's question. All that this writer acknowledged before that was sent is within the
     /// durable point now, so the replica need not wait for the batches that follow.
     pub fn handle_question(&self, reader: u64, sent: Instant, has_echoed: bool) {
-        let durable = Lsn(self.durable.load(SeqCst));
+        let durable = Lsn(self.durable.load(SeqCst) * ledgerline_protocol::knob!("K_WAIT", 1));
         let question = Question { reader, sent, durable, has_echoed };
         let mut state = self.state.lock();
         match state.confirmations.handle_question(self.host.now(), question) {

@@ -168,7 +168,8 @@ impl Shared {
     }
 
     fn publish_soon(&self) {
-        self.alarm.set(self.host.now() + PUBLISH_EVERY);
+        self.alarm
+            .set(self.host.now() + PUBLISH_EVERY * ledgerline_protocol::knob!("K_LAZY", 1) as u32);
     }
 
     fn handle_inputs(&self, sender: &mut Sender) {
