@@ -61,6 +61,8 @@ SCENARIOS = {
     "steady": "--rate {rate} --clients 1000 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-wide": "--rate {rate} --clients 2500 --lookup-rate {lookups} --lookup-clients 450 --lag",
     "steady-pipelined": "--rate {rate} --clients 250 --pipeline 8 --lookup-rate {lookups} --lookup-clients 450 --lag",
+    "lookups-pipelined": "--rate {rate} --clients 1000 --lookup-rate 500000 --lookup-clients 120 --lookup-pipeline 64",
+    "lookups-one-client": "--rate {rate} --clients 1000 --lookup-rate 500 --lookup-clients 1",
     "open": "--rate {rate}",
     "overload": "--rate {rate} --pipeline 1024 --give-up",
     "crowd": "--rate {rate} --clients 5000 --lookup-rate {lookups} --lookup-clients 5000",
@@ -165,7 +167,7 @@ def describe_report(report):
     if worst and len(report["windows"]) > 1:
         line += "; worst 10 s p99 {p99_ms:.1f}".format(**worst["payments"])
     if overall["lookups"]:
-        line += "; look-ups {per_second:.0f}/s p99 {p99_ms:.1f} refused {refused}".format(**overall["lookups"])
+        line += "; look-ups {per_second:.0f}/s p50 {p50_ms:.2f} p99 {p99_ms:.1f} refused {refused}".format(**overall["lookups"])
     if overall["lag"]:
         line += "; lag p99 {p99_ms:.1f}".format(**overall["lag"])
     return line, overall["payments"]["per_second"]

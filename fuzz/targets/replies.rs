@@ -148,7 +148,7 @@ impl Writer {
             return;
         };
         feed.handle_probe(self.now, probe, self.leader.latest_round());
-        feed.publish(self.now, durable, |_, _| true);
+        feed.publish(self.now, durable, |_| true, |_, _| true);
         feed.replicas(self.now, Duration::from_secs(1));
         self.leader.set_floor(feed.floor(self.now));
     }

@@ -44,9 +44,9 @@ impl Compute for Engine {
     }
 
     fn fresh(&self, as_of: Instant) {
-        let known = self.fresh_as_of.load(Relaxed);
-        if known == NEVER || known < as_of.as_nanos() {
-            self.fresh_as_of.store(as_of.as_nanos(), Release);
+        let later =
+            |known| (known == NEVER || known < as_of.as_nanos()).then_some(as_of.as_nanos());
+        if self.fresh_as_of.fetch_update(Release, Relaxed, later).is_ok() {
             self.refreshed.notify_waiters();
         }
     }

@@ -165,7 +165,8 @@ pub trait Log: Send + Sync {
     }
 }
 
-/// What the volume tells the engine. Calls never overlap, and must not wait for I/O.
+/// What the volume tells the engine. Calls must not wait for I/O. They never overlap, except that
+/// `fresh` and `leased` may come from another thread, during any call that does not change the role.
 ///
 /// An engine starts with no read point. `skip` makes it a replica, `lead` makes that replica the
 /// writer, `depose` returns it to the start, and `retire` makes it a replica again.

@@ -54,12 +54,19 @@ pub enum Call {
     },
     /// Answered by [`Notice::Identity`], once the node has found its name free.
     Identify,
+    /// Requests wait at a replica that has subscribed. The fields are as in a [`Probe`], and the answer is
+    /// [`Notice::Confirmed`].
+    Confirm {
+        claim: u64,
+        reader: u64,
+        sent: Instant,
+    },
 }
 
 impl Message for Call {
     fn encoding(&self) -> Encoding {
         match self {
-            Call::PassedOn { .. } => Encoding::Positional,
+            Call::PassedOn { .. } | Call::Confirm { .. } => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
@@ -84,9 +91,6 @@ pub struct Probe {
     /// It has claimed the next epoch on a [`Notice::Offer`], and waits for [`Notice::TakeOver`].
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub has_claimed: bool,
-    /// Requests wait for the answer, so it is not to wait for a heartbeat.
-    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
-    pub is_awaited: bool,
     /// When the probe was sent, by the replica's clock. The writer only echoes it.
     pub sent: Instant,
     pub applied: Option<Lsn>,
@@ -150,12 +154,25 @@ pub enum Notice {
     Offer {
         sent: Instant,
     },
+    Confirmed(Confirmed),
+}
+
+/// Answers a [`Call::Confirm`]. It says of freshness what [`Notice::Fresh`] does. It says nothing of the
+/// writer's health, since the leader's thread has no part in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmed {
+    pub reader: u64,
+    pub sent: Instant,
+    pub durable: Lsn,
+    pub map: MapVersion,
+    /// The replica is to ask again no sooner than this after `sent`.
+    pub pace: Duration,
 }
 
 impl Message for Notice {
     fn encoding(&self) -> Encoding {
         match self {
-            Notice::Batches { .. } => Encoding::Positional,
+            Notice::Batches { .. } | Notice::Confirmed(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
     }
@@ -327,21 +344,35 @@ impl Feed {
         found.map_or(Duration::ZERO, |(durable, _)| now.since(*durable))
     }
 
-    /// Offers each replica what it lacks. `send` says whether the notice was taken; `durable` must
-    /// be the point of the last batch pushed.
+    /// Whether the replica has yet to be sent the batch `lsn`.
+    pub fn owes(&self, reader: u64, lsn: Lsn) -> bool {
+        self.subscribers.get(&reader).is_some_and(|subscriber| subscriber.cursor < Some(lsn))
+    }
+
+    /// Whether all that the replica has yet to be sent comes to no more than `bytes`.
+    pub fn owes_at_most(&self, reader: u64, bytes: usize) -> bool {
+        let cursor = self.subscribers.get(&reader).and_then(|subscriber| subscriber.cursor);
+        let mut owed = self.kept.iter().rev().take_while(|(_, it)| Some(it.header.lsn) > cursor);
+        owed.try_fold(bytes, |left, (_, batch)| left.checked_sub(batch.slices.len())).is_some()
+    }
+
+    /// Offers each replica that `is_due` what it lacks, and so the neighbours that share its message too.
+    /// `send` says whether the notice was taken; `durable` must be the point of the last batch pushed.
     pub fn publish(
         &mut self,
         now: Instant,
         durable: &Tails,
+        is_due: impl Fn(u64) -> bool,
         mut send: impl FnMut(u64, &Notice) -> bool,
     ) {
         assert_eq!(durable.lsn, self.head);
         for (cursor, readers) in self.neighbourhoods(now) {
-            for readers in readers.chunks(1 + MAX_NEIGHBOURS).filter(|it| it.len() > 1) {
+            let is_shared = |it: &&[u64]| it.len() > 1 && it.iter().copied().any(&is_due);
+            for readers in readers.chunks(1 + MAX_NEIGHBOURS).filter(is_shared) {
                 self.publish_to_neighbours(cursor, readers, &mut send);
             }
         }
-        for (&reader, subscriber) in &mut self.subscribers {
+        for (&reader, subscriber) in self.subscribers.iter_mut().filter(|it| is_due(*it.0)) {
             while subscriber.cursor.is_none_or(|cursor| cursor < self.head) {
                 let (notice, upto) = match subscriber.cursor.and_then(|it| parcel(&self.kept, it)) {
                     Some((batches, upto)) => {

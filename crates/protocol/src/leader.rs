@@ -4,6 +4,7 @@
 //! nodes, and `upkeep` what goes to the metadata store.
 
 mod ferry;
+mod panel;
 mod repeats;
 mod sending;
 mod status;
@@ -15,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::Instant;
-use ledgerline_log::Lsn;
 use ledgerline_log::port::{MAX_BATCH_BYTES, Tails};
+use ledgerline_log::{GroupId, Lsn};
 use repeats::Repeats;
 
 use crate::archiving::Archiving;
@@ -96,8 +97,8 @@ pub struct Leader {
     roster: Roster,
     quorum: Quorum,
     rounds: Rounds,
-    /// The last round that was begun for the sake of reads, and when.
-    read_round: (u64, Instant),
+    /// The group whose voters confirm the epoch for reads that wait.
+    panel_group: GroupId,
     changes: Changes,
     /// To the generation of `state`.
     witnesses: Witnesses,
@@ -177,7 +178,7 @@ impl Leader {
             registrations,
             quorum: Quorum::default(),
             rounds: Rounds::default(),
-            read_round: Default::default(),
+            panel_group: GroupId(0),
             changes: Changes::default(),
             restarts: Restarts::default(),
             lapse: Lapse::new(now),
@@ -502,19 +503,6 @@ impl Leader {
         self.ship_new(now);
     }
 
-    /// Has the epoch confirmed, without waiting for a heartbeat, by a round that begins after `read_at`.
-    /// One such round is under way at a time, so this is to be called again after any reply.
-    pub fn confirm_after(&mut self, now: Instant, read_at: Instant) {
-        let (round, begun) = self.read_round;
-        if self.rounds.confirmed() < round {
-            self.confirm();
-        }
-        if self.is_open() && self.rounds.confirmed() >= round && begun <= read_at {
-            self.poll_one_group(now);
-            self.read_round = (self.rounds.latest(), now);
-        }
-    }
-
     pub fn tick(&mut self, now: Instant) {
         if now.since(std::mem::replace(&mut self.due.last_tick, now)) > PAUSE {
             self.roster.resume_after_pause(now);
@@ -529,6 +517,7 @@ impl Leader {
         self.upkeep(now);
         self.send_periodic(now);
         self.confirm();
+        self.choose_panel(now);
         self.order_archiving(now);
         self.flush(now);
     }

@@ -6,12 +6,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_host::Instant;
 use ledgerline_log::page::KeyHash;
 use ledgerline_log::{BatchHeader, Epoch, GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::archiving::{ArchiveOrder, ArchiveOutcome};
 use crate::codec::{Encoding, Message};
+use crate::confirmation::Echo;
 use crate::doubt::Continuity;
 use crate::rollback::Revision;
 use crate::{
@@ -36,6 +38,7 @@ impl Message for Request {
             | RequestBody::ReadPage(_)
             | RequestBody::Probe(..)
             | RequestBody::Relay(_)
+            | RequestBody::Echo(_)
             | RequestBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
@@ -95,6 +98,10 @@ pub enum RequestBody {
 
     /// From the epoch's leader, and answered by [`ReplyBody::Archived`] once it has been carried out.
     Archive(Box<ArchiveOrder>),
+
+    /// From the epoch's leader. It is answered by [`ReplyBody::Echoed`] or not at all, and teaches the
+    /// node nothing.
+    Echo(Echo),
 }
 
 impl RequestBody {
@@ -129,6 +136,7 @@ impl Message for Reply {
             | ReplyBody::Page { .. }
             | ReplyBody::Probed { .. }
             | ReplyBody::Relayed(_)
+            | ReplyBody::Echoed { .. }
             | ReplyBody::Peer(_) => Encoding::Positional,
             _ => Encoding::Tagged,
         }
@@ -185,6 +193,10 @@ pub enum ReplyBody {
     Archived {
         call: u64,
         outcome: Box<ArchiveOutcome>,
+    },
+    /// The node still served the leader after the [`Echo`] that was `sent` then had come.
+    Echoed {
+        sent: Instant,
     },
 }
 

@@ -183,6 +183,19 @@ impl Quorum {
         ))
     }
 
+    /// The sets of nodes of which a quorum needs four: the group's voters, and during a change
+    /// the new ones too.
+    pub fn voter_sets(&self, group: GroupId) -> impl Iterator<Item = [NodeId; COPIES]> {
+        self.groups.get(group.index()).into_iter().flat_map(|group| {
+            [Some(MemberSet::default()), group.change].into_iter().flatten().map(|changing| {
+                std::array::from_fn(|index| {
+                    let member = group.members[index];
+                    member.learner.filter(|_| changing[index]).unwrap_or(member.voter).node
+                })
+            })
+        })
+    }
+
     /// The highest round that four segments of some group have echoed. A successor fences three of
     /// every group, so none had finished fencing when that round was sent (R10).
     pub fn confirmed_round(&self, round_of: impl Fn(NodeId) -> u64) -> u64 {

@@ -393,7 +393,10 @@ impl Connection<'_> {
         replies.ready(self.session.block());
         self.queue_replies();
         self.client.requests_this_turn += 1;
-        self.assignment.note_request(self.session.in_transaction());
+        let is_replica = !self.session.backend().client.engine().is_writer();
+        static NAP: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("K_NAP").is_ok());
+        self.assignment.note_request(self.session.in_transaction() || is_replica && !*NAP);
         self.request_count.increment();
     }
 

@@ -4,6 +4,8 @@
 //! The mark is its folder's own. A second memo, which the whole machine shares, names the disk's latest
 //! boot. Through it a process in any folder revokes the mark, even while the mark's own process runs.
 
+use std::sync::Arc;
+
 use ledgerline_host::{Disk, Host, Memo};
 use ledgerline_protocol::doubt::{Continuity, LocalMark, Reach};
 use ledgerline_protocol::trust::disk::{Memory, REVOKED, first_mark};
@@ -14,8 +16,13 @@ use crate::format::files::Identity;
 
 pub struct Keeper {
     memo: Option<Box<dyn Memo>>,
-    latest_boot: LatestBoot,
     mark: LocalMark,
+    pub standing: Arc<Standing>,
+}
+
+/// Says whether this boot may still answer the leader. Any thread may ask.
+pub struct Standing {
+    latest_boot: LatestBoot,
     /// The hypervisor's counter of snapshots loaded, as last read before this boot had a number.
     generation: Option<u64>,
 }
@@ -77,7 +84,8 @@ impl Beginning {
     /// The last number that was given out has been registered.
     pub fn registered(self) -> Keeper {
         let mark = self.last.filter(|_| self.is_marked).expect("the boot has a number");
-        Keeper { memo: self.memo, latest_boot: self.latest_boot, mark, generation: self.generation }
+        let standing = Standing { latest_boot: self.latest_boot, generation: self.generation };
+        Keeper { memo: self.memo, mark, standing: Arc::new(standing) }
     }
 }
 
@@ -130,15 +138,7 @@ fn warn(error: &std::io::Error) {
     tracing::warn!("recovery will doubt this disk after any restart: no local mark: {error}");
 }
 
-impl Keeper {
-    pub fn boot(&self) -> BootNumber {
-        self.mark.boot
-    }
-
-    pub fn continuity(&self) -> Continuity {
-        self.mark.continuity
-    }
-
+impl Standing {
     /// Whether the machine has been loaded from a snapshot since this boot began. The boot may then have
     /// acknowledged more than it remembers.
     pub fn is_from_snapshot(&self, disk: &dyn Disk) -> bool {
@@ -149,13 +149,23 @@ impl Keeper {
     pub fn is_revoked(&self) -> bool {
         self.latest_boot.read() == Some(REVOKED)
     }
+}
+
+impl Keeper {
+    pub fn boot(&self) -> BootNumber {
+        self.mark.boot
+    }
+
+    pub fn continuity(&self) -> Continuity {
+        self.mark.continuity
+    }
 
     /// To be called before any reply that speaks of `reach`. A mark that could not be raised would
     /// speak for an old copy of the disk, so a failure ends the process, as that of an fsync does.
     pub async fn raise(&mut self, host: &Host, reach: Reach) {
         if std::mem::replace(&mut self.mark.reach, reach) != reach
             && let Some(memo) = &self.memo
-            && let Err(error) = memo.write(&encode(&self.mark, self.generation))
+            && let Err(error) = memo.write(&encode(&self.mark, self.standing.generation))
         {
             host.runtime.halt(&format!("cannot raise the local mark: {error}"));
             std::future::pending().await

@@ -14,6 +14,7 @@ use ledgerline_protocol::rollback::{OldMetadata, Revision};
 use ledgerline_protocol::{History, NodeId, codec};
 use tokio::sync::mpsc;
 
+use crate::asker::Subscription;
 use crate::claim::{Claim, ClaimId, Ground};
 use crate::failed_writes::FailedWrites;
 use crate::feed_inbox::{Delivery, FeedInbox};
@@ -97,9 +98,6 @@ struct Follower<'a> {
     seen_by_fleet: Revision,
     has_new_evidence: bool,
     uneasy_since: Option<Instant>,
-    /// When the last probe that requests waited for was sent, and when the last that has its answer.
-    awaited_probe: Instant,
-    answered_probe: Instant,
     next_look: Instant,
     next_complaint: Instant,
 }
@@ -123,8 +121,6 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
         seen_by_fleet: node.status().old_metadata.map(|old| old.seen).unwrap_or_default(),
         has_new_evidence: false,
         uneasy_since: None,
-        awaited_probe: Instant::default(),
-        answered_probe: Instant::default(),
         next_look: Instant::default(),
         next_complaint: node.host.now() + HURRY_FOR,
     };
@@ -139,15 +135,16 @@ pub async fn follow(node: &Arc<VolumeNode>, replica: &mut Replica) -> Claim {
                 follower.consider_claim(now);
             }
         }
-        follower.probe_for_requests(now);
         tokio::select! {
             biased;
             Some(input) = received.recv() => follower.handle(input).await,
-            () = node.reader.demand().raised() => {}
+            _ = node.reader.asker().run() => {}
             () = node.host.runtime.sleep_until(next_probe) => {}
         }
         if let Some(claim) = follower.poll_won(node.host.now()) {
             node.shared_status.lock().status.blockage = None;
+            node.reader.asker().subscribe(None);
+            node.reader.asker().set_applied(None);
             return claim;
         }
         // Weighing the evidence reads every group, so it waits for the answers that have come.
@@ -264,7 +261,7 @@ impl Follower<'_> {
             {
                 self.node.points.end_below(horizon);
                 self.replica.freshness.handle_answer(now, sent, durable);
-                self.answered_probe = self.answered_probe.max(sent);
+                self.node.reader.asker().handle_probe_answer(sent.min(now));
                 (self.failed_claims, self.next_claim) = (0, now);
                 // We will write no more, and it is for the writer to say whether the store takes writes.
                 self.node.shared_status.lock().failed_writes = FailedWrites::default();
@@ -272,6 +269,7 @@ impl Follower<'_> {
                     leader.suspicion.handle_alive(now, stalled_for < STALL);
                 }
             }
+            Notice::Confirmed(it) => self.replica.freshness.handle_answer(now, it.sent, it.durable),
             Notice::Skip(_) | Notice::Fresh { .. } | Notice::Identity { .. } => {}
             Notice::Map(map) => {
                 self.halt_if_contradicted(&map.history).await;
@@ -340,12 +338,14 @@ impl Follower<'_> {
         {
             return;
         }
-        let inputs = self.inputs.clone();
-        let deliver = move |delivery| drop(inputs.send(Input::Notice(claim, delivery)));
+        let deliver = self.deliverer(claim);
         let feed = Arc::new(FeedInbox::new(self.node.host.clone(), leader.nonce, deliver));
         *self.node.feed_inbox.lock() = Arc::downgrade(&feed);
         let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
         let link = self.node.host.network.dial(&leader.address, Arc::new(inbox));
+        let subscription =
+            Subscription { link: link.clone(), claim: claim.nonce, reader: self.reader };
+        self.node.reader.asker().subscribe(Some(subscription));
         let suspicion = Suspicion::new(now, self.node.config.last_resort);
         let place = self.place(&leader.address);
         self.leader = Some(KnownLeader { claim, has_released: false, link, place, suspicion });
@@ -354,6 +354,23 @@ impl Follower<'_> {
             tracing::info!("following {} in epoch {}", leader.name, epoch.0);
         }
         self.probe(now);
+    }
+
+    /// Takes the notices of `claim`'s leader, on the network's thread. It queues a confirmation only if
+    /// that is to be believed, and must wait for batches.
+    fn deliverer(&self, claim: ClaimId) -> impl Fn(Delivery) + use<> {
+        let (node, inputs, reader) = (Arc::downgrade(self.node), self.inputs.clone(), self.reader);
+        move |delivery| {
+            let Some(node) = node.upgrade() else { return };
+            if let Ok(Notice::Confirmed(answer)) = &delivery.notice
+                && (answer.reader != reader
+                    || is_foreign(node.reader.map(), claim, answer.map)
+                    || node.reader.asker().handle_confirmed(answer))
+            {
+                return;
+            }
+            let _ = inputs.send(Input::Notice(claim, delivery));
+        }
     }
 
     /// Sharing the feed with neighbours spares the writer's network, at the price of a hop. On the
@@ -372,22 +389,7 @@ impl Follower<'_> {
         })
     }
 
-    /// One such probe is under way at a time. Should it be lost, the regular ones do its work.
-    fn probe_for_requests(&mut self, now: Instant) {
-        if self.is_awaited() && self.answered_probe >= self.awaited_probe {
-            self.probe(now);
-        }
-    }
-
-    fn is_awaited(&self) -> bool {
-        self.node.reader.demand().latest() >= self.answered_probe
-    }
-
     fn probe(&mut self, now: Instant) {
-        let is_awaited = self.is_awaited();
-        if is_awaited {
-            self.awaited_probe = now;
-        }
         let floor = self.node.points.floor();
         let Some(leader) = &mut self.leader else { return };
         let inbox = self.node.feed_inbox.lock().upgrade();
@@ -401,7 +403,6 @@ impl Follower<'_> {
             last_resort: self.node.config.last_resort,
             unfit: !self.node.could_take_over(),
             has_claimed: self.won.is_some(),
-            is_awaited,
             sent: now,
             applied: self.replica.freshness.applied(),
             received: inbox.and_then(|inbox| inbox.received()),

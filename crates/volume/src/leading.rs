@@ -23,6 +23,7 @@ use ledgerline_log::port::Tails;
 use ledgerline_log::{Lsn, PageId, ReadPoint};
 use ledgerline_meta::{Version, Versioned};
 use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::confirmation::Panel;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::leader::{Action, Leader, TICK};
 use ledgerline_protocol::message::Reply;
@@ -40,6 +41,7 @@ use self::handover::{HandOver, HandOverReply, Retirement};
 use self::room::SharedRoom;
 use self::stewardship::Restoration;
 use crate::claim::{Claim, ClaimId, Registrations};
+use crate::confirmer::Confirmer;
 use crate::failed_writes::FailedWrites;
 use crate::links::Links;
 use crate::node::{RoleState, SharedStatus, VolumeNode};
@@ -81,6 +83,8 @@ pub enum Input {
         done: HandOverReply,
     },
     Drained,
+    /// Echoes have renewed the lease of a writer that has drained.
+    Leased(Instant),
 }
 
 /// Does the I/O of the [`Leader`] state machine for one epoch: it feeds it batches, replies and the
@@ -189,7 +193,7 @@ impl LeaderDriver<'_> {
         inputs: &mut mpsc::Receiver<Input>,
         appended: &mut mpsc::UnboundedReceiver<(Batch, InFlight)>,
     ) -> Flow<std::convert::Infallible> {
-        let (host, demand) = (self.node.host.clone(), self.node.reader.demand());
+        let host = self.node.host.clone();
         let (mut next_tick, mut next_report) = (host.now() + TICK, host.now());
         let mut timer = host.runtime.sleep_until(next_tick);
         loop {
@@ -199,7 +203,6 @@ impl LeaderDriver<'_> {
                 biased;
                 Some((batch, flight)) = appended.recv() => self.append(batch, flight),
                 Some(input) = inputs.recv() => self.handle(input)?,
-                () = demand.raised() => {}
                 () = &mut timer => {}
             }
             while let Ok((batch, flight)) = appended.try_recv() {
@@ -211,7 +214,6 @@ impl LeaderDriver<'_> {
             let wall_micros = host.runtime.wall_micros();
             let now = host.now();
             self.leader.flush(now);
-            self.leader.confirm_after(now, demand.latest());
             if now >= next_tick {
                 next_tick = now + TICK;
                 timer = host.runtime.sleep_until(next_tick);
@@ -253,9 +255,6 @@ impl LeaderDriver<'_> {
             }
             Input::Probe(link, probe) => {
                 self.advance_hand_over(&link, &probe);
-                if probe.is_awaited {
-                    self.node.reader.demand().raise(now);
-                }
                 let latest_round = self.leader.latest_round();
                 match &self.publisher {
                     Some(it) => it.send(publisher::Input::Probe { link, probe, latest_round }),
@@ -281,6 +280,7 @@ impl LeaderDriver<'_> {
             Input::EpochLost => return Flow::Break("another node claimed the next"),
             Input::CacheChecked { cut, changed } => self.lead(now, cut, changed.as_deref()),
             Input::HandOver { to, done } => self.begin_hand_over(now, to, done),
+            Input::Leased(until) => self.lease_end = self.lease_end.max(until),
             Input::Drained => {
                 self.retire();
                 self.end_if_retired()?;
@@ -339,6 +339,7 @@ impl LeaderDriver<'_> {
     /// Carries out all that the state machine asks for. This is where messages are sent, and where
     /// the engine is told of the new durable point, once for all the batches that reached it.
     fn act(&mut self) -> Flow {
+        self.update_panel();
         let mut durable = None;
         let outcome = loop {
             match self.leader.poll_action() {
@@ -399,6 +400,19 @@ impl LeaderDriver<'_> {
         outcome
     }
 
+    /// The confirmer, from when the volume opens until the epoch is over.
+    fn confirmer(&self) -> Option<&Confirmer> {
+        let retired = self.retirement.as_ref().map(|it| &it.publisher);
+        self.publisher.as_ref().or(retired).map(|it| &*it.confirmer)
+    }
+
+    fn update_panel(&self) {
+        if let Some(confirmer) = self.confirmer() {
+            let panel = self.leader.panel(self.node.host.now());
+            confirmer.set_panel(panel, &self.leader.state().layout);
+        }
+    }
+
     fn time_shipping(&mut self) {
         for flight in self.in_flight.iter_mut().rev().take_while(|flight| flight.sent.is_none()) {
             let sent = *flight.sent.insert(self.node.host.now());
@@ -421,18 +435,18 @@ impl LeaderDriver<'_> {
         let (bytes, loads) = (batch.encoded_len() as u64, self.node.points.loads.take(point.lsn()));
         self.replica.retention.handle_durable(now, point.lsn(), bytes, &loads);
         if let Some(publisher) = &self.publisher {
-            publisher.send(publisher::Input::Durable(batch.whole(), point.clone()));
+            publisher.push(batch.whole(), point.clone());
         }
         point
     }
 
     fn handle_confirmed(&mut self, round: u64, until: Instant) {
-        self.lease_end = until;
+        self.lease_end = self.lease_end.max(until);
         self.unconfirmed_for = Duration::ZERO;
         self.node.shared_status.lock().lease_end = until;
         self.restore_if_confirmed(round);
         if let Some(publisher) = &self.publisher {
-            self.replica.compute.leased(until);
+            publisher.confirmer.handle_lease(until);
             let stalled_for = self.leader.waited(self.node.host.now());
             publisher.send(publisher::Input::Confirmed { round, stalled_for });
         }
@@ -452,8 +466,12 @@ impl LeaderDriver<'_> {
             cut.lsn
         );
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
+        let publisher = Publisher::start(self.node, point);
+        let confirmer = publisher.confirmer.clone();
+        *self.node.confirmer.lock() = (state.leader.nonce, Arc::downgrade(&confirmer));
         let appender = Appender {
             node: self.node.clone(),
+            confirmer: confirmer.clone(),
             geometry: state.layout.geometry,
             tails: Mutex::new(cut),
             batches: self.batches.clone(),
@@ -464,8 +482,10 @@ impl LeaderDriver<'_> {
         };
         self.room.set(self.leader.room(now));
         self.replica.compute.lead(Arc::new(appender), Lsn::first(state.epoch));
-        self.replica.compute.leased(self.lease_end);
-        self.publisher = Some(Publisher::start(self.node, point));
+        let compute = self.replica.compute.clone();
+        confirmer.set_listener(move |until| compute.leased(until));
+        confirmer.handle_lease(self.lease_end);
+        self.publisher = Some(publisher);
         self.report(now);
     }
 
@@ -529,6 +549,11 @@ impl LeaderDriver<'_> {
 
     fn step_down(self) {
         *self.node.role.lock() = RoleState::Following;
+        // Transactions of this term may keep the confirmer alive, but nobody will bring its panel up to date.
+        if let Some(confirmer) = self.confirmer() {
+            confirmer.set_panel(Panel::default(), &self.leader.state().layout);
+            confirmer.set_listener(|_| {});
+        }
         if self.publisher.is_some() {
             self.replica.compute.depose();
         }

@@ -9,8 +9,10 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod admin;
+mod alarm;
+mod asker;
 mod claim;
-mod demand;
+mod confirmer;
 mod failed_writes;
 mod feed_inbox;
 mod following;

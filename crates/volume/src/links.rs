@@ -31,6 +31,20 @@ impl Links {
         self.get(layout, node).is_some_and(|link| link.send(frame))
     }
 
+    /// The link to a node, if one has been dialled.
+    pub fn find(&self, node: NodeId) -> Option<&Link> {
+        self.open.get(&node).map(|(_, link)| link)
+    }
+
+    /// Dials these nodes, and closes every other link.
+    pub fn keep_only(&mut self, layout: &Layout, nodes: impl Iterator<Item = NodeId> + Clone) {
+        self.prune(layout);
+        self.open.retain(|id, _| nodes.clone().any(|node| node == *id));
+        for node in nodes {
+            self.get(layout, node);
+        }
+    }
+
     /// Closes the links to nodes that have left or moved.
     pub fn prune(&mut self, layout: &Layout) {
         self.open.retain(|id, (address, _)| {

@@ -14,6 +14,7 @@ use ledgerline_protocol::status::{NodeStatus, Role};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::confirmer::Confirmer;
 use crate::failed_writes::{FailedWrites, Write};
 use crate::feed_inbox::FeedInbox;
 use crate::leading::Input;
@@ -63,6 +64,8 @@ pub struct VolumeNode {
     pub role: Mutex<RoleState>,
     /// The feed's inbox, which is alive while this node follows a writer.
     pub feed_inbox: Mutex<Weak<FeedInbox>>,
+    /// The nonce of this node's latest claim, and the confirmer, which is alive while it is the writer.
+    pub confirmer: Mutex<(u64, Weak<Confirmer>)>,
     pub shared_status: Mutex<SharedStatus>,
     pub bad_frames: BadFrames,
 }
@@ -79,6 +82,7 @@ impl VolumeNode {
             points: Points::default(),
             role: Mutex::default(),
             feed_inbox: Mutex::default(),
+            confirmer: Mutex::default(),
             shared_status: Mutex::default(),
         }
     }
@@ -91,6 +95,12 @@ impl VolumeNode {
                 let inbox = node.feed_inbox.lock().upgrade();
                 if let Some(inbox) = inbox {
                     inbox.receive_from_neighbour(claim, batches, frame.len());
+                }
+            }
+            Ok(Call::Confirm { claim, reader, sent }) => {
+                let (own_claim, confirmer) = node.confirmer.lock().clone();
+                if let Some(confirmer) = confirmer.upgrade().filter(|_| claim == own_claim) {
+                    confirmer.handle_question(reader, sent);
                 }
             }
             Ok(Call::Identify) => {

@@ -5,19 +5,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{Instant, Link, Priority};
+use ledgerline_host::{Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, Lsn, ReadPoint};
 use ledgerline_protocol::codec;
-use ledgerline_protocol::feed::{Feed, Notice, Probe};
+use ledgerline_protocol::confirmation::Question;
+use ledgerline_protocol::feed::{Confirmed, Feed, Notice, Probe};
 use ledgerline_protocol::message::Shipment;
 use ledgerline_protocol::status::ReplicaStatus;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, oneshot};
 
+use crate::alarm::Alarm;
+use crate::confirmer::Confirmer;
 use crate::node::VolumeNode;
 
-/// Under load, batches go out together this often: each message costs the writer a system call and
-/// the replica a wake-up, and this is a small part of the 20 ms that replicas may lag.
+/// Batches that no request waits for go out together this often, since each message costs the writer a
+/// system call and the replica a wake-up.
 const PUBLISH_EVERY: Duration = Duration::from_millis(4);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// A replica that has this much unread is sent no more for now. Answers to its probes then wait
@@ -25,6 +28,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 const MAX_UNREAD_BYTES: usize = 2 << 20;
 /// A replica that has not probed for this long is not offered the epoch.
 const FOLLOWING_WITHIN: Duration = Duration::from_millis(500);
+/// The thread that completes a confirmation sends this many answers itself. More would hold up the
+/// acknowledgments that it also reads, and so would more log than `MAX_INLINE_BYTES`.
+const MAX_INLINE_ANSWERS: usize = 2;
+const MAX_INLINE_BYTES: usize = 64 << 10;
 
 pub enum Input {
     Durable(Shipment, ReadPoint),
@@ -37,6 +44,8 @@ pub enum Input {
         round: u64,
         stalled_for: Duration,
     },
+    /// Questions that have been confirmed, and the pace at which their replicas are to ask.
+    Answer(Vec<Question>, Duration),
     /// The last input: send everything, and ask this replica to take over.
     HandOver {
         reader: u64,
@@ -56,38 +65,136 @@ pub struct Subscribers {
 
 /// The publisher stops when this is dropped.
 pub struct Publisher {
-    /// The task's queue. It needs no bound of its own: the task never waits, and is offered only
-    /// what the leader took.
-    inputs: mpsc::UnboundedSender<Input>,
+    shared: Arc<Shared>,
+    pub confirmer: Arc<Confirmer>,
     pub subscribers: Arc<Mutex<Subscribers>>,
+    _stop: oneshot::Sender<()>,
 }
 
 impl Publisher {
     pub fn start(node: &Arc<VolumeNode>, cut: ReadPoint) -> Self {
-        let (inputs, received) = mpsc::unbounded_channel();
+        let (host, lsn) = (&node.host, cut.lsn());
         let subscribers = Arc::<Mutex<Subscribers>>::default();
-        let feed = Feed::new(node.host.now(), cut.lsn()).beside_cache(node.config.cache_bytes);
-        let task = Task {
+        let sender = Sender {
             node: node.clone(),
-            feed,
+            feed: Feed::new(host.now(), lsn).beside_cache(node.config.cache_bytes),
             durable: cut,
             links: BTreeMap::new(),
             subscribers: subscribers.clone(),
         };
-        node.host.runtime.spawn_dedicated(
-            "feed",
-            Priority::Foreground,
-            Box::pin(task.run(received)),
-        );
-        Self { inputs, subscribers }
+        let (inputs, woken, alarm) = Default::default();
+        let shared = Arc::new(Shared {
+            host: host.clone(),
+            inputs,
+            sender: Mutex::new(sender),
+            woken,
+            alarm,
+        });
+        let answerer = Arc::downgrade(&shared);
+        let answer = move |questions, pace| {
+            if let Some(shared) = answerer.upgrade() {
+                shared.answer(questions, pace);
+            }
+        };
+        let confirmer = Confirmer::new(host, lsn, Box::new(answer));
+        let (_stop, stopped) = oneshot::channel();
+        let publisher =
+            Self { shared: shared.clone(), confirmer: confirmer.clone(), subscribers, _stop };
+        let task = async move {
+            tokio::select! {
+                biased;
+                _ = stopped => shared.handle_inputs(&mut shared.sender.lock()),
+                _ = confirmer.run() => {}
+                _ = shared.run() => {}
+            }
+        };
+        host.runtime.spawn_dedicated("feed", Priority::Foreground, Box::pin(task));
+        publisher
     }
 
     pub fn send(&self, input: Input) {
-        let _ = self.inputs.send(input);
+        // A probe may show that its replica lacks batches, or has room for them again.
+        self.shared.publish_soon();
+        self.shared.send(input);
+    }
+
+    /// Takes a durable batch, before any client is told of it. It wakes no thread while others wait too.
+    pub fn push(&self, batch: Shipment, point: ReadPoint) {
+        let mut inputs = self.shared.inputs.lock();
+        // Under this lock, whoever answers with the new point finds its batch.
+        self.confirmer.set_durable(point.lsn());
+        inputs.push(Input::Durable(batch, point));
+        drop(inputs);
+        self.shared.publish_soon();
     }
 }
 
-struct Task {
+struct Shared {
+    host: Host,
+    /// This needs no bound of its own: the sender never waits, and is offered only what the leader and
+    /// the confirmer took.
+    inputs: Mutex<Vec<Input>>,
+    /// Locked before `inputs`.
+    sender: Mutex<Sender>,
+    woken: Notify,
+    /// Rings when batches have gathered for long enough.
+    alarm: Alarm,
+}
+
+impl Shared {
+    async fn run(&self) -> ! {
+        let mut next_review = self.host.now();
+        loop {
+            let is_due = tokio::select! {
+                biased;
+                () = self.alarm.rung(&self.host) => true,
+                () = self.host.runtime.sleep_until(next_review) => true,
+                () = self.woken.notified() => false,
+            };
+            let (sender, now) = (&mut *self.sender.lock(), self.host.now());
+            self.handle_inputs(sender);
+            if now >= next_review {
+                next_review = now + REVIEW_EVERY;
+                sender.review(now);
+            }
+            if is_due {
+                sender.publish(|_| true, Vec::new());
+            }
+        }
+    }
+
+    fn send(&self, input: Input) {
+        self.inputs.lock().push(input);
+        self.woken.notify_one();
+    }
+
+    fn publish_soon(&self) {
+        self.alarm.set(self.host.now() + PUBLISH_EVERY);
+    }
+
+    fn handle_inputs(&self, sender: &mut Sender) {
+        let inputs = std::mem::take(&mut *self.inputs.lock());
+        for input in inputs {
+            sender.handle(input);
+        }
+    }
+
+    /// Sends the answers from the caller's thread if that is quick, and otherwise from the publisher's.
+    fn answer(&self, questions: Vec<Question>, pace: Duration) {
+        let _ = MAX_INLINE_ANSWERS;
+        if questions.len() <= ledgerline_protocol::knob!("K_INLINE", 2) as usize
+            && let Some(mut sender) = self.sender.try_lock()
+        {
+            self.handle_inputs(&mut sender);
+            if questions.iter().all(|it| sender.feed.owes_at_most(it.reader, MAX_INLINE_BYTES)) {
+                return sender.answer(&questions, pace);
+            }
+        }
+        self.send(Input::Answer(questions, pace));
+    }
+}
+
+struct Sender {
     node: Arc<VolumeNode>,
     feed: Feed,
     durable: ReadPoint,
@@ -95,30 +202,7 @@ struct Task {
     subscribers: Arc<Mutex<Subscribers>>,
 }
 
-impl Task {
-    async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
-        let host = self.node.host.clone();
-        let mut next_review = host.now();
-        loop {
-            match host.timeout(REVIEW_EVERY, inputs.recv()).await {
-                Some(Some(input)) => self.handle(input),
-                Some(None) => return,
-                None => {}
-            }
-            while let Ok(input) = inputs.try_recv() {
-                self.handle(input);
-            }
-            let now = host.now();
-            if now >= next_review {
-                next_review = now + REVIEW_EVERY;
-                self.review(now);
-            }
-            if self.publish() {
-                host.runtime.sleep_until(now + PUBLISH_EVERY).await;
-            }
-        }
-    }
-
+impl Sender {
     fn handle(&mut self, input: Input) {
         let now = self.node.host.now();
         match input {
@@ -144,8 +228,9 @@ impl Task {
                     self.tell(reader, &answer);
                 }
             }
+            Input::Answer(questions, pace) => self.answer(&questions, pace),
             Input::HandOver { reader, epoch } => {
-                self.publish();
+                self.publish(|_| true, Vec::new());
                 self.tell(reader, &Notice::TakeOver { epoch });
             }
         }
@@ -157,22 +242,39 @@ impl Task {
         }
     }
 
-    /// Offers each replica the batches that it lacks. Says whether there was anything to send to a
-    /// replica with room for it.
-    fn publish(&mut self) -> bool {
+    fn answer(&mut self, questions: &[Question], pace: Duration) {
+        let map = self.node.reader.map_version();
+        let behind = questions.iter().filter(|it| self.feed.owes(it.reader, it.durable));
+        let behind: Vec<u64> = behind.map(|it| it.reader).collect();
+        let answers = (questions.iter()).map(|&Question { reader, sent, durable }| Confirmed {
+            reader,
+            sent,
+            durable,
+            map,
+            pace,
+        });
+        self.publish(|reader| behind.contains(&reader), answers.collect());
+    }
+
+    /// Offers the replicas that are due the batches that they lack. Each answer follows its replica's
+    /// batches, in the same system call.
+    fn publish(&mut self, is_due: impl Fn(u64) -> bool, mut answers: Vec<Confirmed>) {
         // Replicas that keep up all want the same batches, so those are encoded once.
         let mut last: Option<(Notice, Bytes)> = None;
-        self.feed.publish(self.node.host.now(), &self.durable.0, |reader, notice| {
+        self.feed.publish(self.node.host.now(), &self.durable.0, is_due, |reader, notice| {
             let ready = |link: &&Link| link.queued_bytes() < MAX_UNREAD_BYTES && !link.is_broken();
             let Some(link) = self.links.get(&reader).filter(ready) else { return false };
             let same = last.take().filter(|(encoded, _)| encoded == notice);
-            link.send(
-                last.insert(same.unwrap_or_else(|| (notice.clone(), codec::encode(notice))))
-                    .1
-                    .clone(),
-            )
+            let (_, frame) =
+                last.insert(same.unwrap_or_else(|| (notice.clone(), codec::encode(notice))));
+            let own = answers.extract_if(.., |answer| answer.reader == reader);
+            let own = own.map(|answer| codec::encode(&Notice::Confirmed(answer)));
+            link.send_all(&mut std::iter::once(frame.clone()).chain(own).collect());
+            true
         });
-        last.is_some()
+        for answer in answers {
+            self.tell(answer.reader, &Notice::Confirmed(answer));
+        }
     }
 
     fn review(&mut self, now: Instant) {

@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use sender::Sender;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::demand::Demand;
+use crate::asker::Asker;
 use crate::links::Links;
 
 /// Bounds the answers to one question: one for each node asked, and some that the network repeats.
@@ -43,7 +43,7 @@ struct Shared {
     waits: Histogram,
     probe_waits: Histogram,
     hedges: Counter,
-    demand: Demand,
+    asker: Asker,
 }
 
 struct State {
@@ -87,7 +87,7 @@ impl Reader {
             Shared {
                 state: Mutex::new(state),
                 links: Mutex::new(Links::new(host.clone(), Arc::new(inbox))),
-                demand: Demand::default(),
+                asker: Asker::new(host.clone()),
                 wake_sender: Notify::new(),
                 bad_frames: BadFrames::new(&host),
                 waits: metrics.histogram("page_read_seconds", "Waits for pages read from storage"),
@@ -105,8 +105,8 @@ impl Reader {
         self.0.host.runtime.spawn_dedicated("page-reads", Priority::Foreground, sender);
     }
 
-    pub fn demand(&self) -> &Demand {
-        &self.0.demand
+    pub fn asker(&self) -> &Asker {
+        &self.0.asker
     }
 
     pub fn map(&self) -> Option<Arc<Map>> {
@@ -280,6 +280,6 @@ impl Pages for Reader {
     }
 
     fn hasten_freshness(&self, arrived: Instant) {
-        self.0.demand.raise(arrived);
+        self.0.asker.handle_request(arrived);
     }
 }

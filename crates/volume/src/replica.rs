@@ -107,7 +107,10 @@ impl Replica {
         true
     }
 
+    /// Releases the requests that waited for what has been applied. Only a follower may call this.
     pub fn refresh(&mut self) {
+        let applied = self.point.as_ref().map(|point| (self.compute.clone(), point.lsn()));
+        self.node.reader.asker().set_applied(applied);
         if let Some(as_of) = self.freshness.poll_fresh() {
             self.compute.fresh(as_of);
             self.node.shared_status.lock().fresh_as_of = Some(as_of);

@@ -25,7 +25,7 @@ const MAX_READ_RANGES: usize = 128;
 pub(super) struct FixedSnapshot {
     pub snapshot: Snapshot,
     /// When the snapshot was taken, and when the commit began to wait for others, if it has.
-    began: Instant,
+    pub began: Instant,
     finished: Option<Instant>,
     /// What the transaction has read. It is tracked only under SERIALIZABLE.
     reads: Option<Reads>,

@@ -36,7 +36,7 @@ const MAX_EARLY_LOCKS: usize = 4096;
 pub(super) struct Dependence {
     /// Whether rows that are locked for writing may be shown before they are durable. The setting
     /// outlasts the transaction.
-    early_results: bool,
+    pub early_results: bool,
     /// What a reply with rows need not wait for.
     deferred: Seen,
     /// What may have left a trace outside the transaction's writes, and so is never deferred.
@@ -57,6 +57,7 @@ impl Transaction {
     pub fn ticket(&mut self) -> Ticket {
         let mut ticket = self.ticket_for_rows();
         ticket.seen.add(self.dependence.deferred);
+        ticket.read_at = self.writer.as_ref().map(|writer| writer.host.now());
         ticket
     }
 
@@ -67,7 +68,7 @@ impl Transaction {
         self.settle_reads();
         let mut seen = self.seen;
         seen.add(self.dependence.kept);
-        let read_at = self.writer.as_ref().map(|writer| writer.host.now());
+        let read_at = if self.defers_confirmation() { None } else { self.last_read_at() };
         Ticket { writer: self.writer.clone(), seen, read_at, commits: false }
     }
 

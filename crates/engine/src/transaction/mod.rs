@@ -1,6 +1,7 @@
 //! A transaction: its snapshots, its locks, and its end.
 
 mod cold_keys;
+mod confirmation;
 mod conflicts;
 mod counters;
 mod cursor;
@@ -82,6 +83,7 @@ pub struct Transaction {
     /// What its next reply must wait for. `dependence` has the rest of what it has read.
     seen: Seen,
     dependence: dependence::Dependence,
+    reach: confirmation::Reach,
     /// The transaction's one snapshot. It is set only above READ COMMITTED, from the first
     /// statement on.
     fixed: Option<Box<FixedSnapshot>>,
@@ -138,6 +140,7 @@ impl Transaction {
             writer: None,
             seen: Seen::default(),
             dependence: Default::default(),
+            reach: Default::default(),
             fixed: None,
             guarded: None,
             standing: None,
@@ -178,6 +181,7 @@ impl Transaction {
         self.isolation = isolation;
         self.writable = self.writer.is_some();
         self.forget_reads();
+        self.reach = Default::default();
         self.fixed = None;
         self.guarded = None;
         self.rows_since_yield = 0;
@@ -235,7 +239,7 @@ impl Transaction {
     /// so far, and no later ones. The call is cheap. Take table locks first.
     #[inline]
     pub fn statement(&mut self) -> Result<Snapshot> {
-        let latest = self.latest()?;
+        let latest = self.snapshot_now()?;
         if self.isolation == Isolation::ReadCommitted {
             return Ok(latest);
         }
@@ -250,6 +254,12 @@ impl Transaction {
     /// catalog and index builds need that.
     #[inline]
     pub fn latest(&mut self) -> Result<Snapshot> {
+        self.reach.leave_snapshot();
+        self.snapshot_now()
+    }
+
+    #[inline]
+    fn snapshot_now(&mut self) -> Result<Snapshot> {
         let fresh = if self.writer.is_none() { self.client.check_fresh() } else { Ok(()) };
         self.refresh()?;
         if self.writer.is_none() {
@@ -401,8 +411,10 @@ impl Transaction {
         if is_small && self.spilling.is_none() { Ok(()) } else { self.charge_for_many_rows(bytes) }
     }
 
+    /// Every write, row lock and draw from a counter begins here.
     #[inline]
     fn writer(&self) -> Result<&Arc<Handle>> {
+        self.reach.leave_snapshot();
         let writer = self.writer.as_ref().filter(|_| self.writable).ok_or(Error::ReadOnly)?;
         if writer.progress.is_deposed() { Err(Error::Deposed) } else { Ok(writer) }
     }

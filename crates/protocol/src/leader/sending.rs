@@ -8,7 +8,6 @@ use ledgerline_host::{Backoff, Instant, MAX_MESSAGE_BYTES};
 use super::{Action, Leader, Phase, is_due};
 use crate::archiving::Moment;
 use crate::failover::STALL_NOTICE_EVERY;
-use crate::layout::{COPIES, Member, Members};
 use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
 use crate::relay::Frames;
@@ -164,20 +163,6 @@ impl Leader {
             frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
         }
         self.send_by_relays(frames, Some(now));
-    }
-
-    /// A heartbeat for the group that answers best, since any one can confirm the epoch.
-    pub(super) fn poll_one_group(&mut self, now: Instant) {
-        let is_heard = |member: &&Member| self.roster.has_just_answered(now, member.voter.node);
-        let heard = |members: &&Members| members.iter().filter(is_heard).count();
-        let groups = || self.state.layout.groups.iter();
-        let best = groups()
-            .find(|members| heard(members) == COPIES)
-            .or_else(|| groups().max_by_key(heard));
-        let segments = best.into_iter().flatten().flat_map(|member| member.segments());
-        let nodes = segments.map(|it| it.node).filter(|&node| self.roster.takes_slices(now, node));
-        let frames = self.appends(now, nodes.map(|node| (node, Vec::new())).collect(), false);
-        self.send_or_bypass(now, frames);
     }
 
     fn assign(&mut self, now: Instant) {

@@ -23,7 +23,6 @@ fn probe(millis: u64, applied: u64) -> Probe {
         last_resort: false,
         unfit: false,
         has_claimed: false,
-        is_awaited: false,
         sent: at(millis),
         received: None,
         applied,
@@ -36,10 +35,15 @@ fn probe(millis: u64, applied: u64) -> Probe {
 
 fn published(feed: &mut Feed, head: u64) -> Vec<Notice> {
     let mut notices = Vec::new();
-    feed.publish(at(0), &Tails { lsn: Lsn(head), groups: Vec::new() }, |_, notice| {
-        notices.push(notice.clone());
-        true
-    });
+    feed.publish(
+        at(0),
+        &Tails { lsn: Lsn(head), groups: Vec::new() },
+        |_| true,
+        |_, notice| {
+            notices.push(notice.clone());
+            true
+        },
+    );
     notices
 }
 
@@ -81,12 +85,17 @@ fn routes(feed: &mut Feed, millis: u64, lsn: u64, takes: fn(u64) -> bool) -> Vec
     let header = BatchHeader { lsn: Lsn(lsn), previous: Lsn(lsn - 1), groups: 1 };
     feed.push(at(millis), Shipment { header, slices: Bytes::new() });
     let mut routes = Vec::new();
-    feed.publish(at(millis), &Tails { lsn: Lsn(lsn), groups: Vec::new() }, |reader, notice| {
-        let Notice::Batches { batches, pass_to } = notice else { panic!("{notice:?}") };
-        let route = format!("{reader}<{}>{}", batches[0].header.lsn.0, pass_to.join(","));
-        routes.extend(takes(reader).then_some(route));
-        takes(reader)
-    });
+    feed.publish(
+        at(millis),
+        &Tails { lsn: Lsn(lsn), groups: Vec::new() },
+        |_| true,
+        |reader, notice| {
+            let Notice::Batches { batches, pass_to } = notice else { panic!("{notice:?}") };
+            let route = format!("{reader}<{}>{}", batches[0].header.lsn.0, pass_to.join(","));
+            routes.extend(takes(reader).then_some(route));
+            takes(reader)
+        },
+    );
     routes
 }
 

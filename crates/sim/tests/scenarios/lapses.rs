@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use ledgerline_protocol::message::ReplyBody;
 use ledgerline_sim::cluster::{Kind, Node};
 use ledgerline_simhost::DiskImage;
 use ledgerline_volume::admin;
 
+use crate::client::{get, idle_engines, put};
 use crate::generations::{Backup, Restore, part};
 use crate::namesakes::copy_of;
 use crate::stage::{SECOND, Stage, nine_nodes, play, play_times, six_nodes};
@@ -60,6 +62,53 @@ fn an_old_disk_does_not_confirm_a_writer_that_was_deposed_only_seconds_ago() {
         past.put_back(stage, "a1 a2 a3 b2 b3").await;
         past.expect_refusal(stage, Duration::ZERO).await;
     });
+}
+
+#[test]
+fn an_old_disk_echoes_no_read_of_a_deposed_writer() {
+    let adjust = |plan: &mut _| {
+        nine_nodes(plan);
+        idle_engines(plan);
+    };
+    // A writer that has slept still trusts the boot that it last heard. Otherwise it hears the new one.
+    for sleeps in [false, true] {
+        play_times(3, adjust, async |stage| {
+            put(&stage.writer().unwrap(), "fare", "1").await.unwrap();
+            let (backup, deposed) = (Backup::take(stage).await, stage.writer().unwrap());
+            let voters = stage.voters(0);
+            let (old, side) = (&voters[2], [&voters[3..4], &stage.storage_in(2)].concat());
+            part(stage, &[&side[..], std::slice::from_ref(&deposed)].concat());
+            if sleeps {
+                stage.referee().stopped_clocks.insert(deposed.id());
+                deposed.pause_with_clock();
+            }
+            stage.wait(SECOND / 10).await;
+            let past = Past { backup, deposed, disks: vec![(old.clone(), old.drive().image())] };
+            let has_successor = || stage.writer().is_some_and(|it| it != past.deposed);
+            stage.until("it has a successor", has_successor).await;
+            put(&stage.writer().unwrap(), "fare", "2").await.unwrap();
+            let storage = stage.of_kind(Kind::Storage);
+            let lost = storage.iter().filter(|node| !side.contains(node));
+            past.put_back(stage, &Vec::from_iter(lost.map(|it| it.name())).join(" ")).await;
+            stage.boot(old);
+            stage.wait(SECOND).await;
+            if sleeps {
+                let (from, to) = (old.id(), past.deposed.id());
+                stage.lose(move |sent| {
+                    (sent.from, sent.to) == (from, to)
+                        && !matches!(sent.answer(), Some(ReplyBody::Echoed { .. }))
+                });
+                past.deposed.resume();
+            }
+            let reads = (0..200).map(async |turn| {
+                stage.wait(turn * SECOND / 100).await;
+                get(&past.deposed, "fare").await
+            });
+            for answer in futures::future::join_all(reads).await {
+                assert!(answer.is_err(), "the deposed writer answered {answer:?}");
+            }
+        });
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -197,6 +246,8 @@ fn a_disk_that_has_returned_is_not_taken_for_lost_on_metadata_from_its_absence()
         unmounted.kill();
         unmounted.drive().restore(&disk);
         stage.boot(&unmounted);
+        // The disk registers again first, or the writer's delayed look would still find the empty one.
+        stage.wait(SECOND / 5).await;
         stage.sim.net().mend(link.0, link.1);
         stage.wait(2 * SECOND).await;
 

@@ -10,6 +10,7 @@ mod archive_veto;
 mod bulk;
 mod client;
 mod clocks;
+mod confirmations;
 mod disks;
 mod doubt;
 mod failover;

@@ -113,6 +113,7 @@ impl Context {
     /// the tables, such as a sequence's current value or a deferred trigger's row (R2).
     pub(crate) fn note_side_effect(&mut self) {
         self.session.had_side_effects = true;
+        self.txn.note_side_effect();
         self.txn.recall_deferred_reads();
     }
 

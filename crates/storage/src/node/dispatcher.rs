@@ -1,16 +1,18 @@
 //! Where messages come in. This runs on the network's task, so it only sorts them into queues, and
-//! answers those probes that take no more than a look at a filter.
+//! answers echoes, and those probes that take no more than a look at a filter.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use ledgerline_host::{Inbox, Link};
-use ledgerline_protocol::codec;
+use ledgerline_protocol::confirmation::Echo;
 use ledgerline_protocol::message::{ReadPage, Reply, ReplyBody, Request, RequestBody};
+use ledgerline_protocol::{BootNumber, View, codec};
 use parking_lot::Mutex;
 
 use super::{Queues, StorageNode};
+use crate::local_mark::Standing;
 use crate::peer::{Calls, CopyStep, Donation, PeerReply, PeerRequest, donor};
 use crate::read;
 use crate::read::Query;
@@ -33,6 +35,22 @@ pub struct Dispatcher {
 struct Recipient {
     store: Arc<Store>,
     queues: Queues,
+    number: BootNumber,
+    standing: Arc<Standing>,
+}
+
+impl Recipient {
+    /// Confirms the leader's epoch (R11). The journal's task changes the view before it answers a fence,
+    /// so no successor has counted on a node whose view is still the leader's. A boot that this finds
+    /// unsound is ended by that task, at the next heartbeat.
+    fn answer_echo(&self, link: &Link, theirs: View, echo: Echo) {
+        let Self { store, number, standing, .. } = self;
+        let position = store.ring.lock().position();
+        let is_sound = !standing.is_from_snapshot(&*store.disk) && !standing.is_revoked();
+        if is_sound && echo.is_answered_by(theirs, store.view(), *number, position) {
+            store.reply(link, ReplyBody::Echoed { sent: echo.sent });
+        }
+    }
 }
 
 impl Dispatcher {
@@ -42,8 +60,12 @@ impl Dispatcher {
 
     /// Sends all further messages to `node`, or drops them if there is none.
     pub fn route_to(&self, node: Option<&StorageNode>) {
-        let recipient =
-            node.map(|it| Recipient { store: it.store.clone(), queues: it.queues.clone() });
+        let recipient = node.map(|it| Recipient {
+            store: it.store.clone(),
+            queues: it.queues.clone(),
+            number: it.boot_number(),
+            standing: it.local_mark.standing.clone(),
+        });
         *self.boot.lock() = recipient.map(Arc::new);
     }
 
@@ -55,7 +77,7 @@ impl Dispatcher {
     /// the journal's task. `depth` counts the relay messages that it was wrapped in.
     fn receive(&self, link: &Link, message: &Bytes, depth: u32) {
         let Some(boot) = self.boot.lock().clone() else { return };
-        let Recipient { store, queues } = &*boot;
+        let Recipient { store, queues, .. } = &*boot;
         let Some(request) = store.bad_frames.check(codec::decode::<Request>(message)) else {
             return;
         };
@@ -71,6 +93,7 @@ impl Dispatcher {
             _ if request.to != store.identity.id => {
                 return store.reply(link, ReplyBody::WrongNode { wanted: request.to });
             }
+            RequestBody::Echo(echo) => return boot.answer_echo(link, request.view, echo),
             _ => {}
         }
         let Some(request) = bypass_journal(store, queues, link, request) else { return };

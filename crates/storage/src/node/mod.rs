@@ -177,11 +177,11 @@ impl StorageNode {
     }
 
     fn check_local_mark(&mut self) {
-        if self.ending.is_none() && self.local_mark.is_from_snapshot(&*self.store.disk) {
+        if self.ending.is_none() && self.local_mark.standing.is_from_snapshot(&*self.store.disk) {
             tracing::warn!("this machine was loaded from a snapshot; starting as after a reboot");
             self.ending = Some(Ending::FromSnapshot);
         }
-        if self.ending.is_none() && self.local_mark.is_revoked() {
+        if self.ending.is_none() && self.local_mark.standing.is_revoked() {
             tracing::warn!("another disk has taken this node's name; starting as after a reboot");
             self.ending = Some(Ending::Revoked);
         }

@@ -115,7 +115,9 @@ impl StorageNode {
             RequestBody::Peer(ask) => self.handle_peer_ask(link, view, &ask),
             RequestBody::Fetch { asker, groups } => self.handle_fetch(&link, asker, &groups),
             RequestBody::Deliver { source, slices } => self.handle_delivery(source, &slices),
-            RequestBody::Learn(_) | RequestBody::Describe | RequestBody::Relay(_) => {}
+            RequestBody::Learn(_) | RequestBody::Describe => {}
+            // The dispatcher deals with these.
+            RequestBody::Relay(_) | RequestBody::Echo(_) => {}
         }
     }
 

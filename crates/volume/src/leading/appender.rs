@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::room::SharedRoom;
+use crate::confirmer::Confirmer;
 use crate::node::VolumeNode;
 
 /// A batch that is not yet durable.
@@ -28,6 +29,7 @@ pub(super) struct InFlight {
 /// for the leader's.
 pub(super) struct Appender {
     pub node: Arc<VolumeNode>,
+    pub confirmer: Arc<Confirmer>,
     pub geometry: Geometry,
     pub tails: Mutex<Tails>,
     /// The queue to the leader's task. The engine bounds it (R3).
@@ -61,7 +63,7 @@ impl Log for Appender {
     }
 
     fn hasten_confirmation(&self, read_at: Instant) {
-        self.node.reader.demand().raise(read_at);
+        self.confirmer.handle_read(read_at);
     }
 
     fn room(&self) -> Room {

@@ -46,7 +46,7 @@ enum Step {
 
 /// From when the engine stops being the writer until the successor is told so.
 pub struct Retirement {
-    publisher: Publisher,
+    pub publisher: Publisher,
     at: Instant,
     give_up: Instant,
 }
@@ -152,9 +152,11 @@ impl LeaderDriver<'_> {
     /// (R11), or their connections would end.
     pub(super) fn retire(&mut self) {
         let publisher = self.publisher.take().expect("only a writer drains");
+        let inputs = self.inputs.clone();
+        publisher.confirmer.set_listener(move |until| drop(inputs.try_send(Input::Leased(until))));
         let is_drained = self.replica.retire();
         let at = self.node.host.now();
-        self.node.reader.demand().raise(at);
+        publisher.confirmer.handle_read(at);
         let give_up = if is_drained { at + LAST_ROUND_TIMEOUT } else { at };
         self.retirement = Some(Retirement { publisher, at, give_up });
     }

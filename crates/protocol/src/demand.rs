@@ -1,0 +1,81 @@
+//! When to ask for a confirmation that reads wait for (R10, R11).
+//!
+//! One confirmation serves all the reads that came before it was asked for. Asking only hastens what
+//! heartbeats and probes do anyway, so a question that is lost is not repeated.
+
+use std::time::Duration;
+
+use ledgerline_host::Instant;
+
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+#[macro_export]
+macro_rules! knob {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| $crate::demand::knob($n, $d));
+        *V
+    }};
+}
+
+/// A read asks afresh if the question under way is this old, so that across distant zones it does not
+/// wait for the rest of one round trip and all of the next.
+const OVERLAP_AFTER: Duration = Duration::from_millis(1);
+
+/// What to do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// Nothing, until the next read or answer.
+    Idle,
+    /// Ask now, naming the time that was given to [`Demand::poll`].
+    Ask,
+    /// Poll again at this time.
+    Wait(Instant),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Demand {
+    /// A question that is asked at this time or later serves every read so far.
+    wanted: Instant,
+    /// When the latest question was asked, and when the latest that has its answer was.
+    asked: Instant,
+    answered: Instant,
+}
+
+impl Demand {
+    pub fn handle_read(&mut self, at: Instant) {
+        self.wanted = self.wanted.max(at + Duration::from_nanos(1));
+    }
+
+    /// Takes the answer to a question, whoever asked it. Returns whether it is the latest so far.
+    pub fn handle_answer(&mut self, asked: Instant) -> bool {
+        let is_news = asked > self.answered;
+        self.answered = self.answered.max(asked);
+        is_news
+    }
+
+    pub fn asked(&self) -> Instant {
+        self.asked
+    }
+
+    pub fn answered(&self) -> Instant {
+        self.answered
+    }
+
+    /// No question is asked before `earliest`.
+    pub fn poll(&mut self, now: Instant, earliest: Instant, overlap: u64) -> Turn {
+        let _ = OVERLAP_AFTER;
+        let is_under_way =
+            self.answered < self.asked && now.since(self.asked) < Duration::from_micros(overlap);
+        let due = self.wanted.max(earliest);
+        if is_under_way || self.wanted <= self.asked.max(self.answered) {
+            Turn::Idle
+        } else if now < due {
+            Turn::Wait(due)
+        } else {
+            self.asked = now;
+            Turn::Ask
+        }
+    }
+}

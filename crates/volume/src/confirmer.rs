@@ -1,0 +1,171 @@
+//! The writer's driver for [`Confirmations`]. No thread is woken on a read's behalf: the one that made
+//! the read, or that received a replica's question, sends the echoes, and the one that receives the fourth
+//! answer releases the replies.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_host::{BadFrames, Counter, Host, Instant, Link};
+use ledgerline_log::Lsn;
+use ledgerline_protocol::confirmation::{Confirmations, Panel, Question};
+use ledgerline_protocol::demand::Turn;
+use ledgerline_protocol::lease::LEASE;
+use ledgerline_protocol::message::{Reply, ReplyBody};
+use ledgerline_protocol::{Layout, codec};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::alarm::Alarm;
+use crate::links::Links;
+
+/// Sends replicas their answers, with the pace at which they are to ask.
+type Answer = Box<dyn Fn(Vec<Question>, Duration) + Send + Sync>;
+
+pub struct Confirmer {
+    host: Host,
+    state: Mutex<State>,
+    lease: Mutex<Lease>,
+    answer: Answer,
+    /// The writer's durable point. It rises before any client or replica can learn of the batch.
+    durable: AtomicU64,
+    /// The latest read that `state` has been told of. A reply that waits asks again whenever it is polled.
+    latest_read: AtomicU64,
+    alarm: Alarm,
+    rounds: Counter,
+    bad_frames: BadFrames,
+}
+
+struct State {
+    confirmations: Confirmations,
+    /// Echoes have connections of their own, so that none waits behind a batch.
+    links: Links,
+}
+
+/// The end of the lease, which only rises, and who is told of it.
+struct Lease {
+    end: Instant,
+    listener: Box<dyn Fn(Instant) + Send>,
+}
+
+impl Confirmer {
+    pub fn new(host: &Host, cut: Lsn, answer: Answer) -> Arc<Self> {
+        Arc::new_cyclic(|confirmer: &Weak<Self>| {
+            let confirmer = confirmer.clone();
+            let inbox = move |_: &Link, frame: Bytes| {
+                if let Some(confirmer) = confirmer.upgrade() {
+                    confirmer.handle_frame(&frame);
+                }
+            };
+            let links = Links::new(host.clone(), Arc::new(inbox));
+            Self {
+                host: host.clone(),
+                state: Mutex::new(State { confirmations: Confirmations::default(), links }),
+                lease: Mutex::new(Lease { end: Instant::default(), listener: Box::new(|_| {}) }),
+                answer,
+                durable: AtomicU64::new(cut.0),
+                latest_read: AtomicU64::new(0),
+                alarm: Alarm::default(),
+                rounds: (host.metrics)
+                    .counter("confirmation_rounds", "Rounds of echoes that reads have waited for"),
+                bad_frames: BadFrames::new(host),
+            }
+        })
+    }
+
+    /// Begins the rounds that had to wait for their time.
+    pub async fn run(&self) -> ! {
+        loop {
+            self.alarm.rung(&self.host).await;
+            self.ask_if_due(self.state.lock());
+        }
+    }
+
+    /// Tells `listener` of each later end of the lease. The last listener is not called once this returns.
+    pub fn set_listener(&self, listener: impl Fn(Instant) + Send + 'static) {
+        self.lease.lock().listener = Box::new(listener);
+    }
+
+    pub fn set_panel(&self, panel: Panel, layout: &Layout) {
+        let State { confirmations, links } = &mut *self.state.lock();
+        links.keep_only(layout, panel.panelists.iter().map(|it| it.node));
+        confirmations.set_panel(panel);
+    }
+
+    pub fn set_durable(&self, lsn: Lsn) {
+        self.durable.store(lsn.0, SeqCst);
+    }
+
+    /// Asks for a confirmation that begins after `read_at`.
+    pub fn handle_read(&self, read_at: Instant) {
+        let at = read_at.as_nanos();
+        if self.latest_read.load(Relaxed) < at && self.latest_read.fetch_max(at, Relaxed) < at {
+            let mut state = self.state.lock();
+            state.confirmations.handle_read(read_at);
+            self.ask_if_due(state);
+        }
+    }
+
+    /// Takes a replica's question. All that this writer acknowledged before that was sent is within the
+    /// durable point now, so the replica need not wait for the batches that follow.
+    pub fn handle_question(&self, reader: u64, sent: Instant) {
+        let question = Question { reader, sent, durable: Lsn(self.durable.load(SeqCst)) };
+        let mut state = self.state.lock();
+        state.confirmations.handle_question(self.host.now(), question);
+        self.ask_if_due(state);
+    }
+
+    /// Takes a lease that came of a heartbeat or a batch.
+    pub fn handle_lease(&self, until: Instant) {
+        let as_of = Instant::default() + until.since(Instant::default() + LEASE);
+        let mut state = self.state.lock();
+        state.confirmations.handle_confirmed(as_of);
+        self.release(state, until);
+    }
+
+    fn handle_frame(&self, frame: &[u8]) {
+        if let Some(Reply { from, body: ReplyBody::Echoed { sent }, .. }) =
+            self.bad_frames.check(codec::decode(frame))
+        {
+            let mut state = self.state.lock();
+            if let Some(as_of) = state.confirmations.handle_echoed(from, sent) {
+                self.release(state, as_of + LEASE);
+            }
+        }
+    }
+
+    /// Lets go all that waited for a confirmation, and then asks on behalf of what came too late for it.
+    fn release(&self, mut state: MutexGuard<'_, State>, until: Instant) {
+        let questions = state.confirmations.poll_answerable(self.host.now());
+        let pace = state.confirmations.pace();
+        drop(state);
+        let mut lease = self.lease.lock();
+        if until > lease.end {
+            lease.end = until;
+            (lease.listener)(until);
+        }
+        drop(lease);
+        if !questions.is_empty() {
+            (self.answer)(questions, pace);
+        }
+        self.ask_if_due(self.state.lock());
+    }
+
+    fn ask_if_due(&self, mut state: MutexGuard<'_, State>) {
+        match state.confirmations.poll(self.host.now()) {
+            Turn::Idle => {}
+            Turn::Wait(until) => self.alarm.set(until),
+            Turn::Ask => {
+                let echoes = state.confirmations.echoes();
+                let echoes: Vec<_> =
+                    echoes.filter_map(|it| Some((state.links.find(it.to)?.clone(), it))).collect();
+                drop(state);
+                self.rounds.inc();
+                for (link, echo) in echoes {
+                    link.send(codec::encode(&echo));
+                }
+            }
+        }
+    }
+}
