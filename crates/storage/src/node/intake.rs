@@ -52,7 +52,7 @@ struct Slot {
     /// This is what the complete point will be once the frame is saved.
     linked: Lsn,
     touched: bool,
-    ends: tail::Ends,
+    next_place: prefetch::End,
     /// Slices behind a hole, in order. They are not journaled until they link.
     held: VecDeque<Held>,
 }
@@ -110,7 +110,7 @@ impl Intake {
                 segment: segment.clone(),
                 linked: segment.complete(),
                 touched: false,
-                ends: tail::Ends::default(),
+                next_place: prefetch::End::default(),
                 held: VecDeque::new(),
             }));
         }
@@ -150,7 +150,7 @@ impl Intake {
     pub fn prefetch(&self, slice: &Slice<'_>) {
         if let Some(&at) = self.by_group.get(&slice.group) {
             prefetch::whole(&*self.slots[at].segment);
-            self.slots[at].ends.prefetch(slice.records);
+            self.slots[at].next_place.prefetch(slice.records.len());
         }
     }
 
@@ -179,8 +179,8 @@ impl Intake {
     fn link(&mut self, at: usize, slice: &Linked<'_>) -> Taken {
         let fits = self.frame_bytes_with(slice) <= self.room && !self.must_leave_room(slice);
         let slot = &mut self.slots[at];
-        let mut contents = slot.segment.contents.lock();
-        let end = contents.tail.end();
+        let mut contents = slot.segment.contents.lock_end();
+        let end = contents.end();
         if slice.previous > end {
             return Taken::Behind;
         }
@@ -189,10 +189,9 @@ impl Intake {
                 self.store.metrics.dropped.inc();
                 return Taken::Behind;
             }
-            contents.tail.push(slice.lsn, slice.records);
-            slot.ends = contents.tail.ends();
+            slot.next_place = contents.push(slice.lsn, slice.records);
             self.tail_too_long |=
-                contents.tail.bytes() as u64 * TAIL_SHARE_OF_FLUSH > self.store.limits.flush_bytes;
+                contents.tail_bytes() as u64 * TAIL_SHARE_OF_FLUSH > self.store.limits.flush_bytes;
             self.journal.frame.add(slot.segment.id, slice);
             slot.linked = slice.lsn;
             self.unsaved = true;

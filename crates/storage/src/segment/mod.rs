@@ -3,6 +3,7 @@
 pub mod key_filter;
 pub mod rebuild;
 pub mod stack;
+mod staging;
 pub mod tail;
 
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use parking_lot::Mutex;
 
 use crate::segment::key_filter::Filters;
 use crate::segment::stack::Stack;
+use crate::segment::staging::ContentsLock;
 use crate::segment::tail::Tail;
 
 pub struct Segment {
     pub id: SegmentId,
     pub group: GroupId,
-    pub contents: Mutex<Contents>,
+    pub contents: ContentsLock,
     complete: AtomicU64,
     /// Commits are waiting for this copy, so no budget holds it back.
     pub urgent: AtomicBool,
@@ -40,7 +42,7 @@ impl Segment {
         let upto = stack.upto();
         let stack = Arc::new(stack);
         let tail = Tail::new(upto);
-        let contents = Mutex::new(Contents { stack, tail, filters: Filters::default() });
+        let contents = ContentsLock::new(Contents { stack, tail, filters: Filters::default() });
         let complete = AtomicU64::new(upto.0);
         let urgent = AtomicBool::new(false);
         Arc::new(Self { id, group, contents, complete, urgent, merge_refused: Mutex::default() })
@@ -57,7 +59,7 @@ impl Segment {
 
     /// Returns the last slice with no hole before it, which may still be waiting for its fsync.
     pub fn end(&self) -> Lsn {
-        self.contents.lock().tail.end()
+        self.contents.lock_end().end()
     }
 
     /// Says whether [`Self::end`] is at or past `lsn`. It seldom takes the lock, which a flush may hold for

@@ -5,8 +5,7 @@
 
 use std::iter::successors;
 
-use ledgerline_log::prefetch::{self, End};
-use ledgerline_log::{Lsn, PageId, Record, Records, varint};
+use ledgerline_log::{Lsn, PageId, Record, Records, prefetch, varint};
 use rustc_hash::FxHashMap;
 
 use crate::layer::changes::Changes;
@@ -49,22 +48,6 @@ struct RecordPlace {
     previous: u32,
 }
 
-/// Says where a tail's next slice will go, unless a flush has moved that.
-#[derive(Clone, Copy, Default)]
-pub struct Ends {
-    bytes: End,
-    slices: End,
-}
-
-impl Ends {
-    /// Prefetches the memory that adding `records` will touch.
-    #[inline]
-    pub fn prefetch(self, records: &[u8]) {
-        self.bytes.prefetch(records.len());
-        self.slices.prefetch(0);
-    }
-}
-
 impl Tail {
     pub fn new(base: Lsn) -> Self {
         Self { base, ..Self::default() }
@@ -90,11 +73,6 @@ impl Tail {
             + self.slices.capacity() * size_of::<(Lsn, usize)>()
             + places.capacity() * size_of::<RecordPlace>()
             + newest.capacity() * (size_of::<(u32, u32)>() + 1) * 8 / 7
-    }
-
-    #[inline]
-    pub fn ends(&self) -> Ends {
-        Ends { bytes: End::of(&self.bytes), slices: End::of(&self.slices) }
     }
 
     #[inline]
