@@ -86,9 +86,9 @@ pub struct ItemWriter {
 }
 
 impl ItemWriter {
-    /// Goes on from `written`, whose last key is `last`.
-    pub fn resume(written: &[u8], last: Key) -> Self {
-        Self { bytes: written.to_vec(), previous: last }
+    /// Writes what follows some items whose last key is `last`.
+    pub fn after(last: Key) -> Self {
+        Self { bytes: Vec::new(), previous: last }
     }
 
     pub fn last(&self) -> Key {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use ledgerline_host::Priority;
 use ledgerline_log::{Lsn, PageId};
 use ledgerline_protocol::SegmentId;
@@ -291,14 +292,10 @@ async fn write_layer(
 ) -> io::Result<Option<Draft>> {
     /// How often a merge looks whether its segment has been removed, in pages.
     const PAGES_PER_LOOK: u64 = 4096;
-    let mut cursors = Vec::new();
-    for layer in merge.inputs() {
-        let access = store.background_access();
-        let step_bytes = store.limits.step_bytes;
-        let opened = Cursor::open(layer, access, step_bytes, ALL_PAGES).await;
-        let Ok(cursor) = opened else { return Ok(None) };
-        cursors.push(cursor);
-    }
+    // Side by side, the inputs' first reads share their system calls and their waits.
+    let (access, step_bytes) = (store.background_access(), store.limits.step_bytes);
+    let opening = merge.inputs().iter().map(|it| Cursor::open(it, access, step_bytes, ALL_PAGES));
+    let Ok(mut cursors) = try_join_all(opening.collect::<Vec<_>>()).await else { return Ok(None) };
     let is_held = || store.segment(merge.segment.group).is_some_and(|it| it.id == merge.segment.id);
     let is_needless = || store.is_stopped() || !is_held();
     let mut folder = PageFolder::new(store, output, &merge.stack, merge.from, merge.fold_bytes);

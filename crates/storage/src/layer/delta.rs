@@ -1,5 +1,6 @@
 //! One page's recent records, as the cache holds them.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -58,14 +59,20 @@ impl Delta {
     /// end to `upto`.
     pub fn with(&self, page: PageId, upto: Lsn, changes: &Changes) -> Self {
         let added = changes.count_upto(self.upto())..changes.count_upto(upto);
-        let mut writer = ItemWriter::resume(&self.records, self.last);
+        let mut writer = ItemWriter::after(self.last);
+        writer.bytes.reserve(2 * changes.stored_bytes(added.clone()));
         for (lsn, change) in added.map(|index| changes.get(index)) {
             writer.put(Key { page, lsn }, change);
         }
+        // The old records are many and cold, so they are copied only once.
+        let mut records: Arc<[u8]> = repeat_n(0, self.records.len() + writer.bytes.len()).collect();
+        let (old, new) = Arc::make_mut(&mut records).split_at_mut(self.records.len());
+        old.copy_from_slice(&self.records);
+        new.copy_from_slice(&writer.bytes);
         let group = self.group;
         let after = self.after;
         let last = writer.last();
-        Self { group, after, upto: upto.0.into(), records: writer.bytes.into(), last }
+        Self { group, after, upto: upto.0.into(), records, last }
     }
 
     /// Takes in a flush of the page's group, if that had nothing for the page.
