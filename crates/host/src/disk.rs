@@ -86,6 +86,11 @@ pub trait File: Send + Sync {
     fn sync(&self) -> BoxFuture<'_, io::Result<()>>;
     /// Tells the file from every other that is open in its folder. `None` if the disk will not say.
     fn inode(&self) -> Option<u64>;
+    /// Says whether the file may be cut short unseen: it has no name left in any folder, and no other
+    /// process is inspecting it.
+    fn claim_if_removed(&self) -> bool {
+        false
+    }
     /// Returns a reader for random reads, or `None` if the file has nothing better than
     /// [`File::read_at`].
     fn random_reader(&self, _cache: KernelCache) -> Option<Arc<dyn RandomReader>> {

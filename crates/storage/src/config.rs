@@ -55,6 +55,8 @@ pub struct Limits {
     pub merge_bytes: u64,
     /// The unit of background reads and writes, and of what is sent to a peer.
     pub step_bytes: usize,
+    /// A removed file is cut short by this much at a time.
+    pub free_step_bytes: u64,
     /// This is what a flush or a merge may write, beside what it earns from the node's other work.
     pub least_background_bytes_per_second: u64,
     /// How layer files are cut up for their parity. It is fixed when the disk is formatted.
@@ -95,6 +97,7 @@ impl Default for Limits {
             layers: 16,
             merge_bytes: 8 * MIB,
             step_bytes: 256 << 10,
+            free_step_bytes: 2 * MIB,
             least_background_bytes_per_second: 8 * MIB,
             stripe: StripeShape::default(),
             scrub_period: Duration::from_secs(24 * 60 * 60),
@@ -128,6 +131,7 @@ impl Limits {
             layers: 3,
             merge_bytes: 8 * KIB,
             step_bytes: 4 << 10,
+            free_step_bytes: 4 * KIB,
             least_background_bytes_per_second: 512 * KIB,
             stripe: StripeShape { extent_bytes: 64, columns: 4, rows: 16 },
             scrub_period: Duration::from_secs(60),

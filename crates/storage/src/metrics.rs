@@ -40,6 +40,7 @@ pub struct Metrics {
     pub filters_made_ahead: Counter,
     pub blocks_read: Counter,
     pub preloaded_layers: Counter,
+    pub freed_bytes: Counter,
     pub page_disk_reads: Counter,
     pub page_disk_bytes: Counter,
     pub background_disk_reads: Counter,
@@ -135,6 +136,10 @@ impl Metrics {
             preloaded_layers: all.counter(
                 "storage_preloaded_layers",
                 "Layers whose records were cached in one pass",
+            ),
+            freed_bytes: all.counter(
+                "storage_gradually_freed_bytes",
+                "Bytes of removed files that were given back in steps",
             ),
             tail_memory_bytes: all.gauge(
                 "storage_tail_memory_bytes",

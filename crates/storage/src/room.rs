@@ -18,6 +18,8 @@ const MANIFEST_BYTES_PER_LAYER: u64 = 192;
 /// With none spare, small merges must still keep the stacks low. Each may use this fraction of what
 /// is left.
 pub const USABLE_SHARE_FOR_MERGES: u64 = 8;
+/// Removed files are freed at once if they take this fraction of the spare room.
+const SPARE_SHARE_FOR_REMOVED: u64 = 8;
 /// The journal does not grow into the last blocks of the disk, which needs them to free itself.
 const BLOCKS_LEFT_FREE: u64 = 16;
 
@@ -210,6 +212,11 @@ impl Room {
     /// The last journal's worth is kept for what shrinks the volume.
     pub fn spare_bytes(&self) -> u64 {
         self.usable_bytes().saturating_sub(self.journal_bytes)
+    }
+
+    /// Says whether the disk has so much to spare that these bytes of removed files may come back late.
+    pub fn can_wait_for(&self, bytes: u64) -> bool {
+        bytes < self.spare_bytes() / SPARE_SHARE_FOR_REMOVED
     }
 
     pub fn is_short(&self) -> bool {

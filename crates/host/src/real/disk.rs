@@ -153,7 +153,15 @@ impl Disk for Folder {
     fn open<'a>(&'a self, name: &'a str) -> BoxFuture<'a, io::Result<Arc<dyn File>>> {
         Box::pin(async move {
             let access = if self.writable { OFlags::RDWR } else { OFlags::RDONLY };
-            Ok(Arc::new(self.open_file(name, access)?) as Arc<dyn File>)
+            let file = self.open_file(name, access)?;
+            if !self.writable {
+                // The lock keeps the folder's owner from claiming the file, unless it already has.
+                file.try_lock_shared().ok();
+                if file.metadata()?.nlink() == 0 {
+                    return Err(io::ErrorKind::NotFound.into());
+                }
+            }
+            Ok(Arc::new(file) as Arc<dyn File>)
         })
     }
 
@@ -290,6 +298,10 @@ impl File for fs::File {
         self.metadata().ok().map(|it| it.ino())
     }
 
+    fn claim_if_removed(&self) -> bool {
+        self.metadata().is_ok_and(|it| it.nlink() == 0) && self.try_lock().is_ok()
+    }
+
     fn random_reader(&self, cache: KernelCache) -> Option<Arc<dyn RandomReader>> {
         Some(Arc::new(random_reads::Reader::over(self, cache)?))
     }
@@ -306,6 +318,21 @@ mod tests {
     fn a_file_system_that_reports_no_size_is_not_full() {
         let folder = Folder::read_only(Path::new("/proc")).unwrap();
         assert!(futures::FutureExt::now_or_never(folder.free_bytes()).unwrap().unwrap() > 1 << 40);
+    }
+
+    #[tokio::test]
+    async fn a_file_is_claimed_only_once_it_has_no_name_and_no_inspector() {
+        let home = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(home.path()).unwrap();
+        let file = folder.create("file").await.unwrap();
+        fs::hard_link(home.path().join("file"), home.path().join("link")).unwrap();
+        folder.remove("file").await.unwrap();
+        assert!(!file.claim_if_removed());
+        let inspected = Folder::read_only(home.path()).unwrap().open("link").await.unwrap();
+        folder.remove("link").await.unwrap();
+        assert!(!file.claim_if_removed());
+        drop(inspected);
+        assert!(file.claim_if_removed());
     }
 
     #[test]

@@ -5,7 +5,7 @@ mod mount;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::Disk;
@@ -105,6 +105,8 @@ struct State {
     unsynced_names: VecDeque<NameChange>,
     /// Changes of names ever made, so that a sync covers only those made before it began.
     name_changes: u64,
+    /// Removed files that are being freed in steps. Each takes room while its handle is open.
+    claimed: Vec<Weak<Arc<Mutex<Inode>>>>,
     /// In the machine's memory, so no image has them.
     memos: BTreeMap<String, Vec<u8>>,
     /// The drive whose `memos` hold the shared ones, if it is another.
@@ -137,6 +139,7 @@ impl Drive {
             durable_names: Names::new(),
             unsynced_names: VecDeque::new(),
             name_changes: 0,
+            claimed: Vec::new(),
             memos: BTreeMap::new(),
             neighbour: None,
         };

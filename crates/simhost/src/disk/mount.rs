@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -24,6 +24,7 @@ pub(super) struct Mount {
 struct Handle {
     mount: Mount,
     inode: Arc<Mutex<Inode>>,
+    claim: OnceLock<Arc<Arc<Mutex<Inode>>>>,
 }
 
 struct NamedMemo {
@@ -59,13 +60,16 @@ impl Mount {
     }
 
     fn handle(&self, inode: Arc<Mutex<Inode>>) -> Arc<dyn File> {
-        Arc::new(Handle { mount: self.clone(), inode })
+        Arc::new(Handle { mount: self.clone(), inode, claim: OnceLock::new() })
     }
 }
 
 impl State {
     fn free_bytes(&self) -> u64 {
-        let used = || self.names.values().map(|inode| inode.lock().cached.size).sum();
+        let claimed = self.claimed.iter().filter_map(Weak::upgrade).map(Arc::unwrap_or_clone);
+        let used = || {
+            self.names.values().cloned().chain(claimed).map(|inode| inode.lock().cached.size).sum()
+        };
         let free = self.conditions.capacity.map_or(FREE_BYTES, |it| it.saturating_sub(used()));
         if self.conditions.full { 0 } else { free }
     }
@@ -226,6 +230,18 @@ impl File for Handle {
             Err(io::Error::other("input/output error"))
         };
         self.mount.timed(|conditions| &conditions.sync_latency, sync)
+    }
+
+    fn claim_if_removed(&self) -> bool {
+        let mut state = self.mount.drive.state.lock();
+        let is_removed = !state.names.values().any(|named| Arc::ptr_eq(named, &self.inode));
+        state.claimed.retain(|inode| inode.strong_count() > 0);
+        if is_removed {
+            state
+                .claimed
+                .push(Arc::downgrade(self.claim.get_or_init(|| self.inode.clone().into())));
+        }
+        is_removed
     }
 
     fn inode(&self) -> Option<u64> {

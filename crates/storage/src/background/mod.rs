@@ -5,6 +5,7 @@ pub mod damage;
 pub mod filters;
 pub mod flush;
 mod fold;
+pub mod free;
 pub mod merge;
 pub mod plan;
 pub mod predecessors;

@@ -13,6 +13,13 @@ use parking_lot::Mutex;
 
 use crate::format::files::{Identity, LoadError};
 use crate::format::parity::{Stripe, StripeShape};
+use crate::queue::Queue;
+
+/// Bounds the descriptors that wait in [`RemovedFiles`]. Any further file is freed at once.
+const MAX_REMOVED_FILES: usize = 64;
+
+/// Removed files that the node no longer uses, and whose room is yet to be given back.
+pub type RemovedFiles = Queue<Arc<dyn File>>;
 
 /// Holds the layers of one flush, merge or copy. It stays readable after it is removed.
 pub struct LayerFile {
@@ -26,6 +33,17 @@ pub struct LayerFile {
     parity: Mutex<Option<Arc<dyn File>>>,
     /// Extents that have been rebuilt, and are not yet in the node's metrics.
     mended: AtomicU64,
+    /// If this is set, the handles go there once the file's last user has gone.
+    free_through: OnceLock<Arc<RemovedFiles>>,
+}
+
+impl Drop for LayerFile {
+    fn drop(&mut self) {
+        let Some(queue) = self.free_through.get() else { return };
+        for handle in [self.handle.clone()].into_iter().chain(self.parity.get_mut().take()) {
+            queue.offer(handle, 1, MAX_REMOVED_FILES).ok();
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -55,8 +73,8 @@ impl LayerFile {
         let parity = Mutex::new(parity);
         let mended = AtomicU64::new(0);
         let shape = identity.stripe;
-        let random_reader = OnceLock::new();
-        Arc::new(Self { number, handle, bytes, random_reader, shape, parity, mended })
+        let (random_reader, free_through) = Default::default();
+        Arc::new(Self { number, handle, bytes, random_reader, shape, parity, mended, free_through })
     }
 
     pub async fn open(
@@ -73,6 +91,11 @@ impl LayerFile {
 
     pub(super) fn random_reader(&self, cache: KernelCache) -> Option<&dyn RandomReader> {
         self.random_reader.get_or_init(|| self.handle.random_reader(cache)).as_deref()
+    }
+
+    /// Has a removed file freed by whoever takes from `queue`, and not by its last user.
+    pub fn free_through(&self, queue: &Arc<RemovedFiles>) {
+        self.free_through.get_or_init(|| queue.clone());
     }
 
     pub fn stripes(&self) -> u64 {

@@ -30,7 +30,7 @@ use bytes::Bytes;
 pub use cache::{Cache, ClockMap, Form, allocated};
 pub use cursor::{Cursor, PageInput};
 pub use delta::{Delta, Flushed};
-pub use file::{LayerFile, ReadFrom, Unsound};
+pub use file::{LayerFile, ReadFrom, RemovedFiles, Unsound};
 pub use index::Run;
 use index::{Directory, IndexPage};
 use ledgerline_log::{Lsn, Malformed, Page, PageId};

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::background::{
-    damage, filters, flush, merge, predecessors, preload, registration, room, scrub,
+    damage, filters, flush, free, merge, predecessors, preload, registration, room, scrub,
 };
 use crate::format::files;
 use crate::format::files::{IDENTITY, Identity, LoadError, ORIGIN, read_small, replace_small};
@@ -668,6 +668,7 @@ fn spawn_tasks(
         store.spawn("donor", Priority::Foreground, donor);
     }
     store.spawn("merger", Priority::Background, merge::run(store.clone()));
+    store.spawn("freer", Priority::Background, free::run(store.clone()));
     store.spawn("filters", Priority::Background, filters::run(store.clone()));
     store.spawn("preloader", Priority::Background, preload::run(store.clone()));
     store.spawn("sweeper", Priority::Background, predecessors::run(store.clone(), meta.clone()));

@@ -10,7 +10,7 @@ use ledgerline_protocol::SegmentId;
 use super::{Known, Store};
 use crate::format::files::{replace_small, synced};
 use crate::format::manifest::{FramePlace, Manifest, StoredLayer};
-use crate::layer::Layer;
+use crate::layer::{Layer, LayerFile};
 use crate::room::LayerSizes;
 use crate::segment::Segment;
 use crate::segment::stack::Stack;
@@ -95,6 +95,7 @@ impl Store {
         let outcome = replace_small(&self.host, &*self.disk, &name, &manifest).await;
 
         files.append(&mut installed.files);
+        let mut replaced = self.files_in_use();
         if let Ok(&bytes) = outcome.as_ref() {
             *installed = Installed::of(&manifest);
             self.room.note_manifest(bytes);
@@ -103,19 +104,26 @@ impl Store {
         } else {
             // A segment that is no longer assigned is not loaded, whatever the manifest says. So a
             // full disk can be drained, though it has no room for a new manifest.
-            installed.files = self.files_in_use();
+            installed.files = self.files_in_use().into_keys().collect();
         }
 
         // Whichever files were new or old, and are not installed now, can go.
         assert!(
-            self.files_in_use().is_subset(&installed.files),
+            self.files_in_use().keys().all(|number| installed.files.contains(number)),
             "no segment may read from a file that is not installed"
         );
         files.retain(|number| !installed.files.contains(number));
         drop(installed);
-        for number in files {
+        for &number in &files {
             self.remove_layer_file(number).await;
         }
+        replaced.retain(|number, _| files.contains(number));
+        if self.room.can_wait_for(replaced.values().map(|file| file.bytes).sum()) {
+            for file in replaced.values() {
+                file.free_through(&self.removed_files);
+            }
+        }
+        drop(replaced);
         self.files_changed.notify_one();
         outcome.map(drop)
     }
@@ -169,11 +177,14 @@ impl Store {
         self.stacks_changed.notify_one();
     }
 
-    /// Returns the numbers of the files that hold some layer of an assigned segment.
-    fn files_in_use(&self) -> BTreeSet<u64> {
+    /// Returns the files that hold some layer of an assigned segment, by their numbers.
+    fn files_in_use(&self) -> BTreeMap<u64, Arc<LayerFile>> {
         let stacks: Vec<_> = self.segments().values().map(|it| it.stack()).collect();
-        let layers = stacks.iter().flat_map(|stack| stack.layers());
-        layers.map(|layer| layer.file.number).collect()
+        let mut files = BTreeMap::new();
+        for layer in stacks.iter().flat_map(|stack| stack.layers()) {
+            files.entry(layer.file.number).or_insert_with(|| layer.file.clone());
+        }
+        files
     }
 
     fn measure(&self) {

@@ -28,7 +28,7 @@ use unfiltered::Unfiltered;
 use crate::Limits;
 use crate::format::files::Identity;
 use crate::format::manifest::Manifest;
-use crate::layer::{Access, Cache, Destination, Layer, Output, remove_layer_file};
+use crate::layer::{Access, Cache, Destination, Layer, Output, RemovedFiles, remove_layer_file};
 use crate::metrics::Metrics;
 use crate::queue::Queue;
 use crate::room::{Room, Space};
@@ -96,6 +96,7 @@ pub struct Store {
     pub read_credit: AtomicU64,
     /// The layers whose records are to be brought into the cache.
     pub preloads: Queue<Weak<Layer>>,
+    pub removed_files: Arc<RemovedFiles>,
 
     pub known: Mutex<Known>,
     pub segments: Mutex<Segments>,
@@ -155,6 +156,7 @@ impl Store {
             cache,
             read_credit: AtomicU64::new(0),
             preloads: Queue::default(),
+            removed_files: Arc::default(),
             room: Room::new(identity.journal_bytes, identity.stripe),
             host,
             disk,
@@ -334,6 +336,7 @@ impl Store {
         self.stopped.store(true, SeqCst);
         self.events.close();
         self.preloads.close();
+        self.removed_files.close();
         self.unfiltered.leaves.close();
         self.flush_wanted.notify_one();
         self.stacks_changed.notify_one();

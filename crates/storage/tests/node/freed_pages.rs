@@ -38,6 +38,29 @@ fn freed_pages_are_kept_for_an_old_snapshot_and_dropped_after_it() {
 }
 
 #[test]
+fn replaced_files_are_freed_in_steps_unless_room_is_scarce() {
+    simulate(3, 1, async |fleet| {
+        const FREED: &str = "storage_gradually_freed_bytes";
+        fleet.churn(1500, &[0]).await;
+        fleet.until("a file is freed", || {}, || (fleet.metric(0, FREED) > 0).then_some(())).await;
+        let head = fleet.durable;
+        fleet.check_pages(0, head).await;
+
+        // This leaves less than the journal's worth that is kept for deletions.
+        let drive = fleet.machines[0].drive();
+        let others = drive.files().into_iter().filter(|(name, _)| !name.contains("journal"));
+        let capacity =
+            others.map(|(_, size)| size).sum::<u64>() + fleet.limits.journal_bytes * 3 / 2;
+        drive.change_conditions(|it| it.capacity = Some(capacity));
+        fleet.sim.sleep(Duration::from_secs(5)).await;
+        let before = (fleet.metric(0, FREED), fleet.files(0, "layers"));
+        fleet.churn(500, &[0]).await;
+        assert!(before.1.iter().any(|name| !fleet.files(0, "layers").contains(name)));
+        assert_eq!(fleet.metric(0, FREED), before.0);
+    });
+}
+
+#[test]
 fn a_freed_page_that_is_used_again_is_right_at_every_point_above_the_floor() {
     simulate(2, 1, async |fleet| {
         fill_and_free(fleet).await;
