@@ -359,17 +359,22 @@ async fn fill_without_merges(fleet: &mut Fleet, nodes: &[usize], layers: usize) 
 
 #[test]
 fn a_layer_that_no_peer_can_give_does_not_hold_up_the_repair_of_later_ones() {
-    simulate(10, 2, async |fleet| {
-        fill_without_merges(fleet, &[0, 1], 6).await;
-        let (peer, first) = (fleet.machines[1].drive(), &fleet.files(1, "layers")[0]);
-        let size = peer.image().read(first).unwrap().len() as u64;
-        (0..size).step_by(16).for_each(|offset| peer.flip_bit(first, offset, 3));
-        let later = fleet.files(0, "layers").split_off(3);
-        spoil(fleet, "layers", u64::MAX, 16);
-        let replaced = || later.iter().all(|name| fleet.files(0, name).is_empty()).then_some(());
-        fleet.until("the repair of the later layers", || {}, replaced).await;
-        assert!(fleet.metric(0, "storage_damaged_segments") > 0);
-    });
+    for seed in 10..25 {
+        simulate(seed, 2, async |fleet| {
+            fill_without_merges(fleet, &[0, 1], 6).await;
+            let (peer, first) = (fleet.machines[1].drive(), &fleet.files(1, "layers")[0]);
+            let size = peer.image().read(first).unwrap().len() as u64;
+            (0..size).step_by(16).for_each(|offset| peer.flip_bit(first, offset, 3));
+            let later = fleet.files(0, "layers").split_off(3);
+            // Parity would mend whole layers of files so small, and those files would rightly stay.
+            spoil(fleet, "parity", u64::MAX, 16);
+            spoil(fleet, "layers", u64::MAX, 16);
+            let replaced =
+                || later.iter().all(|name| fleet.files(0, name).is_empty()).then_some(());
+            fleet.until("the repair of the later layers", || {}, replaced).await;
+            assert!(fleet.metric(0, "storage_damaged_segments") > 0);
+        });
+    }
 }
 
 #[test]
