@@ -63,6 +63,13 @@ impl End {
         at_address(self.0.wrapping_sub(1));
         at_address(self.0 + bytes.min(LINE_BYTES));
     }
+
+    /// Prefetches every cache line of a range, which is counted in bytes from the end.
+    #[inline]
+    pub fn prefetch_range(self, bytes: Range<usize>) {
+        let lines = (self.0 + bytes.start) / LINE_BYTES..(self.0 + bytes.end).div_ceil(LINE_BYTES);
+        lines.for_each(|line| at_address(line * LINE_BYTES));
+    }
 }
 
 /// Places to be written, which are noted under their latches and prefetched together afterwards.

@@ -1,6 +1,6 @@
 //! One frame: all that one fsync saves.
 
-use ledgerline_log::{BatchHeader, Lsn, Malformed, varint};
+use ledgerline_log::{BatchHeader, Lsn, Malformed, prefetch, varint};
 use ledgerline_protocol::{JournalPosition, NodeId, SegmentId};
 
 use crate::format::files::DISK_VERSION;
@@ -97,6 +97,10 @@ impl Default for Frame {
 impl Frame {
     pub fn len(&self) -> usize {
         self.bytes.len()
+    }
+
+    pub fn end(&self) -> prefetch::End {
+        prefetch::End::of(&self.bytes)
     }
 
     pub(super) fn set_digest(&mut self, digest: u64) {

@@ -20,6 +20,10 @@ const TAIL_SHARE_OF_FLUSH: u64 = 8;
 /// for this very node. So slices that are durable, which can come by a copy instead, may fill only
 /// this fraction of the ring behind it. The rest is well above the writer's window.
 const BACKFILL_SHARE_OF_JOURNAL: u64 = 2;
+/// About what is written with a slice's records, in a frame or in a segment.
+const USUAL_SLICE_OVERHEAD: usize = 10;
+/// The processor fetches the rest of a longer slice's place by itself.
+const MAX_PREFETCHED_BYTES: usize = 1024;
 
 /// The journal task's side of the node's segments: what each has been sent, and what of that is on
 /// disk.
@@ -144,13 +148,19 @@ impl Intake {
         self.journal.frame.len() + slice.records.len() + ENTRY_OVERHEAD
     }
 
-    /// Prefetches the memory that taking the slice will touch. A batch has a few bytes for each of
-    /// hundreds of tails, and each would otherwise be waited for in turn, under its lock.
+    /// Prefetches the memory that taking a batch's slices will write. It has a few bytes for each of
+    /// hundreds of segments, and letting a segment's lock go waits for every write before it.
     #[inline]
-    pub fn prefetch(&self, slice: &Slice<'_>) {
-        if let Some(&at) = self.by_group.get(&slice.group) {
+    pub fn prefetch<'a>(&self, slices: impl Iterator<Item = Slice<'a>>) {
+        let (frame_end, mut offset) = (self.journal.frame.end(), 0);
+        for slice in slices {
+            let Some(&at) = self.by_group.get(&slice.group) else { continue };
+            let bytes = slice.records.len() + USUAL_SLICE_OVERHEAD;
+            let wanted = bytes.min(MAX_PREFETCHED_BYTES);
             prefetch::whole(&*self.slots[at].segment);
-            self.slots[at].next_place.prefetch(slice.records.len());
+            self.slots[at].next_place.prefetch_range(0..wanted);
+            frame_end.prefetch_range(offset..offset + wanted);
+            offset += bytes;
         }
     }
 

@@ -248,7 +248,7 @@ impl StorageNode {
                 continue;
             }
             let slices = || Slices::new(lsn, &batch.slices).map_while(Result::ok);
-            slices().for_each(|slice| self.intake.prefetch(&slice));
+            self.intake.prefetch(slices());
             for slice in slices() {
                 let linked =
                     Linked { lsn, previous: slice.previous, header, records: slice.records };
