@@ -51,3 +51,8 @@ The 32 cores were shared with builds, at a load of 41 to 59. These are all the r
 | Who serves a slot? | The writer | A replica can read the change log, and the simulator checks that. But it cannot store what the consumer confirms, and no message takes that to the writer. |
 
 Not tried: compressing blocks, and logging only the columns that an update changed.
+
+## Suspected, and not tested
+- A site whose disks are all put back keeps its cluster's id, so its slots are not lost as a restored volume's are.
+- On a full disk, a `DELETE` with over 256 kB of captured changes is probably refused.
+- An increment that waits for its row while an enum gains a label may be recorded with a description that lacks the label.

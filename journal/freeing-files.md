@@ -1,7 +1,7 @@
 # What the journal's fsync waits behind
 
 **Decision.** A replaced layer file is cut short by 2 MB every 4 ms once its last reader has gone, unless room is scarce. An archive in a folder deletes its large files in turn.
-[That is the second design](#the-second-design); the first is in commit 75bfca7. Flushes and merges have the disk start on each step of 256 KB as it is written (af1ae23). The timing of merges is unchanged.
+[That is the second design](#the-second-design); the first is in commit 75bfca7. Flushes and merges have the disk start on each step of 256 KB as it is written. The timing of merges is unchanged.
 
 **Problem.** In a ten-minute run on one machine, where nine nodes share a disk, the p99 of a 10 s window ranged from 8 to 158 ms. We did not know how
 much of that was the disk's. **We still do not know the share,** because no quiet machine was free for a traced run. What follows shows which
