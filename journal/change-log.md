@@ -55,4 +55,3 @@ Not tried: compressing blocks, and logging only the columns that an update chang
 ## Suspected, and not tested
 - A site whose disks are all put back keeps its cluster's id, so its slots are not lost as a restored volume's are.
 - On a full disk, a `DELETE` with over 256 kB of captured changes is probably refused.
-- An increment that waits for its row while an enum gains a label may be recorded with a description that lacks the label.
