@@ -38,8 +38,17 @@ struct Connection {
 
 impl Client {
     pub(crate) fn new(engine: Arc<Engine>, label: i32) -> Self {
-        let owner = engine.locks.add_owner(label);
         let account = engine.memory().open_account();
+        Self::with_account(engine, label, account)
+    }
+
+    /// Makes a client that shares this one's memory, and none of its locks.
+    pub(crate) fn fork(&self) -> Self {
+        Self::with_account(self.engine().clone(), 0, self.account().clone())
+    }
+
+    fn with_account(engine: Arc<Engine>, label: i32, account: Arc<Account>) -> Self {
+        let owner = engine.locks.add_owner(label);
         let session_lock_memory = Mutex::new(account.charge());
         let handle = Mutex::default();
         Self(Arc::new(Connection {

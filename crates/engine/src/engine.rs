@@ -177,6 +177,11 @@ impl Engine {
         self.spill_bytes.store(bytes, Relaxed);
     }
 
+    /// Returns how many pages the cache can hold.
+    pub fn cache_pages(&self) -> usize {
+        self.views.current().base.cache.capacity_in_pages()
+    }
+
     pub fn host(&self) -> &Host {
         &self.host
     }

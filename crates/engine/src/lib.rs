@@ -34,10 +34,12 @@ pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, Rivals, RowLock, Wait};
-pub use transaction::{Counter, Cursor, Followed, Increments, Isolation, Savepoint, Transaction};
+pub use transaction::{
+    Counter, Cursor, Followed, ForkReads, Increments, Isolation, Savepoint, Transaction,
+};
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,
-    TreeId, TreeSize,
+    Stride, TreeId, TreeSize,
 };
 pub use view::Snapshot;
 

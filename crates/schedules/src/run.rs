@@ -183,7 +183,12 @@ impl Runner {
         for _ in 0..MAX_SESSIONS {
             sessions.push(Session::open(&target).await?);
         }
-        Ok(Runner { target, sessions, observer, is_ledgerline: !found.results[0].is_empty() })
+        // In every other session, even the smallest scan, index build or check is divided among workers.
+        let is_ledgerline = !found.results[0].is_empty();
+        for session in sessions.iter_mut().skip(1).step_by(2).filter(|_| is_ledgerline) {
+            session.must("set min_parallel_table_scan_size = 0").await?;
+        }
+        Ok(Runner { target, sessions, observer, is_ledgerline })
     }
 
     pub async fn reconnect(&mut self) -> Result<()> {

@@ -13,6 +13,9 @@ use rustc_hash::FxHashSet;
 
 use crate::exec::modify::{ActionPlans, Deferred, TablesInUse};
 
+/// A task yields after this much work, which takes some 100 µs.
+pub(crate) const TURN_ROWS: usize = 4096;
+
 /// All that a statement can reach: the transaction, the catalog and the session. A connection has
 /// one for its whole life, and restarts `txn` for each transaction.
 pub struct Context {
@@ -61,6 +64,8 @@ pub struct ExecState {
     pub(crate) exports: Vec<crate::session::Export>,
     /// The work done since the task last yielded or the transaction began, counted in rows scanned.
     work: usize,
+    /// How many times that has come to [`TURN_ROWS`].
+    pub(crate) turns: u64,
     /// Each statement and each stable function that has a snapshot holds a clone. Rows that a load
     /// spills would show in that snapshot, so a load spills only while it has the only one.
     open: Arc<()>,
@@ -245,11 +250,10 @@ impl Context {
     /// never yields while it holds a lock, however long the machine stalled it.
     #[inline]
     pub(crate) async fn spend(&mut self, rows: usize) -> Result<()> {
-        /// A task yields after this much work, which takes some 100 µs.
-        const TURN_ROWS: usize = 4096;
         self.exec.work += rows;
         if self.exec.work >= TURN_ROWS {
             self.exec.work = 0;
+            self.exec.turns += 1;
             tokio::task::yield_now().await;
         }
         self.session.check_interrupt()

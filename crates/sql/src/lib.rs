@@ -4,6 +4,7 @@ mod context;
 mod copy;
 mod ddl;
 mod exec;
+mod parallel;
 mod pg_catalog;
 mod routine;
 mod scalar;

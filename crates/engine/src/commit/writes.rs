@@ -356,6 +356,12 @@ impl Writes {
         copy
     }
 
+    /// A copy of all the writes, which shares their files.
+    pub fn copy_for_reading(&self) -> Self {
+        let in_memory = self.copy(0..self.writes.len());
+        Self { next_stamp: self.next_stamp, spilled: self.spilled.clone(), ..in_memory }
+    }
+
     /// Takes out at least the writes from position `first` on. A table that is rewritten beside a
     /// large buffer spills often, and must not copy that buffer each time.
     fn take_from(&mut self, first: usize) -> Self {

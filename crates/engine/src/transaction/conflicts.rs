@@ -36,7 +36,7 @@ pub(super) struct FixedSnapshot {
 }
 
 #[derive(Default)]
-struct Reads {
+pub(super) struct Reads {
     hashes: FxHashSet<u64>,
     ranges: Vec<(TreeId, KeyRange)>,
     trees: FxHashSet<TreeId>,
@@ -58,6 +58,41 @@ impl FixedSnapshot {
         let snapshot = Snapshot { fixed: true, ..snapshot };
         let (sound_trees, newer_trees) = Default::default();
         Box::new(Self { snapshot, began, finished: None, reads, sound_trees, newer_trees })
+    }
+
+    /// Returns a copy that has read nothing yet, and whose reads only this one will check.
+    pub fn fork(&self) -> Box<Self> {
+        Box::new(Self {
+            snapshot: self.snapshot.clone(),
+            reads: self.reads.as_ref().map(|_| Reads::default()),
+            sound_trees: self.sound_trees.clone(),
+            newer_trees: self.newer_trees.clone(),
+            ..*self
+        })
+    }
+
+    pub fn take_reads(&mut self) -> Option<Reads> {
+        self.reads.as_mut().map(std::mem::take)
+    }
+
+    /// Adds what a fork has read in the snapshot. The pieces of one scan count as one range.
+    pub fn add_reads(&mut self, more: Reads) {
+        let Some(reads) = &mut self.reads else { return };
+        if reads.hashes.len() + more.hashes.len() <= MAX_READ_KEYS {
+            reads.hashes.extend(more.hashes);
+        } else {
+            reads.trees.extend(&more.visited);
+        }
+        reads.trees.extend(more.trees);
+        reads.visited.extend(more.visited);
+        for (tree, range) in more.ranges {
+            let has_room = reads.ranges.len() < MAX_READ_RANGES;
+            match reads.ranges.iter_mut().rfind(|it| it.0 == tree && it.1.is_continued_by(&range)) {
+                Some((_, earlier)) => earlier.high = range.high,
+                None if has_room => reads.ranges.push((tree, range)),
+                None => _ = reads.trees.insert(tree),
+            }
+        }
     }
 
     /// Fails if a commit since the snapshot has written what was read.

@@ -80,6 +80,32 @@ impl Cursor {
         self.renew_at = Some(transaction.client.engine().host.now() + RENEW_EVERY);
     }
 
+    /// Says that the scan will not stop early, so that it reads ahead at once.
+    pub fn expect_to_read_all(&mut self) {
+        self.limit = MAX_WINDOW_ROWS;
+        self.scan.expect_many_leaves();
+    }
+
+    /// Returns the keys that a forward scan has not given yet, as the lowest and the first beyond them, or
+    /// `None` if it has ended.
+    pub fn unread(&self) -> Option<(Vec<u8>, Option<Vec<u8>>)> {
+        let just_above = |key: &Key| [key, &[0][..]].concat();
+        let low = match (self.rows.get(self.position), &self.rest) {
+            (Some(row), _) => row.key.to_vec(),
+            (None, rest) => match &rest.as_ref()?.low {
+                Included(key) => key.to_vec(),
+                Bound::Excluded(key) => just_above(key),
+                Bound::Unbounded => Vec::new(),
+            },
+        };
+        let high = match &self.whole.high {
+            Included(key) => Some(just_above(key)),
+            Bound::Excluded(key) => Some(key.to_vec()),
+            Bound::Unbounded => None,
+        };
+        Some((low, high))
+    }
+
     /// The one that the last row was read with.
     pub fn snapshot(&self) -> &Snapshot {
         &self.snapshot

@@ -39,6 +39,12 @@ impl Trees {
         self.waiting_to_spill = 0;
     }
 
+    /// Returns a copy that knows which trees are the transaction's, and neither spills nor frees them.
+    pub fn fork(&self) -> Box<Self> {
+        let own = self.own.keys().map(|&tree| (tree, None)).collect();
+        Box::new(Self { own, ..Self::default() })
+    }
+
     /// What is buffered for the trees that may still spill.
     pub fn loaded_bytes(&self) -> usize {
         self.own.values().flatten().sum()

@@ -25,6 +25,7 @@ mod shares;
 mod space;
 mod split;
 mod staging;
+mod stride;
 mod summary;
 mod survey;
 mod unerased;
@@ -56,6 +57,8 @@ pub(crate) use staging::{
     Candidate, MAX_STAGED_LEAVES, MIN_STAGED_ROWS, PAGES_PER_STEP, Sorted, Staged, Stager, Watch,
     leaves_from,
 };
+pub use stride::Stride;
+pub(crate) use stride::key_after;
 pub use summary::FirstColumn;
 pub use survey::TreeSize;
 pub(crate) use survey::{Rank, detach_root, estimate_size, list_pages};

@@ -53,6 +53,11 @@ impl KeyRange {
         !RangeBounds::<[u8]>::contains(&(self.bounds().0, Unbounded), key)
     }
 
+    /// Whether `next` starts just where this range ends.
+    pub fn is_continued_by(&self, next: &Self) -> bool {
+        matches!((&self.high, &next.low), (Excluded(end), Included(start)) if end == start)
+    }
+
     /// The end that a scan in `direction` reaches last.
     pub fn far_end(&mut self, direction: Direction) -> &mut Bound<Key> {
         match direction {
@@ -139,6 +144,11 @@ impl Scan {
         let last_leaf = PageId(0);
         let ahead = VecDeque::new();
         Self { tree, direction, lsn, last_leaf, leaves: 0, ahead, held: None }
+    }
+
+    /// Has it read ahead from the start as far as it would after many leaves.
+    pub fn expect_many_leaves(&mut self) {
+        self.leaves = MAX_READ_AHEAD;
     }
 
     /// Appends up to `limit` of the first rows of `window`, and draws its far end in so that no

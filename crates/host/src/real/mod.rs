@@ -24,7 +24,7 @@ pub use greeting::WIRE_VERSION;
 pub use network::{TcpNetwork, bind};
 pub use objects::{check_object_store_url, object_store};
 pub use pending::{PendingConnections, PendingSlot};
-pub use runtime::{HALT_TARGET, TokioRuntime, strangers_thread};
+pub use runtime::{HALT_TARGET, TokioRuntime, background_threads, strangers_thread};
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 
 use crate::{Host, Metrics};

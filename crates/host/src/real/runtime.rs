@@ -35,6 +35,21 @@ pub fn strangers_thread(name: &str) -> std::io::Result<tokio::runtime::Runtime> 
     Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
 }
 
+/// A runtime with a thread for each core, which all run at [`Priority::Background`].
+pub fn background_threads(
+    name: &str,
+    stack_bytes: usize,
+) -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).thread_stack_size(stack_bytes).on_thread_start(lower_priority);
+    builder.enable_time().build()
+}
+
+/// On Linux niceness belongs to the thread. A refusal costs only speed.
+fn lower_priority() {
+    rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS).ok();
+}
+
 /// Unlike `CLOCK_MONOTONIC` this counts through a suspend, as a lease must.
 pub(super) fn now() -> Instant {
     let time = clock_gettime(ClockId::Boottime);
@@ -62,9 +77,7 @@ impl Runtime for TokioRuntime {
         let handle = self.handle.clone();
         let started = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
             if priority == Priority::Background {
-                // On Linux niceness belongs to the thread. A refusal costs only speed.
-                let thread = Some(rustix::thread::gettid());
-                rustix::process::setpriority_process(thread, BACKGROUND_NICENESS).ok();
+                lower_priority();
             }
             let _runtime = handle.enter();
             timer::block_on(task);

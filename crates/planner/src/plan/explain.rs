@@ -22,6 +22,8 @@ pub struct Actual {
     pub loops: u64,
     pub rows: u64,
     pub time: Duration,
+    /// For a scan, how many workers it was divided among.
+    pub workers: usize,
 }
 
 pub enum Subject<'p> {
@@ -168,6 +170,10 @@ impl<'p> Explain<'p> {
         let output = self.row(node);
         self.steps.last_mut().expect("it was just added").output = output;
         self.details(node);
+        if let Some(Actual { workers: workers @ 1.., .. }) = actual {
+            let step = self.steps.last_mut().expect("it was just added");
+            step.details.push(("Workers Launched", workers.to_string()));
+        }
         let subplans = std::mem::take(&mut self.subplans);
         with_stack(|| {
             for input in node.inputs() {

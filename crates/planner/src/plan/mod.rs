@@ -11,6 +11,7 @@ mod access;
 mod alternatives;
 mod barrier;
 mod call_order;
+mod divisible;
 mod effects;
 mod equalities;
 mod explain;

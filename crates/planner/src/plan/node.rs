@@ -27,11 +27,14 @@ pub struct PlanNode {
     pub ordered: bool,
     /// The answer of [`PlanNode::has_effects`].
     pub(super) effects: OnceLock<bool>,
+    /// The answer of [`PlanNode::is_divisible`].
+    pub(super) divisible: OnceLock<bool>,
 }
 
 impl PlanNode {
     pub(super) fn new(op: Op, layout: Vec<ColId>, rows: f64, cost: f64, ordered: bool) -> PlanNode {
-        PlanNode { op, layout, rows, cost, ordered, effects: OnceLock::new() }
+        let (effects, divisible) = Default::default();
+        PlanNode { op, layout, rows, cost, ordered, effects, divisible }
     }
 
     /// Returns a number that tells this node from the others of its plan.

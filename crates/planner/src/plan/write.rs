@@ -49,10 +49,18 @@ impl WritePlan {
 
     /// Whether it scans, rather than only reading single keys.
     pub fn reads_in_bulk(&self) -> bool {
+        self.source().is_some()
+    }
+
+    /// The query that gives the rows to write, if there is one.
+    pub fn source(&self) -> Option<&PlanNode> {
         match &self.action {
-            WriteAction::Insert(insert) => insert.source.is_some(),
-            WriteAction::Change(change) => matches!(change.victims, Victims::Found(_)),
-            WriteAction::Merge(_) => true,
+            WriteAction::Insert(insert) => insert.source.as_ref(),
+            WriteAction::Change(change) => match &change.victims {
+                Victims::Found(found) => Some(&found.source),
+                _ => None,
+            },
+            WriteAction::Merge(merge) => Some(&merge.source.source),
         }
     }
 

@@ -56,6 +56,7 @@ async fn every_kind_of_reply_waits_for_the_commit_that_it_shows() {
         ("SELECT n FROM t WHERE id = 1", "T, (11), SELECT 1"),
         ("SELECT n FROM t WHERE id = 2", "T, SELECT 0"),
         ("SELECT count(*) FROM t WHERE n > 20", "T, (1), SELECT 1"),
+        ("DO $$ BEGIN SET min_parallel_table_scan_size = 0; PERFORM sum(n) FROM t; END $$", "DO"),
         ("UPDATE t SET n = 0 WHERE id = 2", "UPDATE 0"),
         ("INSERT INTO t VALUES (3, 0)", "ERROR 23505"),
         ("INSERT INTO t VALUES (3, 0) ON CONFLICT DO NOTHING", "INSERT 0 0"),

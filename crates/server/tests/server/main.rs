@@ -28,6 +28,7 @@ mod node;
 mod notify;
 mod oids;
 mod panics;
+mod parallel;
 mod raw;
 mod refusals;
 mod replication;

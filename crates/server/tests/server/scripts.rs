@@ -40,6 +40,25 @@ async fn checks_and_triggers_that_are_queued_on_disk_keep_their_order() {
     }
 }
 
+#[tokio::test]
+async fn scripts_print_the_same_when_every_scan_is_divided() {
+    for name in [
+        "plans",
+        "partitions",
+        "cursors",
+        "effects",
+        "counted_calls",
+        "late_columns",
+        "with_writes",
+        "altering_tables",
+    ] {
+        let node = Node::writer();
+        let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
+        node.client().await.batch_execute(&force).await.unwrap();
+        prints_what_postgresql_prints(node, name).await;
+    }
+}
+
 macro_rules! scripts {
     ($($name:ident)*) => {$(
         #[tokio::test]

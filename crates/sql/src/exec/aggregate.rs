@@ -2,26 +2,114 @@
 //!
 //! Input whose groups come together is streamed. Other input is hashed until memory is full; from
 //! then on the rows of new groups go to a sorter, and are streamed from there at the end. No group
-//! is in both places, so accumulators never have to be merged or written out.
+//! is in both places, so accumulators never have to be written out.
+//!
+//! If the input is divided among workers, each aggregates its piece to *partial* rows, which have a group's
+//! keys and the state of each accumulator. The leader reads those in place of the rest of its input.
 
 use ledgerline_catalog::row_format::{Rows, row_bytes};
 use ledgerline_planner::expr::AggregateCall;
-use ledgerline_planner::plan::{Aggregate, Grouping};
+use ledgerline_planner::plan::{Aggregate, Grouping, PlanNode};
 use ledgerline_value::panics::pure;
-use ledgerline_value::{Accumulator, MAX_VALUE_BYTES, Result, Value};
+use ledgerline_value::{Accumulator, Body, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
-use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, Source, sort, spill};
+use super::{BATCH_ROWS, Feed, Gather, Operator, Reader, Run, Sorter, Source, sort, spill};
 
-pub(super) fn open(plan: &Aggregate) -> Source<'_> {
-    let input = Reader::open(&plan.input);
+pub(super) fn open<'p>(node: &'p PlanNode, plan: &'p Aggregate) -> Source<'p> {
+    let can_merge = |call: &AggregateCall| match call.function.body {
+        Body::Aggregate(it) => !call.sorts() && it.can_merge(&call.function.signature.returns),
+        _ => false,
+    };
+    let input = match plan.input.is_divisible() && plan.calls.iter().all(can_merge) {
+        true => Input {
+            node: Some(node),
+            ..Input::new(Reader::over(Source::open_with(&plan.input, Feed::Divisible)))
+        },
+        false => Input::new(Reader::open(&plan.input)),
+    };
+    open_over(plan, input, false)
+}
+
+/// Opens an operator that gives partial rows. A group may have several.
+pub(super) fn open_partial<'p>(plan: &'p Aggregate, feed: Feed<'_>) -> Source<'p> {
+    open_over(plan, Input::new(Reader::over(Source::open_with(&plan.input, feed))), true)
+}
+
+fn open_over<'p>(plan: &'p Aggregate, input: Input<'p>, gives_partial: bool) -> Source<'p> {
     match plan.strategy {
-        Grouping::Streaming => Source::of(Streaming::new(plan, input)),
+        Grouping::Streaming => Source::of(Streaming {
+            gives_partial,
+            had_input: gives_partial,
+            ..Streaming::new(plan, input)
+        }),
         Grouping::Hashed { sort_groups } => {
-            Source::of(Hashing { plan, input, sort_groups, output: None })
+            let sort_groups = sort_groups && !gives_partial;
+            Source::of(Hashing { plan, input, sort_groups, gives_partial, output: None })
         }
     }
+}
+
+struct Input<'p> {
+    rows: Reader<'p>,
+    /// Whether the rows are partial ones. Once they are, all later ones are too.
+    is_partial: bool,
+    /// The aggregate's own node, if the input may end early.
+    node: Option<&'p PlanNode>,
+}
+
+impl<'p> Input<'p> {
+    fn new(rows: Reader<'p>) -> Self {
+        Input { rows, is_partial: false, node: None }
+    }
+
+    #[inline]
+    async fn has_row(&mut self, run: &mut Run<'_>) -> Result<bool> {
+        while !self.rows.has_row(run, BATCH_ROWS).await? {
+            let Some((node, rest)) = self.node.zip(self.rows.rest.take()) else { return Ok(false) };
+            self.rows = Reader::over(Source::of(Gather::new(run, node, *rest)));
+            self.is_partial = true;
+        }
+        Ok(true)
+    }
+
+    /// Keeps all later rows of the same kind as the present one.
+    fn keep_kind(&mut self, plan: &'p Aggregate) {
+        if let Some(source) = self.rows.source.as_mut().filter(|_| !self.is_partial) {
+            source.top = Some(&plan.input);
+        }
+    }
+}
+
+/// Adds one call's part of a row to its accumulator, and returns the rest of the row.
+#[inline]
+fn add_to<'r>(
+    state: &mut Accumulator,
+    run: &Run<'_>,
+    call: &AggregateCall,
+    inputs: &'r [Value],
+    is_partial: bool,
+) -> Result<&'r [Value]> {
+    if is_partial {
+        pure(|| state.merge(inputs))?;
+        return Ok(&inputs[Accumulator::PARTIAL_WIDTH..]);
+    }
+    if call.takes(inputs) {
+        pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
+    }
+    Ok(&inputs[call.width()..])
+}
+
+fn emit(state: &Accumulator, run: &Run<'_>, is_partial: bool, out: &mut Rows) -> Result<()> {
+    if !is_partial {
+        out.push_value(pure(|| state.finish(&run.cx.env))?);
+        return Ok(());
+    }
+    for value in state.partial() {
+        out.push_value(value);
+    }
+    Ok(())
 }
 
 /// Gives the groups that exist even without input, such as the one row of a bare `count(*)`. `next`
@@ -49,7 +137,8 @@ fn emit_empty_groups(
 /// Aggregates input in which each group's rows come together, one group at a time.
 struct Streaming<'p> {
     plan: &'p Aggregate,
-    input: Reader<'p>,
+    input: Input<'p>,
+    gives_partial: bool,
     had_input: bool,
     empty_groups: usize,
     keys: Vec<Value>,
@@ -65,13 +154,22 @@ enum State {
 }
 
 impl<'p> Streaming<'p> {
-    fn new(plan: &'p Aggregate, input: Reader<'p>) -> Self {
-        Streaming { plan, input, had_input: false, empty_groups: 0, keys: vec![], states: vec![] }
+    fn new(plan: &'p Aggregate, input: Input<'p>) -> Self {
+        let (keys, states) = Default::default();
+        Streaming {
+            plan,
+            input,
+            gives_partial: false,
+            had_input: false,
+            empty_groups: 0,
+            keys,
+            states,
+        }
     }
 
     fn start_group(&mut self, run: &Run<'_>) {
         self.keys.clear();
-        self.keys.extend_from_slice(&self.input.row()[..self.plan.keys]);
+        self.keys.extend_from_slice(&self.input.rows.row()[..self.plan.keys]);
         self.states.extend(self.plan.calls.iter().map(|call| {
             if !call.sorts() {
                 return State::Running(call.start());
@@ -86,31 +184,32 @@ impl<'p> Streaming<'p> {
     /// if it met a row of the next group, and true if the batch ran out.
     fn accumulate(&mut self, run: &Run<'_>) -> Result<bool> {
         // Many aggregates of one large value could fill the memory within a batch.
-        let is_large = !self.input.batch.has_room(usize::MAX);
-        while self.input.at < self.input.batch.len() {
-            let (keys, mut inputs) = self.input.row().split_at(self.plan.keys);
+        let is_large = !self.input.rows.batch.has_room(usize::MAX);
+        while self.input.rows.at < self.input.rows.batch.len() {
+            let (keys, mut inputs) = self.input.rows.row().split_at(self.plan.keys);
             if *keys != self.keys {
                 return Ok(false);
             }
             let mut held = 0;
             for (call, state) in self.plan.calls.iter().zip(&mut self.states) {
                 match state {
-                    _ if !call.takes(inputs) => {}
                     State::Running(state) => {
-                        pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
+                        inputs = add_to(state, run, call, inputs, self.input.is_partial)?;
                         held += if is_large { state.heap_bytes() } else { 0 };
                     }
                     State::Sorting(sorting) => {
-                        sorting.0.push_row(&inputs[..call.width()], &sorting.1)?;
-                        held += if is_large { row_bytes(&inputs[..call.width()]) } else { 0 };
+                        if call.takes(inputs) {
+                            sorting.0.push_row(&inputs[..call.width()], &sorting.1)?;
+                            held += if is_large { row_bytes(&inputs[..call.width()]) } else { 0 };
+                        }
+                        inputs = &inputs[call.width()..];
                     }
                 }
                 if is_large {
                     Budget::new(run.cx).require(held)?;
                 }
-                inputs = &inputs[call.width()..];
             }
-            self.input.advance();
+            self.input.rows.advance();
         }
         Ok(true)
     }
@@ -135,10 +234,10 @@ async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) 
 
 impl Operator for Streaming<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        while out.has_room(want) && self.input.has_row(run, BATCH_ROWS).await? {
+        while out.has_room(want) && self.input.has_row(run).await? {
             self.had_input = true;
             self.start_group(run);
-            while self.accumulate(run)? && self.input.has_row(run, BATCH_ROWS).await? {
+            while self.accumulate(run)? && !self.gives_partial && self.input.has_row(run).await? {
                 let mut held = 0;
                 for state in &mut self.states {
                     match state {
@@ -152,14 +251,18 @@ impl Operator for Streaming<'_> {
                 out.push_value(key);
             }
             for (call, state) in self.plan.calls.iter().zip(self.states.drain(..)) {
-                out.push_value(match state {
-                    State::Running(state) => pure(|| state.finish(&run.cx.env))?,
+                match state {
+                    State::Running(state) => emit(&state, run, self.gives_partial, out)?,
                     State::Sorting(sorting) => {
-                        Box::pin(finish_sorted(run, call, sorting.0)).await?
+                        out.push_value(Box::pin(finish_sorted(run, call, sorting.0)).await?)
                     }
-                });
+                }
             }
             out.end_row();
+            // Partial rows stop at a batch's end, so that no more is read than the leader's groups need.
+            if self.gives_partial && self.input.rows.remaining() == 0 {
+                break;
+            }
         }
         if !self.had_input {
             emit_empty_groups(run, self.plan, &mut self.empty_groups, out, want)?;
@@ -170,8 +273,9 @@ impl Operator for Streaming<'_> {
 
 struct Hashing<'p> {
     plan: &'p Aggregate,
-    input: Reader<'p>,
+    input: Input<'p>,
     sort_groups: bool,
+    gives_partial: bool,
     output: Option<Source<'p>>,
 }
 
@@ -184,24 +288,26 @@ struct Groups<'p> {
     budget: Budget,
     /// How many groups have been started and not yet given out.
     held: usize,
+    gives_partial: bool,
 }
 
 impl<'p> Hashing<'p> {
     /// Consumes the whole input, and gives a source of the finished groups.
     async fn read_all(&mut self, run: &mut Run<'_>) -> Result<Source<'p>> {
-        let plan = self.plan;
-        if !self.input.has_row(run, BATCH_ROWS).await? {
-            return Ok(Source::of(Streaming::new(plan, Reader::ended())));
+        let Hashing { plan, gives_partial, .. } = *self;
+        if !self.input.has_row(run).await? {
+            let nothing = Streaming::new(plan, Input::new(Reader::ended()));
+            return Ok(Source::of(Streaming { had_input: gives_partial, ..nothing }));
         }
         let table = KeyTable::default();
         let budget = Budget::new(run.cx);
-        let mut groups = Groups { plan, table, states: Vec::new(), budget, held: 0 };
+        let mut groups = Groups { plan, table, states: Vec::new(), budget, held: 0, gives_partial };
         // Hash the rows. Once memory is full, those of groups that are not in the table go to a
         // sorter.
         let order = sort::ascending(0..plan.keys);
         let mut overflow = None::<Sorter>;
-        while self.input.has_row(run, BATCH_ROWS).await? {
-            for row in self.input.batch.iter() {
+        while self.input.has_row(run).await? {
+            for row in self.input.rows.batch.iter() {
                 let key = row[..plan.keys].iter();
                 let group = match &mut overflow {
                     None => groups.table.add(key).0,
@@ -213,12 +319,14 @@ impl<'p> Hashing<'p> {
                         group
                     }
                 };
-                if !groups.accumulate(run, group, row)? && overflow.is_none() {
+                if !groups.accumulate(run, group, row, self.input.is_partial)? && overflow.is_none()
+                {
                     overflow = Some(Sorter::new(run.cx));
                 }
             }
-            self.input.at = self.input.batch.len();
+            self.input.rows.at = self.input.rows.batch.len();
             if let Some(sorter) = &mut overflow {
+                self.input.keep_kind(plan);
                 sorter.make_room().await?;
             }
         }
@@ -230,9 +338,12 @@ impl<'p> Hashing<'p> {
             hashed = sort::open(Reader::over(hashed), order, None);
         }
         let Some(sorter) = overflow else { return Ok(hashed) };
+        let sorted =
+            Input { is_partial: self.input.is_partial, ..Input::new(sort::read(sorter).await?) };
         let streamed = Source::of(Streaming {
             had_input: true,
-            ..Streaming::new(plan, sort::read(sorter).await?)
+            gives_partial,
+            ..Streaming::new(plan, sorted)
         });
         let keys = if self.sort_groups { plan.keys } else { 0 };
         Ok(Source::of(Interleave { sides: [hashed, streamed].map(Reader::over), keys }))
@@ -256,7 +367,13 @@ impl Groups<'_> {
     /// Adds a row to its group, which is started if it is new. Returns false if there is no room
     /// for further groups.
     #[inline]
-    fn accumulate(&mut self, run: &Run<'_>, group: usize, row: &[Value]) -> Result<bool> {
+    fn accumulate(
+        &mut self,
+        run: &Run<'_>,
+        group: usize,
+        row: &[Value],
+        is_partial: bool,
+    ) -> Result<bool> {
         let calls = &self.plan.calls;
         let (keys, mut inputs) = row.split_at(self.plan.keys);
         let is_new = group == self.held;
@@ -268,15 +385,12 @@ impl Groups<'_> {
                 row_bytes(keys) + KeyTable::ENTRY_BYTES + calls.len() * size_of::<Accumulator>();
         }
         for (call, state) in calls.iter().zip(&mut self.states[group * calls.len()..]) {
-            if call.takes(inputs) {
-                let before = state.heap_bytes();
-                pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
-                grown += state.heap_bytes().saturating_sub(before);
-                if grown > MAX_VALUE_BYTES {
-                    self.budget.require(std::mem::take(&mut grown))?;
-                }
+            let before = state.heap_bytes();
+            inputs = add_to(state, run, call, inputs, is_partial)?;
+            grown += state.heap_bytes().saturating_sub(before);
+            if grown > MAX_VALUE_BYTES {
+                self.budget.require(std::mem::take(&mut grown))?;
             }
-            inputs = &inputs[call.width()..];
         }
         if is_new {
             return Ok(self.budget.admit(grown));
@@ -299,7 +413,7 @@ impl Operator for Groups<'_> {
                 out.push_value(key);
             }
             for state in &self.states[group * calls..][..calls] {
-                out.push_value(pure(|| state.finish(&run.cx.env))?);
+                emit(state, run, self.gives_partial, out)?;
             }
             out.end_row();
         }

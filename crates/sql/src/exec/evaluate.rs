@@ -13,15 +13,16 @@ use smallvec::SmallVec;
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
-use super::{BATCH_ROWS, Reader, Run};
+use super::{BATCH_ROWS, Reader, Role, Run};
 use crate::routine;
 
 pub(super) type Args = SmallVec<[Value; 8]>;
 
 /// The result of an uncorrelated subquery, which is kept for the rest of the statement.
+#[derive(Clone)]
 pub(super) enum Answer {
     Value(Value),
-    Set(Box<RowSet>),
+    Set(Arc<RowSet>),
 }
 
 /// The rows of a subquery under `ANY` or `ALL`.
@@ -250,6 +251,10 @@ impl Run<'_> {
         if let Some(at) = self.state.answers.iter().position(|(id, _)| *id == subplan.id) {
             return Ok(at);
         }
+        if let Role::Worker { lacks_answer } = &mut self.state.role {
+            *lacks_answer = true;
+            bail!(INTERNAL_ERROR, "a worker lacks the answer of a subquery");
+        }
         let answer = match subplan.test {
             SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
                 Answer::Set(self.collect_set(subplan).await?)
@@ -311,7 +316,7 @@ impl Run<'_> {
         }
     }
 
-    async fn collect_set(&mut self, subplan: &Subplan) -> Result<Box<RowSet>> {
+    async fn collect_set(&mut self, subplan: &Subplan) -> Result<Arc<RowSet>> {
         let budget = Budget::new(self.cx);
         let mut set =
             RowSet { whole: KeyTable::default(), with_nulls: KeyTable::default(), budget };
@@ -325,7 +330,7 @@ impl Run<'_> {
             }
             rows.advance();
         }
-        Ok(Box::new(set))
+        Ok(Arc::new(set))
     }
 }
 

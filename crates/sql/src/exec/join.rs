@@ -4,6 +4,9 @@
 //! between two left rows repeats nothing and misses nothing.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::row_format::{Rows, row_bytes};
@@ -12,9 +15,10 @@ use ledgerline_planner::plan::{Bulk, Join, Lookup};
 use ledgerline_value::{Result, Value};
 
 use super::foresight::{Foreseen, first_scan, foresee_scan};
-use super::key_table::KeyTable;
+use super::join_table::{END, JoinTable, Partners, key};
 use super::memory::Budget;
-use super::{BATCH_ROWS, Operator, Reader, Run, Sorter, sort};
+use super::shared_join::SharedJoin;
+use super::{BATCH_ROWS, Feed, Operator, Reader, Rest, Run, Sorter, Source, sort};
 
 /// A join may always make this many look-ups, which is quick whatever the tables' sizes. Only then
 /// does it ask for those sizes.
@@ -22,8 +26,6 @@ const LEAST_LOOKUPS: u64 = 256;
 /// Reading all of the right side costs about as much as looking up one of its rows in this many.
 /// Changing over then costs at most twice what the better way would have.
 const ROWS_PER_LOOKUP: u64 = 64;
-/// Ends a chain of [`Partners`].
-const END: u32 = u32::MAX;
 
 pub(super) struct Joining<'p> {
     left: Left<'p>,
@@ -49,17 +51,25 @@ struct Left<'p> {
 }
 
 impl<'p> Joining<'p> {
-    pub fn new(plan: &'p Join) -> Self {
-        let way = plan.lookup.as_ref().map_or(Way::Undecided, |plan| {
-            Way::Lookup(LookingUp {
+    pub fn new(plan: &'p Join, feed: Feed<'_>) -> Self {
+        let shared = match feed {
+            Feed::Spans(_, joins) => joins.iter().find(|it| it.is_for(plan)),
+            _ => None,
+        };
+        let way = match (shared.and_then(|it| it.table.clone()), &plan.lookup) {
+            (Some(table), _) => Hashed::over(table),
+            (None, Some(plan)) => Way::Lookup(LookingUp {
                 plan,
                 right: None,
                 done: 0,
                 allowed: LEAST_LOOKUPS,
+                of_all_pieces: shared.map(|it| it.lookups.clone()),
                 foreseen: Foreseen::default(),
-            })
-        });
-        Joining { left: Left { plan, rows: Reader::open(&plan.left), matched: false }, way }
+            }),
+            (None, None) => Way::Undecided,
+        };
+        let rows = Reader::over(Source::open_below(&plan.left, feed));
+        Joining { left: Left { plan, rows, matched: false }, way }
     }
 
     /// Chooses a hash join, and builds its table from the right side. If both sides are sorted
@@ -67,9 +77,9 @@ impl<'p> Joining<'p> {
     async fn choose(&mut self, run: &mut Run<'_>, bulk: &'p Bulk) -> Result<Way<'p>> {
         let mut right = Reader::open(&bulk.right);
         if !(bulk.left_sorted && bulk.right_sorted) {
-            let mut hashed = Hashed::new(Budget::new(run.cx));
+            let mut hashed = JoinTable::new(Budget::new(run.cx));
             if hashed.fill(run, &mut right, bulk).await? {
-                return Ok(Way::Hash(Box::new(hashed)));
+                return Ok(Hashed::over(Arc::new(hashed)));
             }
             // The table did not fit. Sort the rows that it has taken together with the rest.
             let keys = sort::ascending(bulk.right_keys.clone());
@@ -84,11 +94,16 @@ impl<'p> Joining<'p> {
             right = sort::read(sorter).await?;
         }
         if !bulk.left_sorted {
-            let unsorted = std::mem::replace(&mut self.left.rows, Reader::ended());
+            let mut unsorted = std::mem::replace(&mut self.left.rows, Reader::ended());
+            // The sort needs all the left rows, so a pipeline now has its top below this join.
+            if let Some(source) = &mut unsorted.source {
+                source.top = Some(&self.left.plan.left);
+            }
             let keys = sort::ascending(bulk.left_keys.clone());
             self.left.rows = Reader::over(sort::open(unsorted, keys, None));
         }
-        Ok(Way::Merge(Box::new(Merging { right, partners: Partners::new(Budget::new(run.cx)) })))
+        let partners = Partners::new(Budget::new(run.cx));
+        Ok(Way::Merge(Box::new(Merging { right, partners, pairing: Pairing::default() })))
     }
 }
 
@@ -113,6 +128,17 @@ impl Operator for Joining<'_> {
             Way::Merge(merging) => merging.join(run, &mut self.left, bulk, out, want).await,
             Way::Lookup(_) | Way::Undecided => unreachable!("a way has been chosen"),
         }
+    }
+
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        let mut rest = self.left.rows.rest.take()?;
+        let (table, lookups) = match &self.way {
+            Way::Hash(hashed) => (Some(hashed.table.clone()), 0),
+            Way::Lookup(looking_up) => (None, looking_up.done),
+            Way::Merge(_) | Way::Undecided => (None, 0),
+        };
+        rest.joins.push(SharedJoin::new(self.left.plan, table, lookups));
+        Some(rest)
     }
 }
 
@@ -152,6 +178,8 @@ struct LookingUp<'p> {
     /// How many look-ups have been begun. Beyond `allowed`, the join changes to hash or merge.
     done: u64,
     allowed: u64,
+    /// Set if it has only a piece of the left side. It then adds its look-ups to this, and never changes.
+    of_all_pieces: Option<Arc<AtomicU64>>,
     foreseen: Foreseen,
 }
 
@@ -194,6 +222,9 @@ impl LookingUp<'_> {
             self.right = None;
             left.finish_row(out);
         }
+        if let Some(all) = &self.of_all_pieces {
+            all.fetch_add(std::mem::take(&mut self.done), Relaxed);
+        }
         Ok(true)
     }
 
@@ -212,68 +243,46 @@ impl LookingUp<'_> {
     async fn may_go_on(&mut self, run: &mut Run<'_>, join: &Join) -> Result<bool> {
         let Some(bulk) = &join.bulk else { return Ok(true) };
         self.done += 1;
+        if self.of_all_pieces.is_some() {
+            return Ok(true);
+        }
         if self.done == LEAST_LOOKUPS {
-            for tree in &bulk.trees {
-                self.allowed += run.cx.txn.tree_size(*tree).await.sql()?.rows / ROWS_PER_LOOKUP;
-            }
+            self.allowed = allowed_lookups(run, bulk).await?;
         }
         Ok(self.done <= self.allowed)
     }
 }
 
-/// Right rows in memory, in chains of equal keys.
-struct Partners {
-    rows: Rows,
-    /// For each row, the next one with the same key, or [`END`].
-    next: Vec<u32>,
-    /// For each row, whether some left row has been joined to it.
-    matched: Vec<bool>,
-    budget: Budget,
+/// How many look-ups cost as much as reading all of the right side.
+pub(super) async fn allowed_lookups(run: &mut Run<'_>, bulk: &Bulk) -> Result<u64> {
+    let mut allowed = LEAST_LOOKUPS;
+    for tree in &bulk.trees {
+        allowed += run.cx.txn.tree_size(*tree).await.sql()?.rows / ROWS_PER_LOOKUP;
+    }
+    Ok(allowed)
+}
+
+/// How far a join has come with some [`Partners`].
+#[derive(Default)]
+struct Pairing {
     /// The next one to try with the current left row, once that has found its chain.
     trying: Option<u32>,
-    /// How many of the rows [`Partners::sweep`] has passed.
+    /// Only for a full join: whether some left row has been joined to each. Those beyond its end have not.
+    matched: Vec<bool>,
+    /// How many of the rows [`Pairing::sweep`] has passed.
     swept: usize,
     /// A semi- or anti-join tests its condition on a pair here, since pairs are not what it gives.
     pair: Rows,
 }
 
-impl Partners {
-    fn new(budget: Budget) -> Partners {
-        let (rows, pair) = Default::default();
-        Partners {
-            rows,
-            next: Vec::new(),
-            matched: Vec::new(),
-            budget,
-            trying: None,
-            swept: 0,
-            pair,
-        }
-    }
-
-    fn push(&mut self, row: impl Iterator<Item = Value>, after: Option<u32>) {
-        if let Some(after) = after {
-            self.next[after as usize] = self.rows.len() as u32;
-        }
-        self.rows.push(row);
-        self.next.push(END);
-        self.matched.push(false);
-    }
-
-    fn clear(&mut self) {
-        self.rows.clear();
-        self.next.clear();
-        self.matched.clear();
-        self.budget.reset();
-        self.swept = 0;
-    }
-
+impl Pairing {
     /// Pairs the current left row with the rest of its chain, until `out` is full.
     #[inline]
     async fn pair_up(
         &mut self,
         run: &mut Run<'_>,
         left: &mut Left<'_>,
+        partners: &Partners,
         bulk: &Bulk,
         out: &mut Rows,
         want: usize,
@@ -287,12 +296,16 @@ impl Partners {
                 break;
             }
             let at = at as usize;
-            self.trying = Some(self.next[at]);
+            self.trying = Some(partners.next[at]);
             self.pair.clear();
             let pairs = if left.wants_every_partner() { &mut *out } else { &mut self.pair };
-            pairs.push(left.rows.row().iter().chain(self.rows.row(at)).cloned());
+            pairs.push(left.rows.row().iter().chain(partners.rows.row(at)).cloned());
             if run.passes(bulk.residual.as_ref(), pairs.last()).await? {
-                (left.matched, self.matched[at]) = (true, true);
+                left.matched = true;
+                if left.plan.kind == JoinKind::Full {
+                    self.matched.resize(partners.rows.len(), false);
+                    self.matched[at] = true;
+                }
             } else {
                 pairs.pop();
             }
@@ -302,13 +315,13 @@ impl Partners {
     }
 
     /// Gives a full join's rows that found no partner. False if `out` filled up first.
-    fn sweep(&mut self, left: &Left<'_>, out: &mut Rows, want: usize) -> bool {
-        while left.plan.kind == JoinKind::Full && self.swept < self.rows.len() {
+    fn sweep(&mut self, left: &Left<'_>, partners: &Partners, out: &mut Rows, want: usize) -> bool {
+        while left.plan.kind == JoinKind::Full && self.swept < partners.rows.len() {
             if !out.has_room(want) {
                 return false;
             }
-            if !self.matched[self.swept] {
-                left.emit_right_alone(self.rows.row(self.swept).iter().cloned(), out);
+            if self.matched.get(self.swept) != Some(&true) {
+                left.emit_right_alone(partners.rows.row(self.swept).iter().cloned(), out);
             }
             self.swept += 1;
         }
@@ -316,53 +329,14 @@ impl Partners {
     }
 }
 
-fn key<'a>(row: &'a [Value], slots: &'a [usize]) -> impl Iterator<Item = &'a Value> + Clone {
-    slots.iter().map(|&at| &row[at])
-}
-
 struct Hashed {
-    table: KeyTable,
-    /// The first and last partner of each key.
-    chains: Vec<(u32, u32)>,
-    partners: Partners,
+    table: Arc<JoinTable>,
+    pairing: Pairing,
 }
 
 impl Hashed {
-    fn new(budget: Budget) -> Hashed {
-        Hashed { table: KeyTable::default(), chains: Vec::new(), partners: Partners::new(budget) }
-    }
-
-    /// Builds the table from the right side. Returns false if it outgrew its memory, with `right`
-    /// at the first row that it has not taken.
-    async fn fill(
-        &mut self,
-        run: &mut Run<'_>,
-        right: &mut Reader<'_>,
-        bulk: &Bulk,
-    ) -> Result<bool> {
-        let overhead = KeyTable::ENTRY_BYTES + (1 + bulk.right_keys.len()) * size_of::<Value>();
-        while right.has_row(run, BATCH_ROWS).await? {
-            let bytes = row_bytes(right.row()) + overhead;
-            if bulk.right_keys.is_empty() {
-                self.partners.budget.require(bytes)?;
-            } else if !self.partners.budget.admit(bytes) {
-                return Ok(false);
-            }
-            let key = key(right.row(), &bulk.right_keys);
-            let at = self.partners.rows.len() as u32;
-            // A key with a null is in no chain, so nothing finds it.
-            let known = Some(key).filter(|key| !key.clone().any(Value::is_null));
-            let after = match known.map(|key| self.table.add(key)) {
-                Some((number, false)) => Some(std::mem::replace(&mut self.chains[number].1, at)),
-                Some((_, true)) => {
-                    self.chains.push((at, at));
-                    None
-                }
-                None => None,
-            };
-            self.partners.push(right.take(), after);
-        }
-        Ok(true)
+    fn over<'p>(table: Arc<JoinTable>) -> Way<'p> {
+        Way::Hash(Box::new(Hashed { table, pairing: Pairing::default() }))
     }
 
     async fn join(
@@ -374,15 +348,14 @@ impl Hashed {
         want: usize,
     ) -> Result<()> {
         while out.has_room(want) {
-            if self.partners.trying.is_none() {
+            if self.pairing.trying.is_none() {
                 if !left.rows.has_row(run, want).await? {
-                    self.partners.sweep(left, out, want);
+                    self.pairing.sweep(left, &self.table.partners, out, want);
                     break;
                 }
-                let found = self.table.find(key(left.rows.row(), &bulk.left_keys));
-                self.partners.trying = Some(found.map_or(END, |number| self.chains[number].0));
+                self.pairing.trying = Some(self.table.first_partner(left.rows.row(), bulk));
             }
-            self.partners.pair_up(run, left, bulk, out, want).await?;
+            self.pairing.pair_up(run, left, &self.table.partners, bulk, out, want).await?;
         }
         Ok(())
     }
@@ -392,6 +365,7 @@ struct Merging<'p> {
     right: Reader<'p>,
     /// The right rows of one key.
     partners: Partners,
+    pairing: Pairing,
 }
 
 impl Merging<'_> {
@@ -403,14 +377,14 @@ impl Merging<'_> {
         out: &mut Rows,
         want: usize,
     ) -> Result<()> {
-        let Merging { right, partners } = self;
+        let Merging { right, partners, pairing } = self;
         let kind = left.plan.kind;
         let order = |left: &[Value], right: &[Value]| {
             key(left, &bulk.left_keys).cmp(key(right, &bulk.right_keys))
         };
         while out.has_room(want) {
-            if partners.trying.is_some() {
-                partners.pair_up(run, left, bulk, out, want).await?;
+            if pairing.trying.is_some() {
+                pairing.pair_up(run, left, partners, bulk, out, want).await?;
                 continue;
             }
             // If right rows of one key are held, they serve every left row with that key, and are
@@ -418,9 +392,11 @@ impl Merging<'_> {
             let has_left = left.rows.has_row(run, BATCH_ROWS).await?;
             if !partners.rows.is_empty() {
                 if has_left && order(left.rows.row(), partners.rows.row(0)).is_eq() {
-                    partners.trying = Some(0);
-                } else if partners.sweep(left, out, want) {
+                    pairing.trying = Some(0);
+                } else if pairing.sweep(left, partners, out, want) {
                     partners.clear();
+                    pairing.matched.clear();
+                    pairing.swept = 0;
                 }
                 continue;
             }
@@ -450,7 +426,7 @@ impl Merging<'_> {
                         partners.budget.require(row_bytes(right.row()))?;
                         partners.push(right.take(), (partners.rows.len() as u32).checked_sub(1));
                     }
-                    partners.trying = Some(0);
+                    pairing.trying = Some(0);
                 }
             }
         }

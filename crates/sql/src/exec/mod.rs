@@ -22,8 +22,10 @@ mod cte;
 mod evaluate;
 mod expand;
 mod foresight;
+mod gather;
 mod increment;
 mod join;
+mod join_table;
 mod key_change;
 mod key_table;
 mod lock;
@@ -35,6 +37,7 @@ mod pipe;
 mod recursive;
 mod row_file;
 mod scan;
+mod shared_join;
 mod sort;
 mod sorter;
 mod spill;
@@ -50,6 +53,8 @@ use std::time::Instant;
 
 pub use foresight::ROWS_AHEAD;
 use futures::future::BoxFuture;
+pub use gather::Role;
+use gather::{Feed, Gather, Rest};
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Snapshot;
 use ledgerline_planner::plan::{Actual, Op, PlanNode};
@@ -112,6 +117,7 @@ pub struct RunState {
     pub open: Option<Arc<()>>,
     /// Keeps the session's own DDL off the statement's tables.
     pub in_use: Option<crate::exec::modify::InUse>,
+    pub role: Role,
 }
 
 impl<'r> Run<'r> {
@@ -140,6 +146,11 @@ trait Operator: Send {
         out: &mut Rows,
         want: usize,
     ) -> impl Future<Output = Result<()>> + Send;
+
+    /// Once the rows have run out, takes what is left if its scan has ended early ([`Feed::Divisible`]).
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        None
+    }
 }
 
 /// [`Operator`] as a trait object.
@@ -150,6 +161,8 @@ trait ErasedOperator: Send {
         out: &'a mut Rows,
         want: usize,
     ) -> BoxFuture<'a, Result<()>>;
+
+    fn rest(&mut self) -> Option<Box<Rest>>;
 }
 
 impl<T: Operator> ErasedOperator for T {
@@ -161,6 +174,10 @@ impl<T: Operator> ErasedOperator for T {
     ) -> BoxFuture<'a, Result<()>> {
         Box::pin(self.next(run, out, want))
     }
+
+    fn rest(&mut self) -> Option<Box<Rest>> {
+        self.take_rest()
+    }
 }
 
 /// A running operator. It does no work until it is first pulled.
@@ -171,29 +188,48 @@ pub struct Source<'p> {
     started: bool,
     /// The most rows that one pull gives.
     batch_rows: usize,
+    /// Its node, if it is the top of a pipeline that may end early. It then goes on with a [`Gather`].
+    top: Option<&'p PlanNode>,
 }
 
 impl<'p> Source<'p> {
     pub fn open(node: &'p PlanNode) -> Source<'p> {
+        match node.is_divisible() {
+            true => Source { top: Some(node), ..Source::open_with(node, Feed::Divisible) },
+            false => Source::open_with(node, Feed::Whole),
+        }
+    }
+
+    /// Opens the next operator down a pipeline that has this feed.
+    fn open_below(node: &'p PlanNode, feed: Feed<'_>) -> Source<'p> {
+        match feed {
+            Feed::Whole => Source::open(node),
+            _ => Source::open_with(node, feed),
+        }
+    }
+
+    fn open_with(node: &'p PlanNode, feed: Feed<'_>) -> Source<'p> {
         let mut source = ledgerline_value::stack::with_stack(|| match &node.op {
             Op::Scan(scan) => match &scan.partitions {
-                Some(plan) => Source::of(partitions::ScanningPartitions::new(scan, plan)),
-                None => Source::of(scan::Scanning::new(scan)),
+                Some(plan) => Source::of(partitions::ScanningPartitions::new(scan, plan, feed)),
+                None => Source::of(scan::Scanning::new(scan, feed)),
             },
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
             Op::Cte(query) => Source::of(cte::CteRows::new(query)),
             Op::WorkTable(id) => Source::of(recursive::WorkTableRows::new(*id)),
             Op::Filter(input, condition) => {
-                Source::of(pipe::Filter(Source::open(input), condition))
+                Source::of(pipe::Filter(Source::open_below(input, feed), condition))
             }
-            Op::Project(input, exprs) => Source::of(pipe::Project::new(input, exprs)),
+            Op::Project(input, exprs) => {
+                Source::of(pipe::Project::new(Source::open_below(input, feed), exprs))
+            }
             Op::Expand { input, calls, ordinality } => {
                 Source::of(expand::Expand::new(input, calls, *ordinality))
             }
-            Op::Join(join) => Source::of(join::Joining::new(join)),
+            Op::Join(join) => Source::of(join::Joining::new(join, feed)),
             Op::Call(call) => Source::of(call::Calling::new(call)),
-            Op::Aggregate(plan) => aggregate::open(plan),
+            Op::Aggregate(plan) => aggregate::open(node, plan),
             Op::Window(plan) => Source::of(window::Windowing::new(plan)),
             Op::Sort { input, keys, bound } => {
                 sort::open(Reader::open(input), keys.clone(), bound.as_deref())
@@ -211,24 +247,36 @@ impl<'p> Source<'p> {
         });
         source.node = node.address();
         source.batch_rows = batch_rows(node);
+        source.started = matches!(feed, Feed::Spans(..));
         source
     }
 
     fn of(operator: impl Operator + 'p) -> Source<'p> {
-        Source { operator: Box::new(operator), node: 0, started: false, batch_rows: BATCH_ROWS }
+        Source {
+            operator: Box::new(operator),
+            node: 0,
+            started: false,
+            batch_rows: BATCH_ROWS,
+            top: None,
+        }
     }
 
     /// Replaces `out` with up to `want` rows; false at the end.
     pub async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
         out.clear();
         let began = run.state.actuals.is_some().then(Instant::now);
-        let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
-        // Polls nest as deeply as the plan does.
-        std::future::poll_fn(|task| {
-            ledgerline_value::stack::with_stack(|| next.as_mut().poll(task))
-        })
-        .await?;
-        drop(next);
+        loop {
+            let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
+            // Polls nest as deeply as the plan does.
+            std::future::poll_fn(|task| {
+                ledgerline_value::stack::with_stack(|| next.as_mut().poll(task))
+            })
+            .await?;
+            drop(next);
+            let Some(top) = self.top.take_if(|_| out.is_empty()) else { break };
+            let Some(rest) = self.operator.rest() else { break };
+            self.operator = Box::new(Gather::new(run, top, *rest));
+        }
         if let (Some(began), Some(actuals)) = (began, &mut run.state.actuals) {
             let actual = actuals.entry(self.node).or_default();
             actual.loops += u64::from(!std::mem::replace(&mut self.started, true));
@@ -244,6 +292,8 @@ struct Reader<'p> {
     source: Option<Source<'p>>,
     batch: Rows,
     at: usize,
+    /// What the source left undone at its end.
+    rest: Option<Box<Rest>>,
 }
 
 impl<'p> Reader<'p> {
@@ -252,11 +302,11 @@ impl<'p> Reader<'p> {
     }
 
     fn over(source: Source<'p>) -> Reader<'p> {
-        Reader { source: Some(source), batch: Rows::default(), at: 0 }
+        Reader { source: Some(source), batch: Rows::default(), at: 0, rest: None }
     }
 
     fn ended() -> Reader<'p> {
-        Reader { source: None, batch: Rows::default(), at: 0 }
+        Reader { source: None, batch: Rows::default(), at: 0, rest: None }
     }
 
     /// Whether there is a current row. Reads up to `want` ahead if it must read.
@@ -269,6 +319,7 @@ impl<'p> Reader<'p> {
         if let Some(source) = &mut self.source
             && !source.pull(run, &mut self.batch, want).await?
         {
+            self.rest = source.operator.rest();
             self.source = None;
         }
         run.cx.spend(self.batch.len()).await?;

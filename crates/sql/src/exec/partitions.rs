@@ -7,25 +7,51 @@ use ledgerline_planner::plan::{KeyRange, KeyTerm, PartitionScans, Scan, WriteAct
 use ledgerline_planner::write_rules::{Moves, Routes, Target};
 use ledgerline_value::{Result, Value, bail, error};
 
+use super::gather::Patience;
 use super::modify::{
     fire_before_row, insert_row, may_change, move_row_out, prepare_row, route, update_row,
 };
 use super::scan::Scanning;
 use super::sort::Merging;
 use super::write::Writer;
-use super::{Operator, Reader, Run, Scratch, Source};
+use super::{Feed, Operator, Reader, Rest, Run, Scratch, Source};
+use crate::parallel::Span;
 
 pub(super) struct ScanningPartitions<'p> {
     scan: &'p Scan,
     plan: &'p PartitionScans,
-    /// The leaves that are still to be read, with the next one last. `None` until they are chosen.
-    pending: Option<Vec<&'p Scan>>,
-    current: Option<Source<'p>>,
+    /// The leaves that are still to be read, with the next one last, each with the part of it that a
+    /// [`Feed::Spans`] names. `None` until they are chosen.
+    pending: Option<Vec<(usize, Option<Span>)>>,
+    /// The leaf that is being read, and its number.
+    current: Option<(Scanning<'p>, usize)>,
+    /// All the leaves at once, if their rows must be merged.
+    merged: Option<Source<'p>>,
+    patience: Patience,
+    rest: Option<Box<Rest>>,
 }
 
 impl<'p> ScanningPartitions<'p> {
-    pub fn new(scan: &'p Scan, plan: &'p PartitionScans) -> Self {
-        ScanningPartitions { scan, plan, pending: None, current: None }
+    pub fn new(scan: &'p Scan, plan: &'p PartitionScans, feed: Feed<'_>) -> Self {
+        let named = feed.spans().iter().rev().map(|span| (span.label, Some(span.clone())));
+        let pending = matches!(feed, Feed::Spans(..)).then(|| named.collect());
+        let patience = Patience::of(feed);
+        ScanningPartitions {
+            scan,
+            plan,
+            pending,
+            current: None,
+            merged: None,
+            patience,
+            rest: None,
+        }
+    }
+
+    fn open_next_leaf(&mut self) -> Option<(Scanning<'p>, usize)> {
+        let (leaf, span) = self.pending.as_mut()?.pop()?;
+        let feed = if span.is_some() { Feed::Spans(span.as_slice(), &[]) } else { Feed::Whole };
+        let scan = self.plan.scans[leaf].as_ref().expect("only leaves with a scan are chosen");
+        Some((Scanning::new(scan, feed), leaf))
     }
 
     async fn start(&mut self, run: &mut Run<'_>) -> Result<()> {
@@ -39,13 +65,13 @@ impl<'p> ScanningPartitions<'p> {
             operands.push(Some(eval!(run, operand, &[])?));
         }
         let leaves = pruning.leaves(&operands, &run.cx.env).into_iter();
-        let mut chosen: Vec<_> = leaves.filter_map(|leaf| scans[leaf].as_ref()).collect();
+        let chosen = leaves.rev().filter(|&leaf| scans[leaf].is_some());
+        let chosen = self.pending.insert(chosen.map(|leaf| (leaf, None)).collect());
         if chosen.len() > 1 && !order.is_empty() {
-            let readers = chosen.drain(..).map(|it| Reader::over(Source::of(Scanning::new(it))));
-            self.current = Some(Source::of(Merging::over(readers.collect(), order)));
+            let leaves = std::iter::from_fn(|| self.open_next_leaf());
+            let readers = leaves.map(|(leaf, _)| Reader::over(Source::of(leaf))).collect();
+            self.merged = Some(Source::of(Merging::over(readers, order)));
         }
-        chosen.reverse();
-        self.pending = Some(chosen);
         Ok(())
     }
 }
@@ -55,15 +81,36 @@ impl Operator for ScanningPartitions<'_> {
         if self.pending.is_none() {
             self.start(run).await?;
         }
+        if let Some(merged) = &mut self.merged {
+            return merged.pull(run, out, want).await.map(drop);
+        }
         loop {
-            if let Some(source) = &mut self.current
-                && source.pull(run, out, want).await?
-            {
+            if let Some((scanning, leaf)) = &mut self.current {
+                scanning.patience = self.patience;
+                scanning.next(run, out, want).await?;
+                self.patience = scanning.patience;
+                if !out.is_empty() {
+                    return Ok(());
+                }
+                if let Some(mut rest) = scanning.take_rest() {
+                    for span in &mut rest.spans {
+                        span.label = *leaf;
+                    }
+                    while let Some((mut scanning, leaf)) = self.open_next_leaf() {
+                        Box::pin(scanning.give_up(run, leaf, &mut rest)).await?;
+                    }
+                    self.rest = Some(rest);
+                }
+            }
+            self.current = self.open_next_leaf();
+            if self.current.is_none() {
                 return Ok(());
             }
-            let Some(scan) = self.pending.as_mut().and_then(Vec::pop) else { return Ok(()) };
-            self.current = Some(Source::of(Scanning::new(scan)));
         }
+    }
+
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        self.rest.take()
     }
 }
 

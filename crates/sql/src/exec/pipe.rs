@@ -7,7 +7,7 @@ use ledgerline_planner::expr::Expr;
 use ledgerline_planner::plan::{Bounds, PlanNode};
 use ledgerline_value::{Result, Value, bail};
 
-use super::{BATCH_ROWS, Operator, Reader, Run, Source};
+use super::{BATCH_ROWS, Operator, Reader, Rest, Run, Source};
 use crate::pg_catalog;
 
 pub(super) struct Values<'p>(pub std::slice::Iter<'p, Vec<Expr>>);
@@ -66,6 +66,10 @@ impl Operator for Filter<'_> {
         }
         Ok(())
     }
+
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        self.0.operator.rest()
+    }
 }
 
 pub(super) struct Project<'p> {
@@ -74,8 +78,8 @@ pub(super) struct Project<'p> {
 }
 
 impl<'p> Project<'p> {
-    pub fn new(input: &'p PlanNode, exprs: &'p [Expr]) -> Self {
-        Project { input: Reader::open(input), exprs }
+    pub fn new(input: Source<'p>, exprs: &'p [Expr]) -> Self {
+        Project { input: Reader::over(input), exprs }
     }
 }
 
@@ -98,6 +102,10 @@ impl Operator for Project<'_> {
             input.advance();
         }
         Ok(())
+    }
+
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        self.input.rest.take()
     }
 }
 

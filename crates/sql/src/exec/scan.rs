@@ -12,10 +12,14 @@ use ledgerline_value::{LARGE_BYTES, Result, Value, datetime, error};
 use super::foresight::{
     Foreseen, ROWS_AHEAD, foresee_read, foresee_row_of_entry, foresee_rows_of_keys,
 };
-use super::{BATCH_ROWS, Operator, Run};
+use super::gather::Patience;
+use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
+use crate::parallel::Span;
 
 /// No key column begins with this, so after a prefix it is above every key with that prefix.
 const AFTER_ALL: u8 = 0xff;
+/// A scan that has more ranges left is not divided, since each would be a piece, however short.
+const MAX_DIVIDED_RANGES: usize = 64;
 
 /// Encodes the range's equalities as one key in `out`. None of them may be over an array.
 /// Returns false if no row can match, because a value is null.
@@ -203,13 +207,20 @@ pub(super) struct Scanning<'p> {
     foreseen_rows: Foreseen,
     /// How many of the next prefixes are whole keys whose rows have been foreseen.
     keys_with_rows: usize,
+    /// What a [`Feed::Spans`] has still to read, with the next one last.
+    spans: Vec<Span>,
+    pub patience: Patience,
+    rest: Option<Box<Rest>>,
 }
 
 impl<'p> Scanning<'p> {
-    pub fn new(scan: &'p Scan) -> Self {
+    pub fn new(scan: &'p Scan, feed: Feed<'_>) -> Self {
         Scanning {
             scan,
-            started: false,
+            started: matches!(feed, Feed::Spans(..)),
+            spans: feed.spans().iter().rev().cloned().collect(),
+            patience: Patience::of(feed),
+            rest: None,
             prefixes: Vec::new(),
             suffixes: [vec![], vec![]],
             cursor: None,
@@ -234,6 +245,27 @@ impl<'p> Scanning<'p> {
         }
         Ok(())
     }
+
+    /// Ends a forward scan of ranges, and adds what it has not read to `rest`.
+    pub async fn give_up(
+        &mut self,
+        run: &mut Run<'_>,
+        label: usize,
+        rest: &mut Rest,
+    ) -> Result<()> {
+        if !std::mem::replace(&mut self.started, true) {
+            self.start(run).await?;
+        }
+        let tree = self.scan.tree;
+        if let Some((low, high)) = self.cursor.take().and_then(|cursor| cursor.unread()) {
+            rest.spans.push(Span { tree, low, high, label });
+        }
+        while let Some(prefix) = self.prefixes.pop() {
+            let [low, high] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
+            rest.spans.push(Span { tree, low, high: Some(high), label });
+        }
+        Ok(())
+    }
 }
 
 impl Operator for Scanning<'_> {
@@ -247,6 +279,11 @@ impl Operator for Scanning<'_> {
         let row_cost = if scan.decoder.reads_index() { SEEK_ROWS } else { 1 };
         let reads_rows = scan.decoder.reads_index() && scan.decoder.needs_value();
         while out.has_room(want) {
+            if self.patience.has_run_out(run) && self.prefixes.len() <= MAX_DIVIDED_RANGES {
+                let mut rest = self.rest.take().unwrap_or_default();
+                Box::pin(self.give_up(run, 0, &mut rest)).await?;
+                self.rest = Some(rest);
+            }
             // Go on with the range that is open.
             if let Some(cursor) = &mut self.cursor {
                 let mut work = 0;
@@ -274,6 +311,10 @@ impl Operator for Scanning<'_> {
                     emit_row(scan, run, key, value, out).await?;
                 }
                 run.cx.spend(work).await?;
+                continue;
+            }
+            if let Some(span) = self.spans.pop() {
+                self.cursor = Some(span.scan(run.cx, run.state.snapshot()));
                 continue;
             }
             // Start on the next range. One that is a whole key needs a look-up, and no cursor.
@@ -305,5 +346,10 @@ impl Operator for Scanning<'_> {
             self.cursor = Some(run.cx.txn.scan(snapshot, scan.tree, low, high, scan.direction));
         }
         Ok(())
+    }
+
+    fn take_rest(&mut self) -> Option<Box<Rest>> {
+        self.patience = Patience::Endless;
+        self.rest.take()
     }
 }

@@ -185,12 +185,22 @@ impl SharedState {
                 break pid;
             }
         };
+        Backend::new(pid, address, self.engine.connect(pid))
+    }
+
+    pub(super) fn forget(&self, pid: i32) {
+        self.backends.lock().remove(&pid);
+    }
+}
+
+impl Backend {
+    pub(super) fn new(pid: i32, address: Option<SocketAddr>, client: Client) -> Arc<Backend> {
         Arc::new(Backend {
             pid,
             secret: rand::random(),
             address,
             started: datetime::now(),
-            client: self.engine.connect(pid),
+            client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
             interrupt: Arc::default(),
             deadline: Mutex::default(),
@@ -202,12 +212,6 @@ impl SharedState {
         })
     }
 
-    pub(super) fn forget(&self, pid: i32) {
-        self.backends.lock().remove(&pid);
-    }
-}
-
-impl Backend {
     pub fn interrupt(&self, why: Interrupt) {
         // In this order, so that whoever clears the reason also clears the engine's flag.
         self.client.cancel();

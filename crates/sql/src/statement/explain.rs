@@ -209,6 +209,6 @@ impl Request {
 }
 
 /// The milliseconds and the rows of an average loop; `None` if there was none.
-fn each_loop(Actual { loops, rows, time }: Actual) -> Option<(f64, u64)> {
+fn each_loop(Actual { loops, rows, time, .. }: Actual) -> Option<(f64, u64)> {
     Some((time.as_secs_f64() * 1e3 / loops as f64, rows.checked_div(loops)?))
 }

@@ -96,6 +96,16 @@ impl Plan {
         self.writes.is_empty() && matches!(&self.body, Body::Query(node) if node.has_effects())
     }
 
+    /// Finds an operator by its address, for a worker that cannot borrow it.
+    pub(crate) fn find_node(&self, address: usize) -> Option<&ledgerline_planner::plan::PlanNode> {
+        let main = match &self.body {
+            Body::Query(node) => Some(&**node),
+            Body::Write(write) => write.source(),
+        };
+        let others = self.writes.iter().filter_map(|(_, write)| write.source());
+        main.into_iter().chain(others).find_map(|node| node.find(address))
+    }
+
     pub(crate) fn has_objects_of(&self, other: &Plan) -> bool {
         self.tables == other.tables && self.resolved == other.resolved
     }

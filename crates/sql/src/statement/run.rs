@@ -17,8 +17,8 @@ use super::{KeysToPrefetch, Plan};
 use crate::Context;
 use crate::exec::modify::AfterQueue;
 use crate::exec::{
-    self, BATCH_ROWS, Locker, Run, RunState, Scratch, Source, Spool, SpoolReader, finish_write,
-    run_write, run_write_part,
+    self, BATCH_ROWS, Locker, Role, Run, RunState, Scratch, Source, Spool, SpoolReader,
+    finish_write, run_write, run_write_part,
 };
 
 pub enum Outcome {
@@ -344,6 +344,7 @@ fn open_portal<'a>(
 ) -> BoxFuture<'a, Result<Outcome>> {
     Box::pin(async move {
         state.open = Some(cx.exec.open_statement());
+        state.role = Role::Leader(plan.clone());
         // Rows are counted as they are fetched, so those of a write that returns none are counted here.
         let (mut count, mut failure) = (0, None);
         let rows = if plan.is_lazy() {

@@ -2,6 +2,7 @@
 
 mod list;
 mod moments;
+mod partial;
 mod regression;
 
 use self::regression::{Estimate, Pairs};

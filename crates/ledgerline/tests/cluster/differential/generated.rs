@@ -13,6 +13,8 @@ use super::{Servers, pattern, template};
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
+/// In these further streams of queries, every scan is divided among workers.
+const PARALLEL_STREAMS: u64 = 2;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
 const PATTERNS: usize = 5000;
@@ -45,9 +47,12 @@ async fn expressions_give_what_postgresql_gives() {
 #[tokio::test(flavor = "multi_thread")]
 async fn queries_and_writes_give_what_postgresql_gives() {
     let servers = Servers::start().await;
-    let streams = (0..STREAMS).map(async |stream| {
+    let streams = (0..STREAMS + PARALLEL_STREAMS).map(async |stream| {
         let (mut pair, rng) = Pair::open(&servers, stream).await;
         pair.set_up(SCHEMA).await;
+        if stream >= STREAMS {
+            pair.ours.batch_execute("SET min_parallel_table_scan_size = 0").await.unwrap();
+        }
         let mut queries = Queries::new(rng);
         // After a difference the tables may differ, and then every answer would.
         while pair.sent < QUERIES_PER_STREAM && pair.differences.is_empty() {

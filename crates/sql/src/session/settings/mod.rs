@@ -1,6 +1,7 @@
 //! A session's settings. They change with its transactions, and roll back with them.
 
 mod extra_checks;
+mod parallel;
 pub mod table;
 
 use std::borrow::Cow;
@@ -37,6 +38,7 @@ pub struct Values {
     pub idle_in_transaction_timeout: Option<Duration>,
     pub idle_session_timeout: Option<Duration>,
     pub work_mem_bytes: usize,
+    pub parallel: parallel::Parallel,
     pub least_severity: Severity,
     pub default_modes: Modes,
     pub extra_errors: ExtraChecks,
@@ -137,7 +139,7 @@ impl Values {
             }
             "default_transaction_read_only" => self.default_modes.read_only = value == "on",
             "default_transaction_deferrable" => self.default_modes.deferrable = value == "on",
-            _ => {}
+            _ => self.parallel.store(name, value),
         }
         self.text.insert(name.to_owned(), value.to_owned());
         Ok(())
@@ -173,6 +175,7 @@ impl Settings {
             idle_in_transaction_timeout: None,
             idle_session_timeout: None,
             work_mem_bytes: 64 << 20,
+            parallel: Default::default(),
             least_severity: Severity::Notice,
             default_modes: Modes {
                 isolation: "read committed",

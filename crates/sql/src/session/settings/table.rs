@@ -19,6 +19,8 @@ pub enum Kind {
     Milliseconds,
     Kilobytes,
     Megabytes,
+    /// A size whose bare number counts pages of 8 kB.
+    Pages,
     Choice(&'static [&'static str]),
     Text,
     /// Comma-separated identifiers.
@@ -107,11 +109,13 @@ definitions! {
     "max_function_args" = "100": Fixed,
     "max_identifier_length" = "63": Fixed,
     "max_index_keys" = "32": Fixed,
-    "max_parallel_workers_per_gather" = "0": Integer(0, 1024),
+    "max_parallel_maintenance_workers" = "64": Integer(0, 1024),
+    "max_parallel_workers_per_gather" = "64": Integer(0, 1024),
     "max_prepared_transactions" = "0": Fixed,
     "max_replication_slots" = "64": Fixed,
     "max_slot_wal_keep_size" = "64GB": Megabytes,
     "max_wal_senders" = "64": Fixed,
+    "min_parallel_table_scan_size" = "4MB": Pages,
     "password_encryption" = "scram-sha-256": Only(&[]),
     "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
     "plpgsql.check_asserts" = "on": Bool,
@@ -227,6 +231,10 @@ impl Definition {
                 kilobytes(value).filter(|&n| n >= 64).ok_or_else(invalid)?,
                 MEMORY_UNITS,
             ),
+            Kind::Pages => {
+                let scale = if value.contains(char::is_alphabetic) { 1 } else { 8 };
+                show_amount(kilobytes(value).ok_or_else(invalid)? * scale, MEMORY_UNITS)
+            }
             Kind::Megabytes => show_amount(
                 megabytes(value).filter(|&n| n >= 1).ok_or_else(invalid)? << 10,
                 MEMORY_UNITS,

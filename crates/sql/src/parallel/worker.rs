@@ -1,0 +1,104 @@
+//! The workers, and the threads that all sessions' workers share.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use ledgerline_engine::{ForkReads, Snapshot};
+use ledgerline_host::real::background_threads;
+use ledgerline_memory::Charge;
+use ledgerline_value::panics::contain;
+use ledgerline_value::stack::STACK_BYTES;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+use super::{Done, PIECE_BYTES, Span, Work, timed};
+use crate::Context;
+use crate::session::{Backend, Interrupt};
+
+/// No worker is added once this fraction of the node's memory for clients is in use, so that workers make
+/// no other statement spill or fail.
+const MEMORY_SHARE: usize = 4;
+
+/// One for each core, at a low priority, so that the kernel runs commits and short statements first.
+static THREADS: LazyLock<Option<Runtime>> =
+    LazyLock::new(|| background_threads("sql-worker", STACK_BYTES).ok());
+
+pub struct Worker {
+    cx: Box<Context>,
+    threads: &'static Runtime,
+    _output_memory: Charge,
+}
+
+type Finished<T> = Option<(Worker, Done<T>, Duration)>;
+
+/// A piece that a worker has.
+pub struct Running<T> {
+    task: JoinHandle<Finished<T>>,
+    /// The worker's, until it has finished.
+    backend: Option<Arc<Backend>>,
+    pub size: usize,
+}
+
+impl Worker {
+    /// `None` if there are no threads or memory for one, or the transaction cannot be forked.
+    pub fn new(cx: &Context) -> Option<Worker> {
+        let budget = cx.account().budget();
+        if budget.used() > budget.limit() / MEMORY_SHARE {
+            return None;
+        }
+        let _output_memory = cx.account().charge_for(PIECE_BYTES).ok()?;
+        Some(Worker { threads: THREADS.as_ref()?, cx: Box::new(cx.fork()?), _output_memory })
+    }
+
+    pub fn take_reads(&mut self) -> ForkReads {
+        self.cx.txn.take_reads()
+    }
+
+    pub fn start<W: Work>(
+        mut self,
+        turns: &Arc<Semaphore>,
+        work: &Arc<W>,
+        snapshot: &Snapshot,
+        span: &Span,
+        size: usize,
+    ) -> Running<W::Output> {
+        let (threads, backend) = (self.threads, self.cx.session.backend.clone());
+        let (turns, work) = (turns.clone(), work.clone());
+        let (snapshot, span) = (snapshot.clone(), span.clone());
+        let mut watch = backend.interrupt_watch();
+        let task = threads.spawn(async move {
+            let _turn = turns.acquire().await;
+            self.cx.txn.release_old_view();
+            let (done, time) = {
+                let piece = pin!(timed(work.run(&mut self.cx, &snapshot, &span)));
+                let mut piece = pin!(contain(piece));
+                poll_fn(|task| watch.during(|| piece.as_mut().poll(task))).await.ok()?
+            };
+            self.cx.env.holdings.forget();
+            Some((self, done.ok()?, time))
+        });
+        Running { task, backend: Some(backend), size }
+    }
+}
+
+impl<T> Running<T> {
+    /// `None` if the piece failed.
+    pub async fn finish(&mut self) -> Finished<T> {
+        let finished = (&mut self.task).await;
+        self.backend = None;
+        finished.ok()?
+    }
+}
+
+impl<T> Drop for Running<T> {
+    fn drop(&mut self) {
+        // The interrupt ends a function that computes, and the abort a wait for storage.
+        if let Some(backend) = &self.backend {
+            backend.interrupt(Interrupt::Cancel);
+            self.task.abort();
+        }
+    }
+}
