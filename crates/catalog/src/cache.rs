@@ -74,10 +74,15 @@ impl CatalogCache {
         self.committed(txn, &latest).await
     }
 
+    /// The newest catalog that any session has read, for those who must not wait for storage.
+    pub fn newest_cached(&self) -> Option<Arc<Catalog>> {
+        self.versions.lock().kept.front().map(|(_, newest)| newest.clone())
+    }
+
     /// Takes `count` consecutive oids. A rollback does not give them back.
     pub fn take_oids(&self, count: u32) -> Result<Position> {
         let mut counter = self.oids.lock();
-        let newest = self.versions.lock().kept.front().map(|(_, newest)| newest.clone());
+        let newest = self.newest_cached();
         counter.take(count, &newest.expect("DDL has read a catalog"))
     }
 

@@ -118,6 +118,11 @@ impl Client {
         self.engine().locks.holds_up(self.owner(), &Vec::from_iter(rivals.remaining()))
     }
 
+    /// The labels of the clients that are in the way of the lock that this one waits for.
+    pub fn blocking_clients(&self) -> Vec<i32> {
+        self.engine().locks.blocking_clients(self.owner())
+    }
+
     pub fn clear_cancel(&self) {
         self.0.owner.set_cancelled(false);
     }

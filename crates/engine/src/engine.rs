@@ -16,7 +16,7 @@ use crate::commit::{CommitNumber, Handle, MAX_LEASE_WAIT, Ticket};
 use crate::counters::Counters;
 use crate::lock::Locks;
 use crate::view::{State, View, Views};
-use crate::{Client, Error, FirstColumn, LockInfo, Result, wait_until};
+use crate::{Client, Error, FirstColumn, LockInfo, LockWait, Result, wait_until};
 
 /// P4: beyond this a replica refuses reads.
 const MAX_LAG: Duration = Duration::from_secs(1);
@@ -305,6 +305,10 @@ impl Engine {
     /// Lists the named locks, and row locks that somebody waits for.
     pub fn locks(&self) -> Vec<LockInfo> {
         self.locks.list()
+    }
+
+    pub fn lock_waits(&self) -> Vec<LockWait> {
+        self.locks.waits()
     }
 
     /// Checks that this node is fresh enough to read from (R10). The view must be taken after this,

@@ -23,6 +23,7 @@ mod stages;
 pub mod testing;
 mod transaction;
 mod tree;
+pub mod usage;
 mod view;
 
 pub use changes::{
@@ -33,7 +34,7 @@ pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
-pub use lock::{LockInfo, LockMode, LockName, Rivals, RowLock, Wait};
+pub use lock::{LockInfo, LockMode, LockName, LockWait, Rivals, RowLock, Wait};
 pub use transaction::{
     Counter, Cursor, Followed, ForkReads, Increments, Isolation, Savepoint, Transaction,
 };

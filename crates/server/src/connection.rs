@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use ledgerline_engine::usage::Usage;
 use ledgerline_host::real::PendingSlot;
 use ledgerline_sql::session::{Block, Formats, Interrupt, Session};
 use ledgerline_value::panics::Panic;
@@ -120,6 +121,7 @@ async fn converse(
         };
         let mut requests = pin!(connection.run());
         let mut interrupts = backend.interrupt_watch();
+        let mut usage = Usage::default();
         // Each poll runs requests until they have to wait, and then sends the replies that may leave.
         poll_fn(|task| {
             backend.watch(task.waker());
@@ -128,9 +130,12 @@ async fn converse(
             if backend.take_doubt() && socket.lock().has_ended(task) {
                 backend.interrupt(Interrupt::Terminate);
             }
-            let polled = interrupts.during(|| requests.as_mut().poll(task));
+            backend.show_wait(None);
+            let (polled, wait) =
+                usage.during(|| interrupts.during(|| requests.as_mut().poll(task)));
             let mut socket = socket.lock();
             socket.send(task);
+            backend.show_wait(wait.or_else(|| socket.outbox.wait_event()));
             // Whatever delays this client now delays all who wait for its lock.
             if backend.client.blocks_others() {
                 socket.outbox.hurry();

@@ -38,6 +38,7 @@ use ledgerline_sql::session::{Interrupt, Session, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
 
 pub use config::{Config, Superuser, Tls};
+pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};
 /// Returns the settings for an engine whose keys are SQL's.
@@ -107,6 +108,8 @@ impl Server {
         };
         chores.spawn(shared.clone().bootstrap_when_writer());
         chores.spawn(shared.clone().remind_old_sessions());
+        chores.spawn(shared.node.clone().keep_sampling());
+        chores.spawn(shared.node.clone().keep_sizing());
         chores.spawn(keep_up_slots(SlotUpkeep::new(shared.node.clone())));
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
@@ -123,6 +126,15 @@ impl Server {
 
     pub fn stats(&self) -> Stats {
         self.shared.stats()
+    }
+
+    /// The sessions that others have been waiting behind, worst first.
+    pub fn blockers(&self) -> Vec<Blocker> {
+        self.shared.node.blockers()
+    }
+
+    pub fn overview(&self) -> Overview {
+        self.shared.node.overview()
     }
 
     /// Closes every connection of a writer that is cut off. A commit that is waiting gets 08007, and

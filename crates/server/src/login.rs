@@ -94,13 +94,13 @@ impl Authenticator {
         }
     }
 
-    /// Logs a failed login, unless one was logged lately. The role is left out, since people type
-    /// passwords in its place.
-    fn warn_of_failure(&self, peer: SocketAddr) {
+    /// Logs a failed login, unless one was logged lately. Give `user` only if it is a role, since
+    /// people type passwords in its place.
+    fn warn_of_failure(&self, peer: SocketAddr, user: Option<&str>) {
         let mut last = self.last_warning.lock();
         if last.is_none_or(|last| last.elapsed() >= WARNING_INTERVAL) {
             *last = Some(Instant::now());
-            tracing::warn!(peer = %peer.ip(), "a login failed");
+            tracing::warn!(peer = %peer.ip(), user, "a login failed");
         }
     }
 
@@ -289,7 +289,8 @@ impl Handshake {
         let secret = shared.authenticator.secret(&session, &startup.user, verifier);
         if !self.authenticate(shared.authenticator.scram.clone(), secret).await? {
             assignment.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
-            shared.authenticator.warn_of_failure(peer);
+            let role = Some(&*startup.user).filter(|name| session.knows_role(name));
+            shared.authenticator.warn_of_failure(peer, role);
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{}\"", startup.user);
         }
         self.replies.authentication(0, &[]);

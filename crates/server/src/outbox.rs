@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use ledgerline_catalog::engine_error;
 use ledgerline_engine::Error;
+use ledgerline_engine::usage::WaitEvent;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_sql::session::{Backend, Clearance, Interrupt};
 use ledgerline_value::{Result, SqlError, error};
@@ -136,6 +137,15 @@ impl Outbox {
     #[inline]
     pub fn is_blocked(&self) -> bool {
         self.holds.front().is_some_and(|hold| hold.clearance.ticket.check().is_none())
+    }
+
+    /// What keeps the replies that are still here after an attempt to send them.
+    #[inline]
+    pub fn wait_event(&self) -> Option<WaitEvent> {
+        if self.sent < self.cleared {
+            return Some(WaitEvent::ClientWrite);
+        }
+        (!self.holds.is_empty()).then_some(WaitEvent::Quorum)
     }
 
     /// Has the commits that the held replies depend on shipped ahead of the usual batching.

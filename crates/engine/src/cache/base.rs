@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use super::Cache;
+use crate::usage::{self, WaitEvent};
 use crate::{Error, Result, TreeId};
 
 /// Bounds the memory of a long snapshot.
@@ -33,7 +34,8 @@ pub(crate) struct Ahead(oneshot::Receiver<Result<Page>>);
 
 impl Ahead {
     pub async fn page(self) -> Result<Page> {
-        self.0.await.unwrap_or(Err(Error::Deposed))
+        usage::count_page_use();
+        WaitEvent::Page.during(self.0).await.unwrap_or(Err(Error::Deposed))
     }
 }
 
@@ -116,6 +118,7 @@ impl Base {
     /// Calls `read` once, with the page as it was at this base's batch.
     #[inline]
     pub async fn read<R>(&self, id: PageId, mut read: impl FnMut(&Page) -> R) -> Result<R> {
+        usage::count_page_use();
         match self.read_unchanged(id, &mut read) {
             Some(answer) => Ok(answer),
             None => Box::pin(self.read_slowly(id, read)).await,
@@ -137,6 +140,7 @@ impl Base {
         if let Some(page) = self.rewind(id) {
             _ = sender.send(Ok(page));
         } else {
+            usage::count_page_read();
             let cache = self.cache.clone();
             let point = self.point.clone();
             self.cache.host.spawn(async move {

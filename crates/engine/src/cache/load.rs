@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use super::in_flight::LateRecord;
 use super::usage::Class;
 use super::{Cache, Entry, Frame, State};
+use crate::usage::{self, WaitEvent};
 use crate::{Error, Result, wait_until};
 
 /// All commits wait for the applier, so its pauses stay short. It has few reads under way.
@@ -106,7 +107,7 @@ impl Cache {
     pub async fn load(self: &Arc<Self>, id: PageId, pin: bool) -> Result<()> {
         let (waiter, outcome) = oneshot::channel();
         let _waiting = self.start_load(id, Some(waiter), pin).map(Waiting);
-        outcome.await.map_or(Ok(()), Err)
+        WaitEvent::Page.during(outcome).await.map_or(Ok(()), Err)
     }
 
     /// Works like `load`, but outlasts an outage: an ordered commit cannot be given up.
@@ -154,7 +155,8 @@ impl Cache {
         })
         .await?;
         self.counters.cache_misses.inc();
-        checked(self.pages.read(id, point).await?)
+        usage::count_page_read();
+        checked(WaitEvent::Page.during(self.pages.read(id, point)).await?)
     }
 
     /// Sends for the page unless it is cached or on its way. Gives the load's demand, unless the
@@ -205,6 +207,7 @@ impl Cache {
             return;
         }
         self.tally.requests.fetch_add(1, Relaxed);
+        usage::count_page_read();
         let recipient = Box::new(Miss { cache: self.clone(), id, demand, in_flight });
         self.pages.request(&self.host, PageRequest { page: id, at, is_urgent, recipient });
     }

@@ -4,6 +4,7 @@
 //! just notes them, unless a strong request is about. A strong request announces itself, and then
 //! moves everyone's notes for that name into the table. PostgreSQL does the same.
 
+mod listing;
 mod mode;
 mod reservation;
 mod rivals;
@@ -27,13 +28,14 @@ use runs::Runs;
 use spilled::Spillers;
 use table::{Outcome, Request, Stance, Table};
 use tokio::sync::Notify;
-use wait::Waiting;
+use wait::{Waiting, Wanted};
 use written::Written;
 
 use crate::counters::Counters;
-use crate::{Error, Result};
+use crate::{Error, Result, TreeId};
 
-pub use mode::{LockInfo, LockMode, LockName, RowLock, Wait};
+pub use listing::{LockInfo, LockWait};
+pub use mode::{LockMode, LockName, RowLock, Wait};
 pub use rivals::Rivals;
 pub(crate) use runs::{RUN_LOCK, Run};
 pub(crate) use spilled::{LockFiles, SpilledLocks, TreeMask};
@@ -206,7 +208,13 @@ impl Locks {
     }
 
     /// Queues for a row lock that `try_lock_row` could not grant at once.
-    pub async fn wait_for_row(&self, owner: &Arc<Owner>, row: HeldRow, wait: Wait) -> Result<bool> {
+    pub async fn wait_for_row(
+        &self,
+        owner: &Arc<Owner>,
+        tree: TreeId,
+        row: HeldRow,
+        wait: Wait,
+    ) -> Result<bool> {
         if wait == Wait::No
             && self.revoke_all(owner, row.request())
             && let Some(is_new) = self.try_lock_row(owner, row, wait)
@@ -218,7 +226,7 @@ impl Locks {
         {
             return Ok(outcome == Outcome::Granted);
         }
-        self.queue(owner, row.request(), None, wait).await
+        self.queue(owner, row.request(), Wanted::Row(tree), wait).await
     }
 
     #[inline]
@@ -269,7 +277,7 @@ impl Locks {
         }
         let is_new = match self.try_acquire(owner, request, wait) {
             Some(is_new) => is_new,
-            None => Box::pin(self.queue(owner, request, Some(name), wait)).await?,
+            None => Box::pin(self.queue(owner, request, Wanted::Name(name), wait)).await?,
         };
         if is_new {
             announcement.0 = None;
@@ -327,29 +335,6 @@ impl Locks {
         held.into_values().for_each(|(named, _)| self.release(owner, named));
     }
 
-    pub fn list(&self) -> Vec<LockInfo> {
-        let mut locks = Vec::new();
-        for owner in self.owners.lock().values() {
-            let state = owner.state.lock();
-            let info = |name, request: Request, granted| LockInfo {
-                name,
-                client: owner.label,
-                mode: request.mode,
-                granted,
-            };
-            let held = state.named.iter().chain(state.session.values().map(|(named, _)| named));
-            locks.extend(held.map(|named| info(Some(named.name), named.request, true)));
-            // A wait for a reservation, or behind one, ends by itself and concerns no client.
-            let waiting = state.waiting.filter(|waiting| {
-                waiting.name.is_some()
-                    || !waiting.is_for_reservation()
-                        && !self.table.is_only_reserved(owner.id, waiting.request)
-            });
-            locks.extend(waiting.map(|waiting| info(waiting.name, waiting.request, false)));
-        }
-        locks
-    }
-
     #[inline]
     fn try_acquire(&self, owner: &Arc<Owner>, request: Request, wait: Wait) -> Option<bool> {
         let outcome = match wait {
@@ -363,11 +348,11 @@ impl Locks {
         &self,
         owner: &Arc<Owner>,
         request: Request,
-        name: Option<LockName>,
+        wanted: Wanted,
         wait: Wait,
     ) -> Result<bool> {
         match wait {
-            Wait::Block => Ok(self.wait(owner, request, name).await? == Outcome::Granted),
+            Wait::Block => Ok(self.wait(owner, request, wanted).await? == Outcome::Granted),
             Wait::No => Err(Error::LockNotAvailable),
         }
     }

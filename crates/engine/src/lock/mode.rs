@@ -41,15 +41,6 @@ pub enum Wait {
     No,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LockInfo {
-    /// The lock's name, or `None` if it is on a row.
-    pub name: Option<LockName>,
-    pub client: i32,
-    pub mode: LockMode,
-    pub granted: bool,
-}
-
 /// A set of modes: the low byte for the transaction, the high byte for the session. On a row,
 /// the high byte is for reservations.
 pub(super) type Modes = u16;
@@ -75,6 +66,23 @@ impl LockMode {
             0b1111_1111,
         ];
         CONFLICTS[self as usize] & (held | held >> 8) as u8 != 0
+    }
+
+    /// The strongest of the modes that a transaction has in this set.
+    pub(super) fn strongest(held: Modes) -> Option<Self> {
+        use LockMode::*;
+        [
+            AccessExclusive,
+            Exclusive,
+            ShareRowExclusive,
+            Share,
+            ShareUpdateExclusive,
+            RowExclusive,
+            RowShare,
+            AccessShare,
+        ]
+        .into_iter()
+        .find(|mode| held & mode.bit(false) != 0)
     }
 
     /// Weak modes do not conflict with one another.

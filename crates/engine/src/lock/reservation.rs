@@ -22,7 +22,7 @@ use parking_lot::RwLock;
 use smallvec::SmallVec;
 
 use super::table::{Outcome, Request};
-use super::{HeldRow, Locks, Owner, Wait};
+use super::{HeldRow, Locks, Owner, Wait, Wanted};
 use crate::tree::KeyRange;
 use crate::{Result, TreeId};
 
@@ -91,7 +91,7 @@ impl Locks {
         loop {
             let is_new = match self.try_acquire(owner, request, Wait::Block) {
                 Some(is_new) => is_new,
-                None => self.wait(owner, request, None).await? == Outcome::Granted,
+                None => self.wait(owner, request, Wanted::Reservation).await? == Outcome::Granted,
             };
             if !is_new {
                 return Ok(());

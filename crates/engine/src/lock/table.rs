@@ -291,6 +291,28 @@ impl Table {
         queue.holders_in_the_way(owner, request.mode).chain(waiters.map(|it| it.id)).collect()
     }
 
+    /// The first of [`Table::blockers`], found without a walk through the whole queue.
+    pub fn first_blocker(&self, owner: u32, request: Request) -> Option<u32> {
+        let mut shard = self.shard(request.key).lock();
+        let Some(Lock::Shared(queue)) = shard.get(request.key) else { return None };
+        queue.holders_in_the_way(owner, request.mode).next().or_else(|| {
+            let first = queue.waiters_in_the_way(request.mode, queue.waiters.len()).next()?.id;
+            let earlier = queue.waiters.iter().find(|it| it.id == first || it.id == owner)?;
+            (earlier.id != owner).then_some(first)
+        })
+    }
+
+    /// The owners whose transactions hold a lock, each with its strongest mode.
+    pub fn holders(&self, key: u64) -> Vec<(u32, LockMode)> {
+        let strongest =
+            |&(holder, modes): &(u32, Modes)| Some((holder, LockMode::strongest(modes)?));
+        match self.shard(key).lock().get(key) {
+            None => Vec::new(),
+            Some(Lock::Sole(holder, modes)) => Vec::from_iter(strongest(&(*holder, *modes))),
+            Some(Lock::Shared(queue)) => queue.holders.iter().filter_map(strongest).collect(),
+        }
+    }
+
     #[inline]
     fn change(&self, key: u64, change: impl FnOnce(&mut Lock)) {
         let Guarded { shard, releases, occupied, .. } = self.guarded(key);

@@ -9,7 +9,7 @@ use ledgerline_host::Instant;
 
 use super::table::{Outcome, Request, Stance};
 use super::{LockName, Locks, Owner};
-use crate::{Error, Result};
+use crate::{Error, Result, TreeId};
 
 /// Bounds the spinning while one owner holds the lock. A holder that is running is soon done, and a
 /// sleep costs it a wake-up too.
@@ -34,11 +34,21 @@ const WARY_FOR: Duration = Duration::from_secs(5);
 const RESERVER_PATIENCE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy)]
+pub(super) enum Wanted {
+    Name(LockName),
+    Row(TreeId),
+    Reservation,
+}
+
+#[derive(Clone, Copy)]
 pub(super) struct Waiting {
     pub request: Request,
     pub name: Option<LockName>,
+    /// The tree of the row whose lock is wanted.
+    pub tree: Option<TreeId>,
+    pub since: Instant,
     /// Tells this wait from the owner's others.
-    serial: u64,
+    pub serial: u64,
 }
 
 impl Waiting {
@@ -111,11 +121,16 @@ impl Locks {
         &self,
         owner: &Arc<Owner>,
         request: Request,
-        name: Option<LockName>,
+        wanted: Wanted,
     ) -> Result<Outcome> {
         self.counters.lock_waits.inc();
         let started = self.host.now();
-        let waiting = Waiting { request, name, serial: 0 };
+        let (name, tree) = match wanted {
+            Wanted::Name(name) => (Some(name), None),
+            Wanted::Row(tree) => (None, Some(tree)),
+            Wanted::Reservation => (None, None),
+        };
+        let waiting = Waiting { request, name, tree, since: started, serial: 0 };
         if !waiting.is_for_reservation() {
             self.drop_reservations(owner);
         }

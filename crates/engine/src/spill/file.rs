@@ -219,6 +219,7 @@ impl FileWriter {
     /// Starts a file, whose filter is sized for `records` records.
     pub fn new(host: &Host, records: usize) -> Result<Self> {
         let filter = vec![0; (records * FILTER_BITS_PER_KEY).div_ceil(64).max(1)];
+        crate::usage::count_temporary_file();
         let file = SortedFile {
             host: host.clone(),
             file: Some(tempfile::tempfile().map_err(failure)?),
@@ -381,6 +382,7 @@ impl SortedFile {
     /// Writes the pieces that were added last.
     fn write_end(&self, bytes: &[u8]) -> Result<()> {
         let offset = self.bytes - bytes.len() as u64;
+        crate::usage::count_temporary_bytes(bytes.len());
         ledgerline_host::write_temporary(self.handle(), bytes, offset).map_err(failure)
     }
 

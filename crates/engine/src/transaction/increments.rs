@@ -290,7 +290,7 @@ impl Transaction {
         // cheaper than locking the row, which waits for every open increment.
         if outcome == Incremented::NeedsLock {
             let held = self.row_locks.len();
-            Box::pin(self.lock_to_settle(row.hash)).await?;
+            Box::pin(self.lock_to_settle(row.tree, row.hash)).await?;
             (outcome, source) = attempt(&self.increments);
             self.unlock_rows(held);
         }
@@ -351,7 +351,7 @@ impl Transaction {
             if self.writes.has(row, u32::MAX)? {
                 continue;
             }
-            self.lock_to_settle(hash).await?;
+            self.lock_to_settle(tree, hash).await?;
             let newest = writer.escrow.committed(hash).expect("a reservation was made in it");
             let reservations = self.increments.reservations(Some(last_step));
             let sum = self.increments.rows[at].add(newest.value, reservations)?;
@@ -383,7 +383,7 @@ impl Transaction {
 
     /// Takes the lock under which a row's increments are settled. It is not the row's own, so no run
     /// of keys can stand for it.
-    async fn lock_to_settle(&mut self, hash: u64) -> Result<()> {
+    async fn lock_to_settle(&mut self, tree: TreeId, hash: u64) -> Result<()> {
         let lock = HeldRow { key: !hash ^ self.term(), lock: RowLock::Update };
         if self.has_run_long(1) {
             self.pause().await?;
@@ -392,7 +392,7 @@ impl Transaction {
         let owner = self.client.owner();
         let is_new = match locks.try_lock_row(owner, lock, Wait::Block) {
             Some(is_new) => is_new,
-            None => Box::pin(locks.wait_for_row(owner, lock, Wait::Block)).await?,
+            None => Box::pin(locks.wait_for_row(owner, tree, lock, Wait::Block)).await?,
         };
         if is_new {
             self.hold_row(lock);

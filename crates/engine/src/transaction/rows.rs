@@ -565,7 +565,7 @@ impl Transaction {
         loop {
             let locks = &self.client.engine().locks;
             let owner = self.client.owner();
-            if !locks.wait_for_row(owner, wanted, wait).await?
+            if !locks.wait_for_row(owner, row.tree, wanted, wait).await?
                 || self.keep_granted(row, wanted, wait)?
             {
                 return Ok(true);

@@ -207,6 +207,7 @@ pub(crate) fn lookup_locked(need: Need, base: &Base, tree: TreeId, key: &[u8]) -
                 at_leaf
             })??,
         };
+        crate::usage::count_page_use();
         if at_leaf {
             return (!descent.external).then_some(descent.found);
         }

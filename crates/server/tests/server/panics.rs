@@ -39,7 +39,7 @@ async fn a_panic_fails_its_statement_and_is_logged_and_counted() {
     if as_copy().is_none() {
         let log = passes_in_copy();
         let line = log.lines().find(|line| line.contains("a statement panicked")).expect(&log);
-        for part in ["testing.rs", "a bug in evaluation", "SELECT panic_in('evaluation')"] {
+        for part in ["testing.rs", "a bug in evaluation", "SELECT panic_in($1)"] {
             assert!(line.contains(part), "{line}");
         }
         return;

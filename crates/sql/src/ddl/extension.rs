@@ -21,12 +21,19 @@ pub(crate) struct Extension {
 }
 
 /// The first is always installed.
-pub(crate) const AVAILABLE: [Extension; 3] = [
+pub(crate) const AVAILABLE: [Extension; 4] = [
     Extension {
         name: "plpgsql",
         version: "1.0",
         comment: "PL/pgSQL procedural language",
         script: "",
+    },
+    // Its views are always there, in `pg_catalog`.
+    Extension {
+        name: "pg_stat_statements",
+        version: "1.10",
+        comment: "track planning and execution statistics of all SQL statements executed",
+        script: include_str!("extensions/pg_stat_statements.sql"),
     },
     Extension {
         name: "pgcrypto",
@@ -67,7 +74,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateExtensionStmt) ->
     if !cx.should_create(statement.if_not_exists, check_free)? {
         return Ok(());
     }
-    // Both are what PostgreSQL calls trusted extensions, which need no superuser.
+    // None gives its creator any right, so none needs a superuser.
     cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)?;
     let mut schema = String::new();
     for option in options(&statement.options)? {

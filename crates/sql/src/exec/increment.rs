@@ -54,6 +54,7 @@ impl Writer<'_> {
         match run.cx.txn.increment(run.state.snapshot(), request).await.sql()? {
             Incremented::Reserved => {
                 run.note_own_writes(first);
+                run.cx.session.count(tree, crate::session::TreeEvent::Update, 1);
                 if let Some(capture) = &target.capture {
                     run.cx.txn.record_increments(tree, &capture.description);
                 }

@@ -105,6 +105,7 @@ impl RowFile {
     }
 
     fn flush(&mut self) -> Result<()> {
+        ledgerline_engine::usage::count_temporary_bytes(self.unwritten.len());
         ledgerline_host::write_temporary(&self.file, &self.unwritten, self.written)
             .map_err(io_error)?;
         let end = self.written + self.unwritten.len() as u64;

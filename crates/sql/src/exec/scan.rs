@@ -15,6 +15,7 @@ use super::foresight::{
 use super::gather::Patience;
 use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
 use crate::parallel::Span;
+use crate::session::TreeEvent;
 
 /// No key column begins with this, so after a prefix it is above every key with that prefix.
 const AFTER_ALL: u8 = 0xff;
@@ -166,9 +167,19 @@ fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
 
 async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
     let snapshot = run.state.snapshot();
-    match run.cx.txn.get(snapshot, scan.tree, key).await.sql()? {
-        Some(value) => emit_row(scan, run, key, &value, out).await,
-        None => Ok(()),
+    let found = run.cx.txn.get(snapshot, scan.tree, key).await.sql()?;
+    run.cx.session.count(scan.tree, TreeEvent::IndexScan, 1);
+    let Some(value) = found else { return Ok(()) };
+    run.cx.session.count(scan.tree, TreeEvent::IndexRow, 1);
+    emit_row(scan, run, key, &value, out).await
+}
+
+/// What opening one of the scan's ranges counts as, and what each entry in it does.
+fn events_of(scan: &Scan) -> (TreeEvent, TreeEvent) {
+    let KeyRange { equal, low, high, .. } = &scan.range;
+    match scan.index.is_none() && equal.is_empty() && low.is_none() && high.is_none() {
+        true => (TreeEvent::SeqScan, TreeEvent::SeqRow),
+        false => (TreeEvent::IndexScan, TreeEvent::IndexRow),
     }
 }
 
@@ -261,6 +272,7 @@ impl<'p> Scanning<'p> {
             rest.spans.push(Span { tree, low, high, label });
         }
         while let Some(prefix) = self.prefixes.pop() {
+            run.cx.session.count(tree, events_of(self.scan).0, 1);
             let [low, high] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
             rest.spans.push(Span { tree, low, high: Some(high), label });
         }
@@ -310,6 +322,9 @@ impl Operator for Scanning<'_> {
                     };
                     emit_row(scan, run, key, value, out).await?;
                 }
+                // The step that finds the end of the range reads no entry.
+                let entries = work / row_cost - usize::from(self.cursor.is_none());
+                run.cx.session.count(scan.tree, events_of(scan).1, entries as u64);
                 run.cx.spend(work).await?;
                 continue;
             }
@@ -339,6 +354,7 @@ impl Operator for Scanning<'_> {
                 emit_row_at(scan, run, &prefix, out).await?;
                 continue;
             }
+            run.cx.session.count(scan.tree, events_of(scan).0, 1);
             let [start, end] = self.suffixes.each_ref().map(|end| [&prefix[..], end].concat());
             let low = Bound::Included(&start[..]);
             let high = Bound::Excluded(&end[..]);

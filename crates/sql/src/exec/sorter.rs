@@ -197,6 +197,7 @@ impl Sorter {
         };
         let start = self.runs.last().map_or(0, |run| run.end);
         self.runs.push(start..start + buffer.bytes.len() as u64);
+        ledgerline_engine::usage::count_temporary_bytes(buffer.bytes.len());
         self.writing = Some(spawn_pure(move || buffer.write_sorted(&file, start)));
         self.budget.reset();
         self.full = false;

@@ -19,6 +19,7 @@ const LONG: u8 = u8::MAX;
 const MAX_ROW_BYTES: usize = 2 * MAX_VALUE_BYTES;
 
 pub fn temporary_file() -> Result<Arc<File>> {
+    ledgerline_engine::usage::count_temporary_file();
     tempfile::tempfile().map(Arc::new).map_err(io_error)
 }
 

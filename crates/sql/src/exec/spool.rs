@@ -52,6 +52,7 @@ impl Spool {
 
     fn flush(&mut self) -> Result<()> {
         if let Some(file) = &self.file {
+            ledgerline_engine::usage::count_temporary_bytes(self.block.len());
             write_temporary(file, &self.block, self.written).map_err(io_error)?;
             self.written += self.block.len() as u64;
             self.block.clear();

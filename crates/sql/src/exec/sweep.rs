@@ -91,6 +91,7 @@ impl Writer<'_> {
             let stamp = run.cx.txn.next_stamp();
             run.cx.txn.put_next_row(layout.tree, key, value).sql()?;
             run.note_own_writes(stamp);
+            run.cx.session.count(layout.tree, crate::session::TreeEvent::Update, 1);
             self.count += 1;
         }
         Ok(source.at - first)

@@ -26,6 +26,7 @@ use crate::exec::modify::{
     AfterQueue, Conflict, Writing, delete_row, fire_before_statement, insert_row, may_change,
     prepare_row, queue_after_statement, route, spill_load, update_row,
 };
+use crate::session::TreeEvent;
 
 /// The buffers that a statement needs.
 #[derive(Default)]
@@ -401,6 +402,7 @@ impl<'a> Writer<'a> {
         if !encode_exact_key(key, run, &mut writing.key).await? {
             return Ok(());
         }
+        run.cx.session.count(layout.tree, TreeEvent::IndexScan, 1);
         // At the other levels the engine refuses to lock a row that is newer than the snapshot.
         let txn = &mut run.cx.txn;
         let snapshot = run.state.snapshot();
@@ -415,6 +417,7 @@ impl<'a> Writer<'a> {
         if let Some(increments) = change.increments_in(target)
             && Box::pin(self.increment(run, target, change, increments)).await?
         {
+            run.cx.session.count(layout.tree, TreeEvent::IndexRow, 1);
             return Ok(());
         }
         let Scratch { writing, old, .. } = self.scratch;
@@ -424,6 +427,7 @@ impl<'a> Writer<'a> {
         if let Some(condition) = &change.recheck {
             seen = run.cx.txn.get(run.state.snapshot(), layout.tree, &writing.key).await.sql()?;
             let Some(value) = &seen else { return Ok(()) };
+            run.cx.session.count(layout.tree, TreeEvent::IndexRow, 1);
             layout.decode(&writing.key, value, old)?;
             if !run.passes(Some(condition), old).await? {
                 return Ok(());
@@ -446,6 +450,7 @@ impl<'a> Writer<'a> {
             value = Box::pin(lock_if_returned(run, target, key)).await?;
         }
         let Some(value) = value else { return Ok(()) };
+        run.cx.session.count(layout.tree, TreeEvent::IndexRow, seen.is_none().into());
         if seen.as_ref() != Some(&value) {
             layout.decode(&writing.key, &value, old)?;
             if !run.passes(change.recheck.as_ref(), old).await? {

@@ -147,6 +147,7 @@ impl<W: Work> Splitter<W> {
         let (span, running) = self.running.pop_front().expect("it was just awaited");
         let Some((mut worker, done, time)) = finished else { return Ok(Some(Piece::Failed(span))) };
         cx.txn.add_reads(worker.take_reads());
+        worker.hand_over_counts();
         self.window += 2;
         self.resize(running.size, time, done.bytes);
         match done.stopped_at {

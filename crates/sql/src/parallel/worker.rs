@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use ledgerline_engine::usage::Usage;
 use ledgerline_engine::{ForkReads, Snapshot};
 use ledgerline_host::real::background_threads;
 use ledgerline_memory::Charge;
@@ -29,6 +30,8 @@ static THREADS: LazyLock<Option<Runtime>> =
 pub struct Worker {
     cx: Box<Context>,
     threads: &'static Runtime,
+    /// What its last piece used.
+    usage: Usage,
     _output_memory: Charge,
 }
 
@@ -50,11 +53,22 @@ impl Worker {
             return None;
         }
         let _output_memory = cx.account().charge_for(PIECE_BYTES).ok()?;
-        Some(Worker { threads: THREADS.as_ref()?, cx: Box::new(cx.fork()?), _output_memory })
+        Some(Worker {
+            threads: THREADS.as_ref()?,
+            cx: Box::new(cx.fork()?),
+            usage: Usage::default(),
+            _output_memory,
+        })
     }
 
     pub fn take_reads(&mut self) -> ForkReads {
         self.cx.txn.take_reads()
+    }
+
+    /// Counts what its last piece did as the work of the calling task's statement.
+    pub fn hand_over_counts(&mut self) {
+        std::mem::take(&mut self.usage).add_to_running_task();
+        self.cx.session.publish_tally();
     }
 
     pub fn start<W: Work>(
@@ -75,7 +89,9 @@ impl Worker {
             let (done, time) = {
                 let piece = pin!(timed(work.run(&mut self.cx, &snapshot, &span)));
                 let mut piece = pin!(contain(piece));
-                poll_fn(|task| watch.during(|| piece.as_mut().poll(task))).await.ok()?
+                poll_fn(|task| self.usage.during(|| watch.during(|| piece.as_mut().poll(task))).0)
+                    .await
+                    .ok()?
             };
             self.cx.env.holdings.forget();
             Some((self, done.ok()?, time))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{EngineResult, Privileges, Relation};
+use ledgerline_catalog::{Privileges, Relation};
 use ledgerline_value::{Result, Value};
 
 use super::classes::{has_triggers, relkind};
@@ -69,33 +69,6 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             |cx| Box::pin(sequences(cx)),
         )
         .live(),
-        SystemRelation::reading(
-            12146,
-            "pg_stat_user_tables",
-            "relid oid, schemaname name, relname name, seq_scan int8=null, seq_tup_read int8=null, \
-             idx_scan int8=null, idx_tup_fetch int8=null, n_tup_ins int8=null, \
-             n_tup_upd int8=null, n_tup_del int8=null, n_tup_hot_upd int8=null, n_live_tup int8, \
-             n_dead_tup int8=0, n_mod_since_analyze int8=null, n_ins_since_vacuum int8=null, \
-             last_vacuum timestamptz=null, last_autovacuum timestamptz=null, \
-             last_analyze timestamptz=null, last_autoanalyze timestamptz=null, \
-             vacuum_count int8=0, autovacuum_count int8=0, analyze_count int8=0, \
-             autoanalyze_count int8=0",
-            |cx| Box::pin(table_statistics(cx)),
-        ),
-        SystemRelation::new(
-            12160,
-            "pg_statio_all_tables",
-            "relid oid, schemaname name, relname name, heap_blks_read int8=null, \
-             heap_blks_hit int8=null, idx_blks_read int8=null, idx_blks_hit int8=null, \
-             toast_blks_read int8=null, toast_blks_hit int8=null, tidx_blks_read int8=null, \
-             tidx_blks_hit int8=null",
-            |cx| {
-                let tables = cx.catalog.relations().filter(|it| matches!(relkind(it), "r" | "m"));
-                tables
-                    .map(|it| row![it.oid, cx.catalog.schema_name(it.schema), &*it.name])
-                    .collect()
-            },
-        ),
     ]
 }
 
@@ -142,19 +115,6 @@ async fn sequences(cx: &mut Context) -> Result<Vec<Row>> {
             shown.then_some(last)
         ];
         rows.push([heading(cx, relation), rest].concat());
-    }
-    Ok(rows)
-}
-
-/// Lists the rows of `pg_stat_user_tables`. The number of rows is the engine's estimate. What is
-/// not counted is null.
-async fn table_statistics(cx: &mut Context) -> Result<Vec<Row>> {
-    let catalog = cx.catalog.clone();
-    let mut rows = Vec::new();
-    for relation in catalog.user_relations() {
-        let Some(table) = relation.table() else { continue };
-        let live = cx.txn.tree_size(table.tree).await.sql()?.rows as i64;
-        rows.push(row![relation.oid, catalog.schema_name(relation.schema), &*relation.name, live]);
     }
     Ok(rows)
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
 use ledgerline_catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
+use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{Client, Engine, Ticket};
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::interrupt::Watch;
@@ -33,6 +34,7 @@ pub struct SharedState {
     pub(super) exports: Exports,
     pub(super) slot_holders: super::replication::Holders,
     pub(super) notifications: notify::Queue,
+    pub(super) monitor: super::monitor::Monitor,
 }
 
 /// The side of a session that others can reach.
@@ -62,6 +64,8 @@ pub struct Backend {
     /// Set when the transaction has been open for a while, to make it give up its view if it is
     /// idle.
     has_old_transaction: AtomicBool,
+    /// A [`WaitEvent`], or 0.
+    wait_event: AtomicU8,
     /// Woken on an interrupt, for waits that the engine does not know of.
     pub(super) waker: AtomicWaker,
 }
@@ -75,6 +79,10 @@ pub(super) struct Activity {
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub state_changed: Option<i64>,
+    /// Whether `query` ended in an error.
+    pub has_failed: bool,
+    /// `deadlock_timeout`, if `log_lock_waits` is on.
+    pub logs_waits_after: Option<Duration>,
 }
 
 /// A name may be made from rows, so others see the last one until those are durable (R2). They do
@@ -123,6 +131,7 @@ impl SharedState {
             next_pid: AtomicI32::new(1),
             exports: Exports::default(),
             slot_holders: Default::default(),
+            monitor: Default::default(),
         })
     }
 
@@ -208,6 +217,7 @@ impl Backend {
             committing: AtomicBool::new(false),
             doubts_client: AtomicBool::new(false),
             has_old_transaction: AtomicBool::new(false),
+            wait_event: AtomicU8::new(0),
             waker: AtomicWaker::new(),
         })
     }
@@ -306,6 +316,17 @@ impl Backend {
     pub fn take_doubt(&self) -> bool {
         self.doubts_client.load(Ordering::Relaxed)
             && self.doubts_client.swap(false, Ordering::Relaxed)
+    }
+
+    /// Shows what the session's task is waiting for, until the next call.
+    #[inline]
+    pub fn show_wait(&self, event: Option<WaitEvent>) {
+        self.wait_event.store(event.map_or(0, |event| event as u8), Ordering::Relaxed);
+    }
+
+    pub(super) fn wait_event(&self) -> Option<WaitEvent> {
+        let shown = self.wait_event.load(Ordering::Relaxed);
+        WaitEvent::ALL.into_iter().find(|event| *event as u8 == shown)
     }
 
     /// Has the next interrupt wake `waker`'s task.

@@ -183,7 +183,7 @@ impl Context {
         }
         // Its parameters and its rows outlast the statement, and may come from any of its reads.
         self.note_side_effect();
-        let statement = Statement::compile(self, "".into(), false, None, &[], None)?;
+        let statement = Statement::compile(self, Default::default(), false, None, &[], None)?;
         let mut portal = self.session.portals.open(name, statement.into())?;
         portal.columns = stream.columns().map(<[_]>::to_vec);
         portal.progress = Progress::Started;

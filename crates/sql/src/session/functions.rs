@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::predefined::SIGNAL_BACKEND;
+use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{Error, LockMode, LockName, Wait};
 use ledgerline_value::{Result, Value, bail, error, state};
 
@@ -64,6 +65,7 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "pg_export_snapshot" [()] -> Text = cx.export_snapshot()?;
     };
     all.extend(export.into_iter().map(Function::taking_snapshot));
+    all.extend(super::monitor::functions());
     all.extend(super::notify::functions());
     all.extend(super::replication::functions());
     all
@@ -110,7 +112,7 @@ fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
 async fn sleep(cx: &mut Context, seconds: &Value) -> Result<Value> {
     let seconds = seconds.as_float().filter(|seconds| *seconds > 0.0).unwrap_or(0.0);
     let nap = tokio::time::sleep(Duration::from_secs_f64(seconds.min(MAX_SLEEP_SECONDS)));
-    cx.session.backend.interruptible(nap).await.map(|()| Value::VOID)
+    cx.session.backend.interruptible(WaitEvent::Sleep.during(nap)).await.map(|()| Value::VOID)
 }
 
 async fn sleep_for(cx: &mut Context, interval: &Value) -> Result<Value> {

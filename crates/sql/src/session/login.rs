@@ -51,6 +51,11 @@ impl Session {
         Ok(self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone()))
     }
 
+    /// Whether there is such a role. Call after [`Session::verifier`].
+    pub fn knows_role(&self, name: &str) -> bool {
+        self.cx.catalog.role_named(name).is_some()
+    }
+
     /// What to show a stranger as the salt of a name that has no password. Call after [`Session::verifier`].
     pub fn decoy_salt(&self, user: &str) -> Option<[u8; 16]> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.cx.catalog.database().decoy_key?);
@@ -116,6 +121,7 @@ impl Session {
         cx.commit().await?;
         cx.session.settings.finish_login();
         self.note_catalog_revealed();
+        self.note_login();
         Ok(())
     }
 }

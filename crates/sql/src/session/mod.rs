@@ -9,6 +9,7 @@ mod exported;
 mod functions;
 mod identity;
 mod login;
+mod monitor;
 mod notice;
 mod notify;
 mod output;
@@ -38,6 +39,8 @@ pub(crate) use functions::functions;
 use ledgerline_log::prefetch::WorkingSet;
 use ledgerline_value::panics::Panic;
 use ledgerline_value::{SqlError, datetime, state as code};
+pub(crate) use monitor::TreeEvent;
+pub use monitor::{Blocker, Overview, TableSize, TopStatement, Waiter};
 pub use notice::{Notice, Severity};
 pub(crate) use output::verb;
 pub use output::{Clearance, Formats, Output, Tag};
@@ -54,6 +57,9 @@ pub(crate) use transaction::Savepoint;
 pub(crate) use views::relations;
 
 use crate::Context;
+
+/// The target of the log's lines about sessions. They quote statements, so the console shows none.
+pub const SESSION_LOG: &str = "ledgerline_sessions";
 
 /// How much of its last statement an idle connection keeps, for `pg_stat_activity`.
 const MAX_IDLE_TEXT_BYTES: usize = 1024;
@@ -204,9 +210,8 @@ impl Session {
     }
 
     /// The start of the statement at hand, for the log.
-    pub fn statement_excerpt(&self) -> &str {
-        let text = self.text.as_deref().unwrap_or_default();
-        &text[..text.floor_char_boundary(MAX_IDLE_TEXT_BYTES)]
+    pub fn statement_excerpt(&self) -> String {
+        monitor::for_log(self.text.as_deref().unwrap_or_default())
     }
 
     /// Handles a request's error: rolls back to the innermost savepoint, or the whole transaction,
@@ -231,6 +236,8 @@ impl Session {
         let demoted =
             error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
         let is_fatal = demoted || backend.is_terminated();
+        backend.activity.lock().has_failed = true;
+        self.note_failure(&error);
 
         self.reveal(Reveals::Anything);
         (self.cx.exec.pinned, self.cx.exec.is_unfenced) = (None, false);
@@ -269,7 +276,7 @@ impl Session {
             activity.query = Some(text.clone());
         }
         let env = &self.cx.env;
-        activity.state = "active";
+        (activity.state, activity.has_failed) = ("active", false);
         activity.query_started = Some(env.statement_time);
         activity.state_changed = activity.query_started;
         let in_transaction = self.cx.session.in_transaction;
@@ -305,6 +312,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.note_departure();
         self.cx.session.backend.client.unlock_all_for_session();
         self.cx.session.node.forget(self.cx.session.backend.pid);
         if self.cx.session.temporaries.is_some() {

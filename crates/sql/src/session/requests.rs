@@ -1,6 +1,7 @@
 //! The requests of the simple and the extended protocol. After an error from any of them, the
 //! connection calls [`Session::fail`].
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use ledgerline_value::{Oid, Result, Type, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::DiscardMode;
 
+use super::monitor::Label;
 use super::plan_cache::statement::{Kind, ends_failure};
 use super::plan_cache::template::{Occurrence, Template};
 use super::portal::Progress;
@@ -109,7 +111,8 @@ impl Session {
             self.cx.session.in_block |= count > 1;
             let deadline = first_deadline.take().unwrap_or_else(|| Deadline::of(&self.cx));
             let tree = Some((parsed.node, parsed.footprint));
-            let statement = self.compile(text.clone(), count == 1, tree, &[]).await?;
+            let statement =
+                self.compile((text.clone(), parsed.range), count == 1, tree, &[]).await?;
             statement.share_if_seen_before();
             occurrences.get(index).inspect(|occurrence| occurrence.learn(&self.cx, &statement));
             self.run_simple(statement, index + 1 == count, deadline, out).await?;
@@ -147,7 +150,9 @@ impl Session {
         let mut portal = self.cx.session.portals.open("", statement.clone())?;
         portal.params.extend_from_slice(&statement.literals);
         portal.formats.0.clear();
+        let stopwatch = self.before_run(&portal);
         let tag = deadline.bound(pin!(self.run(&mut portal, usize::MAX, true, out))).await;
+        self.after_run(&portal, stopwatch, tag.as_ref().ok(), usize::MAX);
         portal.close();
         self.cx.session.portals.put("", portal);
         let tag = tag?;
@@ -226,7 +231,7 @@ impl Session {
         }
         let tree = statements.pop().map(|parsed| (parsed.node, parsed.footprint));
         self.enter(&text, tree.as_ref().map(|(node, _)| node))?;
-        let statement = self.compile(text.clone(), true, tree, declared).await?;
+        let statement = self.compile((text.clone(), 0..text.len()), true, tree, declared).await?;
         statement.share();
         occurrence.inspect(|occurrence| occurrence.learn(&self.cx, &statement));
         Ok(statement)
@@ -243,7 +248,7 @@ impl Session {
 
     pub(super) async fn compile(
         &mut self,
-        text: Arc<str>,
+        (text, range): (Arc<str>, Range<usize>),
         is_whole: bool,
         tree: Option<(NodeEnum, Arc<Footprint>)>,
         declared: &[Option<Type>],
@@ -252,7 +257,8 @@ impl Session {
             self.cx.refresh_catalog().await?;
         }
         let tree = tree.map(|(node, footprint)| (Arc::new(node), footprint));
-        Statement::compile(&self.cx, text, is_whole, tree, declared, None).map(Arc::new)
+        let label = Label::new(&text, range);
+        Statement::compile(&self.cx, (text, label), is_whole, tree, declared, None).map(Arc::new)
     }
 
     /// Gives the cached statement if it is still current, and otherwise compiles it again.
@@ -445,7 +451,9 @@ impl Session {
         let begins_pipeline = portal.statement.as_deref().is_some_and(begins_pipeline);
         let deadline = Deadline::of(&self.cx);
         let closings = self.cx.session.portals.closings;
+        let stopwatch = self.before_run(&portal);
         let tag = deadline.bound(pin!(self.run(&mut portal, max_rows, false, out))).await;
+        self.after_run(&portal, stopwatch, tag.as_ref().ok(), max_rows);
         self.is_in_pipeline |= begins_pipeline;
         // The portal was out of the table while it ran. If its own statement closed the portals, as
         // `COMMIT` does, it was missed, and is closed here.

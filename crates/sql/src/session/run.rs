@@ -251,7 +251,8 @@ impl Session {
             }
         }
         let query = Some(inner(&prepare.query)?.clone()).zip(outer.node_footprint.clone());
-        let statement = self.compile(outer.text.clone(), false, query, &declared).await?;
+        let place = (outer.text.clone(), outer.label.range.clone());
+        let statement = self.compile(place, false, query, &declared).await?;
         let statement = self.settle(statement).await?;
         self.keep_prepared(&prepare.name, statement, true)
     }
@@ -408,6 +409,7 @@ pub(crate) fn run_utility<'a>(
         if let Some(name) = exclusive.filter(|_| !may_commit) {
             bail!(ACTIVE_SQL_TRANSACTION, "{name} cannot run inside a transaction block");
         }
+        super::monitor::log_nested_change_of_rights(cx, node);
         let tag = ddl::execute(cx, node, arguments).await;
         cx.resolve_path();
         // In PostgreSQL each of these commits, which ends the portals. Here only some do.

@@ -82,7 +82,7 @@ impl Context {
 
     /// Fails if only a superuser may change this setting, and the current role is not one.
     pub(crate) fn require_settable(&self, name: &str) -> Result<()> {
-        let is_guarded = table::FOR_SUPERUSERS.iter().any(|it| it.eq_ignore_ascii_case(name));
+        let is_guarded = table::find(name).is_some_and(|it| table::is_for_superusers(it.name));
         if is_guarded && !self.catalog.is_superuser(self.session.role()) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"{name}\"");
         }
@@ -191,11 +191,13 @@ impl Context {
         match name {
             "role" if self.catalog.is_member_of(session, role) => {
                 self.note_role_taken(role);
+                super::monitor::log_role_taken(self, role);
                 self.session.settings.set_role(Some(role), local)
             }
             "role" => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to set role \"{wanted}\""),
             _ if role == login || self.catalog.is_superuser(login) => {
                 self.note_role_taken(role);
+                super::monitor::log_role_taken(self, role);
                 self.session.settings.set_roles(role, None, local)
             }
             _ => bail!(
@@ -257,6 +259,10 @@ impl Context {
         self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
         self.txn.set_early_results(session.settings.is_on("ledgerline.early_results"));
+        let logs_waits = session.settings.is_on("log_lock_waits");
+        let patience = session.settings.get("deadlock_timeout").filter(|_| logs_waits);
+        session.backend.activity.lock().logs_waits_after =
+            patience.and_then(table::milliseconds).map(Duration::from_millis);
         let application = session.settings.get("application_name").unwrap_or_default();
         if application != session.backend.activity.lock().application.newest {
             let (name, ticket) = (application.to_owned(), self.ticket_for_others());

@@ -7,7 +7,7 @@ use ledgerline_catalog::Oid;
 use ledgerline_engine::Ticket;
 use ledgerline_memory::Charge;
 use ledgerline_value::{Result, SqlError};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::notify::{Listener, Pending};
 use super::portal::Portals;
@@ -33,6 +33,9 @@ pub struct State {
     pub login_role: Oid,
     /// The lap of each role that it has acted as. It may return to any of them without looking it up.
     pub(super) roles_taken: FxHashMap<Oid, u32>,
+    /// The roles that the log says it has taken.
+    pub(super) roles_logged: FxHashSet<Oid>,
+    pub(super) tally: super::monitor::Tally,
     /// The owner of the `SECURITY DEFINER` function that is running, or of the table whose code is.
     /// Change it only by [`Context::set_definer`].
     pub(super) definer: Option<Oid>,
@@ -154,6 +157,8 @@ impl State {
             modes: settings.default_modes,
             login_role: settings.session_role,
             roles_taken: FxHashMap::default(),
+            roles_logged: FxHashSet::default(),
+            tally: Default::default(),
             settings,
             definer: None,
             restricted: false,
@@ -193,6 +198,7 @@ impl State {
     pub(super) fn keep_lasting(&mut self) {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
         self.settings = old.settings;
+        self.login_role = old.login_role;
         self.roles_taken = old.roles_taken;
         self.notices = old.notices;
         self.notice_bytes = old.notice_bytes;

@@ -138,6 +138,7 @@ impl Context {
             Some(pending) => Box::pin(self.commit_and_notify(pending)).await,
         };
         let session = &mut self.session;
+        session.count_transaction(committed.is_ok());
         // Last, keep or undo what the transaction did to the session. Even a failure's reply must
         // wait for what the transaction read.
         let result = match committed {
@@ -163,6 +164,7 @@ impl Context {
         self.end();
         self.session.pending_notify = None;
         let ticket = self.txn.rollback_in_place();
+        self.session.count_transaction(false);
         self.session.owed.ticket.merge(ticket);
         self.session.settings.roll_back();
         self.apply_settings();

@@ -2,16 +2,15 @@
 
 use ledgerline_catalog::DATABASE;
 use ledgerline_catalog::predefined::READ_ALL_STATS;
-use ledgerline_engine::{LockInfo, LockName};
 use ledgerline_value::{ObjectNames, Type, Value};
 
-use super::Backend;
 use super::settings::table::{self, DEFINITIONS, Definition, Kind};
+use super::{Backend, monitor};
 use crate::Context;
 use crate::system_object::{SystemRelation, row};
 
 pub(crate) fn relations() -> Vec<SystemRelation> {
-    vec![
+    let own = [
         SystemRelation::new(
             12900,
             "pg_stat_activity",
@@ -22,25 +21,19 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              backend_xid xid=null, backend_xmin xid=null, query_id int8=null, query text, \
              backend_type text=client backend",
             |cx| {
-                let locks = cx.session.node.engine.locks();
+                let locks = monitor::awaited_locks(cx);
                 let backends = cx.session.node.backends();
-                backends.iter().filter_map(|backend| activity(cx, backend, &locks)).collect()
+                backends
+                    .iter()
+                    .filter_map(|it| activity(cx, it, locks.get(&it.pid).copied()))
+                    .collect()
             },
         )
         .live(),
         SystemRelation::new(
-            12901,
-            "pg_locks",
-            "locktype text, database oid, relation oid, page int4=null, tuple int2=null, \
-             virtualxid text=null, transactionid xid=null, classid oid, objid oid, objsubid int2, \
-             virtualtransaction text=null, pid int4, mode text, granted bool, fastpath bool=f, \
-             waitstart timestamptz=null",
-            |cx| cx.session.node.engine.locks().iter().map(lock).collect(),
-        ),
-        SystemRelation::new(
             12902,
             "pg_settings",
-            "name text, setting text, unit text, category text=null, short_desc text=null, \
+            "name text, setting text, unit text, category text=null, short_desc text=, \
              extra_desc text=null, context text, vartype text, source text, min_val text=null, \
              max_val text=null, enumvals _text=null, boot_val text, reset_val text=null, \
              sourcefile text=null, sourceline int4=null, pending_restart bool=f",
@@ -74,11 +67,12 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
                 rows.collect()
             },
         ),
-    ]
+    ];
+    own.into_iter().chain(monitor::relations()).collect()
 }
 
 /// `None` for a client that has not logged in.
-fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<Value>> {
+fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Option<Vec<Value>> {
     let activity = backend.activity.lock().clone();
     let user = cx.catalog.role(activity.role)?;
     let database = &*cx.catalog.database().name;
@@ -86,12 +80,8 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
     let name = &activity.application;
     let application = if is_own { &name.newest } else { name.for_others() };
     let public = row![DATABASE, database, backend.pid, user.oid, &*user.name, application];
-    let awaited = locks.iter().find(|lock| lock.client == backend.pid && !lock.granted);
-    let (wait_type, wait) = match awaited {
-        Some(lock) => Some(("Lock", lock_type(lock))),
-        None => (activity.state != "active").then_some(("Client", "ClientRead")),
-    }
-    .unzip();
+    let lock_wait = awaited_lock.map(|lock| ("Lock", lock));
+    let (wait_type, wait) = lock_wait.or(monitor::wait_event(backend, activity.state)).unzip();
     let time = |micros: Option<i64>| micros.map(Value::TimestampTz);
     let mut private = row![
         backend.address.map(|address| Value::Inet(address.ip().into())),
@@ -113,35 +103,12 @@ fn activity(cx: &Context, backend: &Backend, locks: &[LockInfo]) -> Option<Vec<V
     Some([public, private].concat())
 }
 
-fn lock_type(lock: &LockInfo) -> &'static str {
-    match lock.name {
-        Some(LockName::Object(_)) => "relation",
-        Some(LockName::Definition(_)) => "object",
-        Some(LockName::Advisory { .. }) => "advisory",
-        None => "tuple",
-    }
-}
-
-fn lock(lock: &LockInfo) -> Vec<Value> {
-    let none = || Value::Null;
-    let target = match lock.name {
-        Some(LockName::Object(oid)) => row![oid as u32, none(), none(), none()],
-        Some(LockName::Advisory { space, key }) => {
-            row![none(), (key >> 32) as u32, key as u32, i32::from(space)]
-        }
-        Some(LockName::Definition(key)) => row![none(), none(), u32::try_from(key).ok(), none()],
-        None => vec![Value::Null; 4],
-    };
-    let holder = row![lock.client, format!("{:?}Lock", lock.mode), lock.granted];
-    [row![lock_type(lock), DATABASE], target, holder].concat()
-}
-
 fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
     let shown = cx.setting(definition.name).unwrap_or_default();
     let (unit, vartype) = match definition.kind {
         Kind::Bool => (None, "bool"),
         Kind::Integer(..) => (None, "integer"),
-        Kind::Milliseconds => (Some("ms"), "integer"),
+        Kind::Milliseconds | Kind::MillisecondsOrNever => (Some("ms"), "integer"),
         Kind::Kilobytes => (Some("kB"), "integer"),
         Kind::Megabytes => (Some("MB"), "integer"),
         Kind::Choice(_) => (None, "enum"),
@@ -156,7 +123,7 @@ fn setting(cx: &Context, definition: &Definition) -> Vec<Value> {
     };
     let context = match definition.kind {
         Kind::Fixed => "internal",
-        _ if table::FOR_SUPERUSERS.contains(&definition.name) => "superuser",
+        _ if table::is_for_superusers(definition.name) => "superuser",
         _ => "user",
     };
     let source = if shown == definition.default { "default" } else { "session" };

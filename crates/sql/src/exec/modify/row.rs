@@ -21,6 +21,7 @@ use crate::exec::Run;
 use crate::exec::authorship::Author;
 use crate::exec::foresight::foresee_dependents;
 use crate::routine;
+use crate::session::TreeEvent;
 
 /// The engine's counter from which all tables without a primary key draw their rows' keys. It is
 /// beyond the OIDs, which name the counters of sequences.
@@ -198,6 +199,7 @@ pub async fn insert_row(
         return Ok(Some(Conflict::by_primary_key(tree, &writing.key, value)));
     }
     run.note_own_writes(first);
+    run.cx.session.count(tree, TreeEvent::Insert, 1);
     if target.has_dependents() {
         Box::pin(propagate(target, run, writing, None, Some(row), arbiters)).await?;
     }
@@ -231,6 +233,7 @@ pub fn insert_row_at_once(
     let tree = target.layout.tree;
     let is_stored = run.cx.txn.insert_next_row(tree, &writing.key, &writing.value).sql()?;
     run.note_own_writes(first);
+    run.cx.session.count(tree, TreeEvent::Insert, is_stored.into());
     Ok(is_stored)
 }
 
@@ -295,6 +298,7 @@ pub async fn update_row(
         run.cx.txn.put(tree, &writing.key, &writing.value).await.sql()?;
     }
     run.note_own_writes(first);
+    run.cx.session.count(tree, TreeEvent::Update, 1);
     if target.has_dependents() || run.cx.catalog.is_changed() {
         Box::pin(propagate(target, run, writing, Some(old), Some(new), &[])).await?;
     }
@@ -332,6 +336,7 @@ pub async fn delete_row(
     }
     let first = run.cx.txn.next_stamp();
     run.cx.txn.delete(target.layout.tree, &writing.key).await.sql()?;
+    run.cx.session.count(target.layout.tree, TreeEvent::Delete, 1);
     run.note_own_writes(first);
     if target.has_dependents() || run.cx.catalog.is_changed() {
         Box::pin(propagate(target, run, writing, Some(old), None, &[])).await?;
@@ -353,6 +358,7 @@ pub async fn move_row_out(
     }
     let first = run.cx.txn.next_stamp();
     run.cx.txn.move_row_out(target.layout.tree, &writing.key).await.sql()?;
+    run.cx.session.count(target.layout.tree, TreeEvent::Delete, 1);
     run.note_own_writes(first);
     propagate(target, run, writing, Some(old), None, &[]).await.map(|()| true)
 }

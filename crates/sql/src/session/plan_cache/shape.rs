@@ -13,6 +13,8 @@ pub struct Shape {
     /// The statement without its comments, and with a zero byte and a [`Class`] for each literal.
     pub outline: Vec<u8>,
     pub literals: Vec<Literal>,
+    /// From its first token to its last, in the query string.
+    pub range: Range<usize>,
 }
 
 pub struct Literal {
@@ -93,6 +95,7 @@ pub fn scan(text: &str) -> Option<Shapes> {
             }
             None => shape.outline.extend_from_slice(&bytes[at..end]),
         }
+        shape.range = previous.map_or(at, |_| shape.range.start)..end;
         previous = Some(at);
         at = end;
     }

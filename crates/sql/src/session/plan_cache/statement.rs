@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_catalog::parse::parse;
@@ -18,6 +19,7 @@ use super::lru::Lru;
 use crate::Context;
 use crate::routine::ProcedureCall;
 use crate::session::Scope;
+use crate::session::monitor::Label;
 use crate::statement::{Plan, compile_prepared};
 
 pub const MAX_CACHED_STATEMENT_BYTES: usize = 8 << 10;
@@ -30,6 +32,7 @@ const SIGHTINGS: usize = 1024;
 pub struct Statement {
     /// The whole string that it came from.
     pub text: Arc<str>,
+    pub label: Label,
     /// Whether `text` is this statement alone, and so can name it in the cache.
     is_whole: bool,
     pub node: Option<Arc<NodeEnum>>,
@@ -80,7 +83,7 @@ impl Statement {
 
     pub fn compile(
         cx: &Context,
-        text: Arc<str>,
+        (text, label): (Arc<str>, Label),
         is_whole: bool,
         tree: Option<(Arc<NodeEnum>, Arc<Footprint>)>,
         declared: &[Option<Type>],
@@ -97,6 +100,7 @@ impl Statement {
         let literals = Vec::new();
         Ok(Statement {
             text,
+            label,
             is_whole,
             node,
             node_footprint,
@@ -113,12 +117,13 @@ impl Statement {
     /// A statement that differs from this one only in the literals that `kind` takes as parameters.
     pub fn for_literals(
         &self,
-        (text, index): (Arc<str>, usize),
+        (text, index, range): (Arc<str>, usize, Range<usize>),
         kind: Kind,
         literals: Vec<Value>,
     ) -> Statement {
         Statement {
             text,
+            label: Label { range, ..self.label.clone() },
             is_whole: false,
             node: self.node.clone(),
             node_footprint: self.node_footprint.clone(),
@@ -132,10 +137,17 @@ impl Statement {
         }
     }
 
+    /// Its own part of the query string.
+    pub fn written(&self) -> &str {
+        &self.text[self.label.range.clone()]
+    }
+
     /// The bytes that a session must charge itself for keeping this statement. Its other parts are
     /// already charged to someone for as long as they live.
     pub fn uncharged_bytes(&self) -> usize {
-        size_of::<Statement>() + self.footprints().map(Footprint::released_bytes).sum::<usize>()
+        size_of::<Statement>()
+            + self.label.normalized.len()
+            + self.footprints().map(Footprint::released_bytes).sum::<usize>()
     }
 
     pub fn footprints(&self) -> impl Iterator<Item = &Footprint> {
@@ -248,8 +260,8 @@ impl Statement {
             }
             None => self.node.clone().zip(self.node_footprint.clone()),
         };
-        Statement::compile(cx, self.text.clone(), self.is_whole, tree, &types, earlier)
-            .map(Arc::new)
+        let text = (self.text.clone(), self.label.clone());
+        Statement::compile(cx, text, self.is_whole, tree, &types, earlier).map(Arc::new)
     }
 
     /// The result's columns, if it has rows. This is also `None` for `SHOW`, `FETCH` and `EXECUTE`,

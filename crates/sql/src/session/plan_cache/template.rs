@@ -126,7 +126,7 @@ impl<'a> Occurrence<'a> {
             }
             values.push(Some(value).filter(|value| !template.index_constants.contains(value))?);
         }
-        let place = (self.text.clone(), self.index);
+        let place = (self.text.clone(), self.index, self.shape.range.clone());
         Some(Arc::new(template.model.for_literals(place, template.kind.clone(), values)))
     }
 

@@ -1,6 +1,7 @@
 //! A session's settings. They change with its transactions, and roll back with them.
 
 mod extra_checks;
+mod logging;
 mod parallel;
 pub mod table;
 
@@ -16,6 +17,7 @@ use ledgerline_memory::Charge;
 use ledgerline_value::{Result, TimeZone, bail};
 
 pub use self::extra_checks::{ExtraCheck, ExtraChecks};
+pub use self::logging::{Logged, Logging};
 use super::Severity;
 
 /// Bounds the memory that a client can take with settings of its own invention.
@@ -40,6 +42,7 @@ pub struct Values {
     pub work_mem_bytes: usize,
     pub parallel: parallel::Parallel,
     pub least_severity: Severity,
+    pub logging: Logging,
     pub default_modes: Modes,
     pub extra_errors: ExtraChecks,
     pub extra_warnings: ExtraChecks,
@@ -139,7 +142,10 @@ impl Values {
             }
             "default_transaction_read_only" => self.default_modes.read_only = value == "on",
             "default_transaction_deferrable" => self.default_modes.deferrable = value == "on",
-            _ => self.parallel.store(name, value),
+            _ => {
+                self.parallel.store(name, value);
+                self.logging.store(name, value);
+            }
         }
         self.text.insert(name.to_owned(), value.to_owned());
         Ok(())
@@ -177,6 +183,7 @@ impl Settings {
             work_mem_bytes: 64 << 20,
             parallel: Default::default(),
             least_severity: Severity::Notice,
+            logging: Logging::default(),
             default_modes: Modes {
                 isolation: "read committed",
                 read_only: false,

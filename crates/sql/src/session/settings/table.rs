@@ -17,6 +17,8 @@ pub enum Kind {
     Bool,
     Integer(i64, i64),
     Milliseconds,
+    /// The same, or -1.
+    MillisecondsOrNever,
     Kilobytes,
     Megabytes,
     /// A size whose bare number counts pages of 8 kB.
@@ -40,6 +42,10 @@ pub const ISOLATION_LEVELS: &[&str] =
 const MESSAGE_LEVELS: &[&str] = &[
     "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning",
     "error",
+];
+const LOG_LEVELS: &[&str] = &[
+    "debug5", "debug4", "debug3", "debug2", "debug1", "info", "notice", "warning", "error", "log",
+    "fatal", "panic",
 ];
 const TRUE: &[&str] = &["true", "yes", "1"];
 const FALSE: &[&str] = &["false", "no", "0"];
@@ -101,9 +107,20 @@ definitions! {
     "lc_time" = "C": Only(&["posix", "c.utf-8"]),
     "ledgerline.early_results" = "off": Bool,
     "ledgerline.epoch" = "": Fixed,
+    "ledgerline.log_min_rows_changed" = "1000": Integer(-1, i64::MAX),
     "ledgerline.lsn" = "0/0": Fixed,
     "ledgerline.min_lsn" = "0/0": Text,
     "lock_timeout" = "0": Milliseconds,
+    "log_connections" = "on": Bool,
+    // It says how long each session lasted. It is off since it doubles the lines of a client that has
+    // no pool. Turn it on for an audit (journal/seeing-sessions.md).
+    "log_disconnections" = "off": Bool,
+    "log_lock_waits" = "on": Bool,
+    "log_min_duration_statement" = "1s": MillisecondsOrNever,
+    "log_min_error_statement" = "error": Choice(LOG_LEVELS),
+    "log_min_messages" = "warning": Choice(LOG_LEVELS),
+    "log_parameter_max_length" = "0": Only(&[]),
+    "log_statement" = "ddl": Choice(&["none", "ddl", "mod", "all"]),
     "maintenance_work_mem" = "64MB": Kilobytes,
     "max_connections" = "0": Fixed,
     "max_function_args" = "100": Fixed,
@@ -117,6 +134,9 @@ definitions! {
     "max_wal_senders" = "64": Fixed,
     "min_parallel_table_scan_size" = "4MB": Pages,
     "password_encryption" = "scram-sha-256": Only(&[]),
+    "pg_stat_statements.max" = "5000": Fixed,
+    "pg_stat_statements.track" = "top": Only(&[]),
+    "pg_stat_statements.track_planning" = "off": Only(FALSE),
     "plan_cache_mode" = "auto": Choice(&["auto", "force_generic_plan", "force_custom_plan"]),
     "plpgsql.check_asserts" = "on": Bool,
     "plpgsql.extra_errors" = "none": ExtraChecks,
@@ -139,6 +159,10 @@ definitions! {
     "synchronize_seqscans" = "on": Bool,
     "synchronous_commit" = "on": Only(TRUE),
     "TimeZone" = "UTC": TimeZone,
+    "track_activities" = "on": Only(TRUE),
+    "track_counts" = "on": Only(TRUE),
+    "track_functions" = "none": Only(&[]),
+    "track_io_timing" = "off": Only(FALSE),
     "transaction_deferrable" = "off": Bool,
     "transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
     "transaction_read_only" = "off": Bool,
@@ -153,9 +177,12 @@ definitions! {
 /// It holds for the whole volume, so only `ALTER DATABASE` sets it.
 pub const SLOT_BOUND: &str = "max_slot_wal_keep_size";
 
-/// Only a superuser may change these, as in PostgreSQL.
-pub const FOR_SUPERUSERS: [&str; 4] =
-    ["deadlock_timeout", "lc_messages", SLOT_BOUND, "session_replication_role"];
+/// Whether only a superuser may change the setting with this [`Definition::name`], as in PostgreSQL.
+pub fn is_for_superusers(name: &str) -> bool {
+    name.trim_start_matches("ledgerline.").starts_with("log_")
+        || ["deadlock_timeout", "lc_messages", SLOT_BOUND, "session_replication_role"]
+            .contains(&name)
+}
 
 /// Sent to the client at login, and again whenever they change.
 pub const REPORTED: [&str; 13] = [
@@ -226,7 +253,10 @@ impl Definition {
                 let number = value.trim().parse().ok().filter(|n| (least..=most).contains(n));
                 number.ok_or_else(invalid)?.to_string()
             }
-            Kind::Milliseconds => show_amount(milliseconds(value).ok_or_else(invalid)?, TIME_UNITS),
+            Kind::MillisecondsOrNever if value.trim() == "-1" => "-1".to_owned(),
+            Kind::Milliseconds | Kind::MillisecondsOrNever => {
+                show_amount(milliseconds(value).ok_or_else(invalid)?, TIME_UNITS)
+            }
             Kind::Kilobytes => show_amount(
                 kilobytes(value).filter(|&n| n >= 64).ok_or_else(invalid)?,
                 MEMORY_UNITS,

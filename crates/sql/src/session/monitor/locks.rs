@@ -1,0 +1,101 @@
+//! `pg_locks`, `pg_blocking_pids`, and the wait events of `pg_stat_activity`.
+
+use ledgerline_catalog::{Catalog, DATABASE, Oid};
+use ledgerline_engine::usage::WaitEvent;
+use ledgerline_engine::{LockInfo, LockName, TreeId};
+use ledgerline_value::{Value, datetime};
+use rustc_hash::FxHashMap;
+
+use super::totals::trees_of;
+use crate::Context;
+use crate::session::Backend;
+use crate::system_object::relation::Row;
+use crate::system_object::{Function, SystemRelation, builtins, row};
+
+pub(super) fn relation() -> SystemRelation {
+    SystemRelation::new(
+        12901,
+        "pg_locks",
+        "locktype text, database oid, relation oid, page int4, tuple int2, virtualxid text=null, \
+         transactionid xid=null, classid oid, objid oid, objsubid int2, virtualtransaction text, \
+         pid int4, mode text, granted bool, fastpath bool=f, waitstart timestamptz",
+        |cx| {
+            let locks = cx.session.node.engine.locks();
+            let has_rows = locks.iter().any(|lock| lock.row.is_some());
+            let tables = if has_rows { tables_by_tree(&cx.catalog) } else { Default::default() };
+            let now = datetime::now();
+            locks.iter().map(|it| lock(it, &tables, now)).collect()
+        },
+    )
+    .live()
+}
+
+pub(super) fn functions() -> impl Iterator<Item = Function> {
+    let all = builtins! { |cx, args|
+        Volatile "pg_blocking_pids" [(Int4)] -> Int4 = {
+            let backend = cx.session.node.backend(args[0].as_int().unwrap_or_default() as i32);
+            let pids = backend.map(|it| it.client.blocking_clients()).unwrap_or_default();
+            Value::array(pids.into_iter().map(Value::from))
+        };
+    };
+    all.into_iter().map(Function::returning_array)
+}
+
+/// The table that each tree belongs to, as its rows or as an index.
+pub(super) fn tables_by_tree(catalog: &Catalog) -> FxHashMap<TreeId, Oid> {
+    let relations = catalog.user_relations();
+    relations.flat_map(|table| trees_of(table).map(|tree| (tree, table.oid))).collect()
+}
+
+/// The type of lock that each waiting session wants.
+pub(in crate::session) fn awaited_locks(cx: &Context) -> FxHashMap<i32, &'static str> {
+    let awaited = cx.session.node.engine.locks().into_iter().filter(|lock| !lock.granted);
+    awaited.map(|lock| (lock.client, lock_type(lock.name))).collect()
+}
+
+/// The type and name of a wait for anything but a lock, in the words of PostgreSQL's nearest wait.
+pub(in crate::session) fn wait_event(
+    backend: &Backend,
+    state: &str,
+) -> Option<(&'static str, &'static str)> {
+    match backend.wait_event() {
+        Some(WaitEvent::Page) => Some(("IO", "DataFileRead")),
+        Some(WaitEvent::Quorum) => Some(("IPC", "SyncRep")),
+        Some(WaitEvent::Sleep) => Some(("Timeout", "PgSleep")),
+        Some(WaitEvent::ClientWrite) => Some(("Client", "ClientWrite")),
+        None => (state != "active").then_some(("Client", "ClientRead")),
+    }
+}
+
+pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
+    match name {
+        Some(LockName::Object(_)) => "relation",
+        Some(LockName::Definition(_)) => "object",
+        Some(LockName::Advisory { .. }) => "advisory",
+        None => "tuple",
+    }
+}
+
+fn lock(lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
+    let relation = match lock.name {
+        Some(LockName::Object(oid)) => Some(oid as Oid),
+        _ => lock.row.and_then(|(tree, _)| tables.get(&tree).copied()),
+    };
+    // A row has no fixed place. These two only tell it from the others, so that joins pair its locks.
+    let (page, tuple) = lock.row.map(|(_, it)| ((it >> 15) as i32, (it & 0x7fff) as i32)).unzip();
+    let object = match lock.name {
+        Some(LockName::Advisory { space, key }) => {
+            row![(key >> 32) as u32, key as u32, i32::from(space)]
+        }
+        Some(LockName::Definition(key)) => row![Value::Null, u32::try_from(key).ok(), Value::Null],
+        _ => vec![Value::Null; 3],
+    };
+    let holder = row![
+        format!("{}/{}", lock.client, lock.transaction),
+        lock.client,
+        format!("{:?}Lock", lock.mode),
+        lock.granted,
+        (!lock.granted).then(|| Value::TimestampTz(now - lock.waited.as_micros() as i64)),
+    ];
+    [row![lock_type(lock.name), DATABASE, relation, page, tuple], object, holder].concat()
+}
