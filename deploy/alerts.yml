@@ -25,6 +25,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Commits on {{ $labels.instance }} are waiting" }
 
+      - alert: SessionsStalled
+        # Clients with a lock_timeout come and go, so one scrape may find none waiting.
+        expr: max_over_time(ledgerline_stalled_sessions[10s]) > 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "{{ $value }} sessions on {{ $labels.instance }} wait behind one transaction" }
+
       - alert: RecoveryWaiting
         expr: >
           (max(ledgerline_writable) or vector(0)) == 0

@@ -153,6 +153,16 @@ tests:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="MetadataFilling"}', value: 1 }] }
       - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="ConnectionsFull"}', value: 1 }] }
 
+  - name: sessions that stay behind one transaction page, even if a scrape misses them, and a short stall does not
+    interval: 5s
+    input_series:
+      - { series: 'ledgerline_writable{instance="db-1"}', values: "1x60" }
+      - { series: 'ledgerline_stalled_sessions{instance="db-1"}', values: "32x10 0 32x13 0x40" }
+      - { series: 'ledgerline_stalled_sessions{instance="db-2"}', values: "0x23 5 0x40" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 2m, exp_samples: [{ labels: '{alertname="SessionsStalled"}', value: 1 }] }
+      - { <<: *firing, eval_time: 3m, exp_samples: [] }
+
   - name: lost commits are reported by the node that holds them, and by the writer once that is stopped
     interval: 1m
     input_series:

@@ -156,7 +156,13 @@ impl Db {
             repair: history.repair(),
             traffic: history.traffic(with_traffic),
             stages: self.stages.lock().last_second.clone(),
+            blockers: self.server.blockers(),
+            overview: None,
         }
+    }
+
+    pub fn overview(&self) -> server::Overview {
+        self.server.overview()
     }
 
     /// A replica writes too seldom to learn that the trouble is over.
@@ -254,6 +260,14 @@ impl Db {
             "metadata_uncompacted",
             "1 while etcd keeps old values and will not drop them",
             |db| db.compaction_error().is_some().into(),
+        );
+        gauge(
+            "stalled_sessions",
+            "Sessions behind a transaction that has kept many waiting",
+            |db| {
+                let stalling = db.server.blockers().into_iter().filter(|it| it.is_stalling);
+                stalling.map(|it| it.waiting).sum::<usize>() as f64
+            },
         );
         gauge("event_loops", "Event loops that the load needs", |db| {
             db.server.stats().loops_in_use as f64

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledgerline_host::real::HALT_TARGET;
+use ledgerline_server::SESSION_LOG;
 use parking_lot::Mutex;
 use tracing::Level;
 use tracing::field::Field;
@@ -78,7 +79,7 @@ impl Recent {
 impl<S: tracing::Subscriber> Layer<S> for Recent {
     fn on_event(&self, event: &tracing::Event<'_>, _: Context<'_, S>) {
         let level = *event.metadata().level();
-        if level > Level::INFO {
+        if level > Level::INFO || event.metadata().target() == SESSION_LOG {
             return;
         }
         // A node that halts ends as soon as it has said why.
@@ -89,6 +90,8 @@ impl<S: tracing::Subscriber> Layer<S> for Recent {
         event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
             match field.name() {
                 "message" => text.insert_str(0, &format!("{value:?}")),
+                // It has a client's constants, which the console's token gives no right to.
+                "statement" => {}
                 name => write!(text, " {name}={value:?}").expect("writing to a string cannot fail"),
             };
         });

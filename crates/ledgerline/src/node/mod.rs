@@ -30,8 +30,8 @@ use tokio::sync::Notify;
 use crate::config::archive::RealOrigins;
 use crate::config::{Cluster, Node, Role, metadata};
 use crate::process::Home;
-use crate::status::Report;
 use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
+use crate::status::{DbReport, Report};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A writer that has been closed stays this long, so that its answer gets out and no replica takes
@@ -228,15 +228,25 @@ fn storage_config(
 impl Controls {
     async fn answer(self: Arc<Self>, call: ControlRequest) -> ControlReply {
         match (call, self.db.get()) {
-            (ControlRequest::Report { history }, db) => ControlReply::Report(Box::new(Report {
-                name: self.name.clone(),
-                pid: std::process::id(),
-                home: Home::of_this_process(),
-                events: if history { self.recent.events() } else { Vec::new() },
-                db: db.map(|db| db.report(history)).or(self.read_only.get().map(ReadOnly::report)),
-                damaged_groups: self.damaged_groups.as_ref().map_or(0, |it| it.get() as usize),
-                set_aside_disks: self.set_aside_disks.as_ref().map_or(0, |it| it.get() as usize),
-            })),
+            (ControlRequest::Report { history, overview }, db) => {
+                ControlReply::Report(Box::new(Report {
+                    name: self.name.clone(),
+                    pid: std::process::id(),
+                    home: Home::of_this_process(),
+                    events: if history { self.recent.events() } else { Vec::new() },
+                    db: db
+                        .map(|db| DbReport {
+                            overview: overview.then(|| db.overview()),
+                            ..db.report(history)
+                        })
+                        .or(self.read_only.get().map(ReadOnly::report)),
+                    damaged_groups: self.damaged_groups.as_ref().map_or(0, |it| it.get() as usize),
+                    set_aside_disks: self
+                        .set_aside_disks
+                        .as_ref()
+                        .map_or(0, |it| it.get() as usize),
+                }))
+            }
             (ControlRequest::HandOver { to }, Some(db)) => match db.volume.hand_over(to).await {
                 Ok(successor) => ControlReply::HandedTo(successor),
                 Err(error) => ControlReply::Refused(error.to_string()),

@@ -13,7 +13,7 @@ use super::observation::{Observation, Records};
 use super::render::{count, size};
 use super::{
     DbReport, Event, Groups, Health, KEPT_SECONDS, NodeRole, NodeView, Second, Status, Trouble,
-    diagnose,
+    diagnose, sessions,
 };
 use crate::config::secrets::{DATABASE, SUPERUSER};
 use crate::config::{Address, Cluster, Role};
@@ -87,6 +87,11 @@ pub(super) fn status(
             .cloned()
             .unwrap_or_default(),
         traffic: latest_traffic(databases.iter().flat_map(|db| db.traffic.clone()).collect()),
+        blockers: sessions::blockers(&databases),
+        statements: sessions::top_statements(&databases),
+        tables: leader
+            .and_then(|db| Some(db.overview.as_ref()?.tables.clone()))
+            .unwrap_or_default(),
         other_home: seen.iter().find_map(|it| it.other_home.clone()),
         held_up_by: fleet.and_then(|fleet| Some(fleet.blockage.as_ref()?.reason)),
     };
@@ -106,6 +111,7 @@ pub(super) fn status(
     status.problems = diagnose::problems(&status, findings, records.as_ref());
     let reports = seen.iter().filter_map(|it| it.report.as_ref());
     status.problems.extend(diagnose::set_aside_disks(reports.clone()));
+    status.problems.extend(status.blockers.iter().filter_map(sessions::stall));
     status.problems.extend(diagnose::damaged_layers(reports.clone()));
     status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());

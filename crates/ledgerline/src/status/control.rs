@@ -27,6 +27,9 @@ pub enum ControlRequest {
     /// Asks for the node's report, with recent events and traffic if `history` is set.
     Report {
         history: bool,
+        /// Also asks for top statements and tables' sizes, which keeps the writer measuring those.
+        #[serde(default)]
+        overview: bool,
     },
     HandOver {
         to: Option<String>,

@@ -8,6 +8,7 @@ mod diagnose;
 mod observation;
 mod observer;
 mod render;
+mod sessions;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -17,9 +18,11 @@ use anyhow::Context;
 use ledgerline_protocol::layout::WRITE_QUORUM;
 use ledgerline_protocol::outlook::Outlook;
 use ledgerline_protocol::status::StandbyCount;
+use ledgerline_server::{Blocker, Overview, TableSize, TopStatement};
 use ledgerline_volume::status::{NodeStatus, Role};
 use serde::{Deserialize, Serialize};
 
+use self::sessions::OnNode;
 use crate::config::Address;
 use crate::process::Home;
 
@@ -89,6 +92,11 @@ pub struct DbReport {
     pub traffic: Vec<Second>,
     #[serde(default)]
     pub stages: Vec<StageTime>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blockers: Vec<Blocker>,
+    /// Given only if it was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overview: Option<Overview>,
 }
 
 /// The time that commits spent in one stage, over the last second.
@@ -217,6 +225,13 @@ pub struct Status {
     pub traffic: Vec<Second>,
     /// The writer's stages of a commit, in order.
     pub stages: Vec<StageTime>,
+    /// The sessions that others have been waiting behind.
+    pub blockers: Vec<OnNode<Blocker>>,
+    /// The statements that have taken most time, and the largest tables. Only the console has these.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<OnNode<TopStatement>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<TableSize>,
     /// Another local cluster's folder, whose nodes answer under this one's names and addresses.
     #[serde(skip)]
     pub other_home: Option<String>,
@@ -332,6 +347,8 @@ impl Status {
     /// Leaves out what only the console draws.
     pub fn without_series(mut self) -> Self {
         self.groups.copies = None;
+        self.statements.clear();
+        self.tables.clear();
         self.traffic.drain(..self.traffic.len().saturating_sub(1));
         self
     }

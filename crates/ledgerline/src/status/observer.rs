@@ -51,7 +51,11 @@ impl Observer {
     }
 
     pub async fn report(&self, address: &Address, history: bool) -> Option<Report> {
-        match self.caller.call(address, &ControlRequest::Report { history }, ROUND_LIMIT).await? {
+        self.ask(address, &ControlRequest::Report { history, overview: false }).await
+    }
+
+    async fn ask(&self, address: &Address, request: &ControlRequest) -> Option<Report> {
+        match self.caller.call(address, request, ROUND_LIMIT).await? {
             ControlReply::Report(report) => Some(*report),
             _ => None,
         }
@@ -59,7 +63,11 @@ impl Observer {
 
     /// Returns the cluster's status, with recent events and traffic if `history` is set.
     pub async fn observe(&self, history: bool) -> Status {
-        self.look(history, self.cluster.password().ok()).await
+        self.look(
+            &ControlRequest::Report { history, overview: false },
+            self.cluster.password().ok(),
+        )
+        .await
     }
 
     /// Returns a recent status for the console, whose token must not lead to the superuser's
@@ -69,7 +77,8 @@ impl Observer {
         match &*last {
             Some((at, status)) if at.elapsed() < REUSE_FOR => status.clone(),
             _ => {
-                let mut status = self.look(true, None).await;
+                let request = ControlRequest::Report { history: true, overview: true };
+                let mut status = self.look(&request, None).await;
                 if let Some((_, earlier)) = last.take() {
                     assemble::remember(&mut status, earlier);
                 }
@@ -78,15 +87,15 @@ impl Observer {
         }
     }
 
-    async fn look(&self, history: bool, password: Option<String>) -> Status {
+    async fn look(&self, request: &ControlRequest, password: Option<String>) -> Status {
         let (records, mut seen) =
-            tokio::join!(self.read_records(), self.poll(self.known_nodes(), history));
+            tokio::join!(self.read_records(), self.poll(self.known_nodes(), request));
         if let Ok(records) = &records {
             *self.registered.lock() = records.known_nodes();
             let mut known_nodes = self.known_nodes();
             seen.retain(|it| known_nodes.iter().any(|known| known.is(&it.known)));
             known_nodes.retain(|known| !seen.iter().any(|it| known.is(&it.known)));
-            seen.extend(self.poll(known_nodes, history).await);
+            seen.extend(self.poll(known_nodes, request).await);
         }
         assemble::status(&self.cluster, seen, records, password.as_deref())
     }
@@ -102,10 +111,14 @@ impl Observer {
             .collect()
     }
 
-    async fn poll(&self, known_nodes: Vec<KnownNode>, history: bool) -> Vec<Observation> {
+    async fn poll(
+        &self,
+        known_nodes: Vec<KnownNode>,
+        request: &ControlRequest,
+    ) -> Vec<Observation> {
         join_all(known_nodes.into_iter().map(|known| async move {
             let mut report =
-                self.report(&known.address, history).await.filter(|it| it.name == known.name);
+                self.ask(&known.address, request).await.filter(|it| it.name == known.name);
             let is_foreign = |report: &mut Report| {
                 report.home.as_ref().zip(self.dir.as_ref()).is_some_and(|(home, dir)| !home.is(dir))
             };

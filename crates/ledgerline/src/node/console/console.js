@@ -11,7 +11,12 @@ const byId = (id) => document.getElementById(id);
 const whole = (number) => Math.round(number).toLocaleString("en");
 const millis = (ms) => (ms < 10 ? ms.toFixed(1) : whole(ms)) + " ms";
 
-// Text only ever goes in as text: names and log lines come from other machines.
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${(bytes / 1000 ** power).toFixed(power > 1 ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+// Text only ever goes in as text: names, statements and log lines come from clients and other machines.
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });
   made.append(...children);
@@ -91,6 +96,38 @@ function drawStages({ stages }) {
   byId("stages").replaceChildren(...(stages.length ? stages.map(drawStage) : ["Nothing was committed."]));
 }
 
+// `columns` gives each heading its cells' class. A row is its own class, followed by its cells.
+function drawTable(id, columns, rows) {
+  const classes = Object.values(columns);
+  const cell = (tag) => (text, at) => Object.assign(element(tag, classes[at], text), { title: text });
+  const heading = element("tr", "", ...Object.keys(columns).map(cell("th")));
+  replaceUnlessSelected(id, [heading, ...rows.map(([kind, ...cells]) => element("tr", kind, ...cells.map(cell("td"))))]);
+}
+
+// What the reader has selected stays as it is, so that a command or a statement can be copied.
+function replaceUnlessSelected(id, children) {
+  const selection = getSelection();
+  if (selection.isCollapsed || !byId(id).contains(selection.anchorNode)) byId(id).replaceChildren(...children);
+}
+
+function drawBlockers({ blockers }) {
+  const rowsOf = ({ node, pid, user, state, statement, transaction_seconds: age, waiting, waiters }) => [
+    ["blocker", node, pid, `${user}, ${state}`, age === null ? "" : `${age} s`, statement],
+    ...waiters.map((it) => ["", "", it.pid, `waits behind ${it.behind} for ${it.lock}`, `${it.seconds} s`, it.statement]),
+    ...(waiting > waiters.length ? [["dim", "", "", `and ${whole(waiting - waiters.length)} more`, "", ""]] : []),
+  ];
+  byId("blocking").hidden = blockers.length === 0;
+  drawTable("blockers", { Node: "", Process: "number", State: "", For: "number", Statement: "long" }, blockers.flatMap(rowsOf));
+}
+
+function drawWork({ statements = [], tables = [] }) {
+  drawTable("statements", { Statement: "long", Node: "", Calls: "number", Mean: "number", Total: "number" },
+    statements.map(({ statement, node, calls, total_ms }) =>
+      ["", statement, node, whole(calls), `${(total_ms / calls).toFixed(2)} ms`, `${(total_ms / 1000).toFixed(1)} s`]));
+  drawTable("tables", { Table: "long", Rows: "number", Size: "number", Indexes: "number" },
+    tables.map((it) => ["", it.name, whole(it.rows), size(it.table_bytes), size(it.index_bytes)]));
+}
+
 function drawNode(node, isDemo) {
   const state = !node.up ? "down" : node.trouble ? "unwell" : "";
   const made = element("button", `node ${node.role} ${state}`, element("i", ""), element("span", "", node.name), element("span", "", node.summary));
@@ -138,13 +175,13 @@ function draw(status) {
   setBadge("health", status.health, status.health);
   byId("headline").textContent = status.headline;
   byId("problems").hidden = problems.length === 0;
-  byId("problems").replaceChildren(...problems.map(({ what, remedy }) => element("p", "", `${what} `, element("span", "dim", remedy))));
+  replaceUnlessSelected("problems", problems.map(({ what, remedy }) => element("p", "", `${what} `, element("span", "dim", remedy))));
   byId("controls").hidden = !demo;
   if (demo) {
     const age = demo.checked_seconds_ago === null ? "" : `, as of ${demo.checked_seconds_ago} s ago`;
     setBadge("ledger", { true: "healthy", false: "unavailable" }[demo.ledger_is_true] ?? "", demo.ledger + age);
   }
-  for (const part of [drawTraffic, drawStages, drawZones, drawGroups, drawEvents]) part(status);
+  for (const part of [drawBlockers, drawTraffic, drawStages, drawWork, drawZones, drawGroups, drawEvents]) part(status);
 }
 
 function request(path, method = "GET") {
