@@ -24,6 +24,17 @@ pub struct Actual {
     pub time: Duration,
     /// For a scan, how many workers it was divided among.
     pub workers: usize,
+    /// The part of that which passed before each loop's first batch of rows.
+    pub startup_time: Duration,
+    pub page_uses: u64,
+    pub page_reads: u64,
+    pub temporary_bytes: u64,
+}
+
+impl Actual {
+    pub fn page_hits(&self) -> u64 {
+        self.page_uses.saturating_sub(self.page_reads)
+    }
 }
 
 pub enum Subject<'p> {

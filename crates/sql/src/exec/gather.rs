@@ -268,10 +268,13 @@ impl<'p> Gather<'p> {
 
     fn add_actuals(&self, all: &mut FxHashMap<usize, Actual>, piece: FxHashMap<usize, Actual>) {
         let workers = self.splitter.launched;
-        for (node, Actual { loops, rows, time, .. }) in piece {
+        for (node, part @ Actual { loops, rows, time, .. }) in piece {
             let sum = all.entry(node).or_default();
             sum.loops += loops;
             sum.rows += rows;
+            sum.page_uses += part.page_uses;
+            sum.page_reads += part.page_reads;
+            sum.temporary_bytes += part.temporary_bytes;
             // The pieces of the pipeline itself are parts of one loop, and run side by side.
             sum.time += if loops == 0 { time / workers as u32 } else { time };
         }

@@ -57,6 +57,7 @@ pub use gather::Role;
 use gather::{Feed, Gather, Rest};
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Snapshot;
+use ledgerline_engine::usage::Usage;
 use ledgerline_planner::plan::{Actual, Op, PlanNode};
 use ledgerline_value::{Result, Value};
 pub use lock::Locker;
@@ -264,7 +265,7 @@ impl<'p> Source<'p> {
     /// Replaces `out` with up to `want` rows; false at the end.
     pub async fn pull(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<bool> {
         out.clear();
-        let began = run.state.actuals.is_some().then(Instant::now);
+        let began = run.state.actuals.is_some().then(|| (Instant::now(), Usage::now()));
         loop {
             let mut next = self.operator.next_boxed(run, out, want.min(self.batch_rows));
             // Polls nest as deeply as the plan does.
@@ -278,13 +279,25 @@ impl<'p> Source<'p> {
             self.operator = Box::new(Gather::new(run, top, *rest));
         }
         if let (Some(began), Some(actuals)) = (began, &mut run.state.actuals) {
-            let actual = actuals.entry(self.node).or_default();
-            actual.loops += u64::from(!std::mem::replace(&mut self.started, true));
-            actual.rows += out.len() as u64;
-            actual.time += began.elapsed();
+            let is_first = !std::mem::replace(&mut self.started, true);
+            add_cost(actuals.entry(self.node).or_default(), began, is_first, out.len() as u64);
         }
         Ok(!out.is_empty())
     }
+}
+
+/// Adds a batch of `rows`, and all that has been spent since its work began, to an operator's figures.
+pub fn add_cost(actual: &mut Actual, began: (Instant, Usage), starts_loop: bool, rows: u64) {
+    let (time, usage) = (began.0.elapsed(), began.1.elapsed());
+    if starts_loop {
+        actual.loops += 1;
+        actual.startup_time += time;
+    }
+    actual.rows += rows;
+    actual.time += time;
+    actual.page_uses += usage.page_uses;
+    actual.page_reads += usage.page_reads;
+    actual.temporary_bytes += usage.temporary_bytes;
 }
 
 /// A source, read one row at a time.

@@ -7,13 +7,13 @@ use ledgerline_catalog::row_format::Rows;
 use ledgerline_planner::{Command, ResultColumn};
 use ledgerline_value::{Coercion, NO_TYPMOD, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{DiscardMode, ExecuteStmt, PrepareStmt};
+use pg_query::protobuf::{DiscardMode, ExecuteStmt, ExplainStmt, PrepareStmt};
 
 use super::plan_cache::statement::{Kind, inner};
 use super::portal::{Portal, Progress};
 use super::{Formats, Output, Reveals, Session, Statement, Stream, Tag};
 use crate::scalar::Scalar;
-use crate::statement::{Arguments, resolve_type};
+use crate::statement::{Arguments, explain, resolve_type};
 use crate::{Context, ddl, routine};
 
 impl Session {
@@ -184,7 +184,12 @@ impl Session {
                 portal.columns = self.utility_columns(&statement);
             }
             (_, NodeEnum::ExecuteStmt(execute)) => {
-                return self.execute_prepared(portal, execute, max_rows).await.map(|()| None);
+                return self.execute_prepared(portal, execute, None, max_rows).await.map(|()| None);
+            }
+            (_, NodeEnum::ExplainStmt(request)) => {
+                let execute = explain::executed(request).expect("any other has a plan");
+                let started = self.execute_prepared(portal, execute, Some(request), max_rows);
+                return started.await.map(|()| None);
             }
             (_, NodeEnum::FetchStmt(fetch)) => {
                 return self.fetch(portal, fetch, max_rows, describes, out).await;
@@ -257,19 +262,23 @@ impl Session {
         self.keep_prepared(&prepare.name, statement, true)
     }
 
-    /// Turns the portal into one for the prepared statement.
+    /// Turns the portal into one for the prepared statement, or for an `EXPLAIN` of it.
     async fn execute_prepared(
         &mut self,
         portal: &mut Portal,
         execute: &ExecuteStmt,
+        explain: Option<&ExplainStmt>,
         first: usize,
     ) -> Result<()> {
         let name = &execute.name;
-        let statement = self.current_prepared(name, self.prepared(name)?.clone()).await?;
+        let mut statement = self.current_prepared(name, self.prepared(name)?.clone()).await?;
         if !matches!(statement.kind, Kind::Plan(_)) {
             return Err(SqlError::unsupported("EXECUTE of this kind of statement"));
         } else if execute.params.len() != statement.param_types.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement \"{name}\"");
+        }
+        if let Some(request) = explain {
+            statement = statement.explained(&self.cx, request)?;
         }
         let mut arguments = Vec::new();
         for (node, ty) in execute.params.iter().zip(&statement.param_types) {
@@ -340,6 +349,9 @@ impl Session {
         let columns = match statement.node.as_deref()? {
             NodeEnum::VariableShowStmt(show) => return Some(super::set::show_columns(&show.name)),
             NodeEnum::ExecuteStmt(execute) => self.prepared(&execute.name).ok()?.columns(),
+            NodeEnum::ExplainStmt(request) => {
+                return Some(vec![explain::Options::of(request).ok()?.column()]);
+            }
             NodeEnum::FetchStmt(fetch) if !fetch.ismove => {
                 self.cx.session.portals.get("cursor", &fetch.portalname).ok()?.columns()
             }

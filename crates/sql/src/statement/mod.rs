@@ -1,6 +1,6 @@
 //! Compiling a statement once, so that it can be run many times.
 
-mod explain;
+pub(crate) mod explain;
 mod prefetch;
 mod run;
 
@@ -80,8 +80,8 @@ impl Plan {
             NodeEnum::InsertStmt(_)
             | NodeEnum::UpdateStmt(_)
             | NodeEnum::DeleteStmt(_)
-            | NodeEnum::MergeStmt(_)
-            | NodeEnum::ExplainStmt(_) => true,
+            | NodeEnum::MergeStmt(_) => true,
+            NodeEnum::ExplainStmt(statement) => explain::executed(statement).is_none(),
             _ => false,
         }
     }

@@ -12,7 +12,7 @@ use ledgerline_planner::ResultColumn;
 use ledgerline_planner::moment::Moment;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
-use pg_query::protobuf::TransactionStmtKind;
+use pg_query::protobuf::{ExplainStmt, TransactionStmtKind};
 use rustc_hash::FxBuildHasher;
 
 use super::lru::Lru;
@@ -196,6 +196,21 @@ impl Statement {
             return Err(changed_result_type());
         }
         Ok(fresh)
+    }
+
+    /// Compiles an `EXPLAIN` of this prepared statement, with the options of `request`. It takes the
+    /// same parameters, and its literals keep their values.
+    pub fn explained(&self, cx: &Context, request: &ExplainStmt) -> Result<Arc<Statement>> {
+        let subject = self.node.as_deref().filter(|it| !matches!(it, NodeEnum::ExplainStmt(_)));
+        let query = Some(Box::new(pg_query::Node { node: subject.cloned() }));
+        let node =
+            NodeEnum::ExplainStmt(ExplainStmt { query, options: request.options.clone() }.into());
+        let tree = Some(Arc::new(node)).zip(self.node_footprint.clone());
+        let text = Arc::<str>::from(format!("EXPLAIN {}", self.written()));
+        let label = Label::new(&text, 0..text.len());
+        let types = Vec::from_iter(self.param_types.iter().cloned().map(Some));
+        Statement::compile(cx, (text, label), false, tree, &types, self.moment.clone())
+            .map(Arc::new)
     }
 
     /// For a statement that its client has not prepared, but only just sent. Fails with 40001 if
