@@ -77,6 +77,12 @@ if [[ ${1:-run} == test && ! -x $root/target/s3/versitygw ]]; then
     GOBIN=$root/target/s3 go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 fi
 
+# Debian's is too old to have the collectors that today's dashboards rely on, and starts a service.
+if [[ ${1:-run} == test && ! -x $root/target/exporter/postgres_exporter ]]; then
+    echo "Building with go, into target/exporter: postgres_exporter"
+    GOBIN=$root/target/exporter go install github.com/prometheus-community/postgres_exporter/cmd/postgres_exporter@v0.19.0
+fi
+
 # Django, SQLAlchemy, Alembic and psycopg, at versions that Debian's own are too old for, and ruff and mypy.
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then

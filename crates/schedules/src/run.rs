@@ -321,7 +321,10 @@ impl Runner {
     }
 
     async fn all_wait(&mut self) -> Result<bool> {
-        let waiting = self.observer.must("select pid from pg_locks where not granted").await?;
+        // A wait that names no blocker never counts as one, and so fails the schedule.
+        let blocked =
+            "select pid from pg_locks where not granted and pg_blocking_pids(pid) <> '{}'";
+        let waiting = self.observer.must(blocked).await?;
         let mut busy = self.sessions.iter().filter(|session| session.partial.is_some());
         Ok(busy.all(|session| waiting.results[0].contains(&session.pid)))
     }

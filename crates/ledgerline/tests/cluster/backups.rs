@@ -142,6 +142,28 @@ async fn a_wrong_delete_is_undone_with_nothing_left_but_the_archive() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_log_gives_the_moment_before_a_wrong_delete() {
+    let (cluster, url, _) = archived(&format!("{SMALL} --groups 8")).await;
+    let client = cluster.writer().await;
+    ask(&client, "CREATE TABLE t AS SELECT generate_series(1, 5000) AS n").await;
+    ask(&client, "CREATE FUNCTION tidy() RETURNS void LANGUAGE sql AS 'DELETE FROM t'").await;
+    ask(&client, "INSERT INTO t VALUES (0)").await;
+    ask(&client, "SELECT tidy()").await;
+    until_archived(&client, &format!("--from {url}")).await;
+
+    let logged = async || {
+        let log = cluster.log("db-1");
+        let line = log.lines().find(|line| line.contains("deleted many rows"))?;
+        assert!(line.ends_with("rows_changed=5001 statement=\"SELECT tidy()\""), "{line}");
+        Some(line.split_once("started=\"")?.1.split_once('"')?.0.replace(' ', "T"))
+    };
+    let moment = until("the delete is logged", logged).await;
+    let flags = format!("--from {url} --to-time {moment} --read-only");
+    let before = cluster.annex(1).restore_from(&flags).await;
+    assert_eq!(ask(&before.writer().await, "SELECT count(*) FROM t").await, "5001");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_lsn_and_each_moment_gives_exactly_the_commits_up_to_it() {
     // The groups are so small that the volume gains more of them on the way.
     let (cluster, url, _) = archived(&format!("{SMALL} --groups 3 --group-mb 1")).await;

@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use ledgerline_testbed::{Cluster, Site, http, ledgerline, succeed, until};
+use ledgerline_testbed::{Cluster, Site, http, ledgerline, metric, query, succeed, until};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
@@ -42,6 +42,48 @@ async fn the_console_asks_for_its_token_and_then_draws_the_cluster() {
         assert!(page.contains(expected), "no {expected} in {page}");
     }
     assert!(!page.contains("://"), "the page refers to another host");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_transaction_that_stops_payments_is_named_until_it_is_ended() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 8").await;
+    let load = cluster.pay("").await;
+    let (idle, operator) = (cluster.writer().await, cluster.writer().await);
+    let pid =
+        query(&idle, "SELECT pg_backend_pid(); COMMENT ON TABLE fares IS 'private'").await.unwrap();
+    let hold =
+        r#"SELECT 'private' AS "<img src=x>" FROM accounts WHERE kind = 'city' LIMIT 1 FOR UPDATE"#;
+    query(&idle, "BEGIN").await.unwrap();
+    query(&idle, hold).await.unwrap();
+
+    let remedy = format!("SELECT pg_terminate_backend({pid})");
+    let status =
+        cluster.until_status("it names the blocker", |it| it.complaints().contains(&remedy)).await;
+    assert!(status.writable && !status.is_healthy());
+    assert!(
+        status.complaints().contains("FROM accounts WHERE kind = $2"),
+        "{}",
+        status.complaints()
+    );
+    assert!(metric(status.writer(), "stalled_sessions").await >= 3.0);
+
+    let url = &status.with_role("replica")[0].http;
+    let url = format!("{url}#token={}", cluster.secret("console-token"));
+    let parts =
+        [&*remedy, "for a row of accounts", "Commits a second", "pay_ride(", "public.entries"];
+    let is_in_order = |page: &String| {
+        parts.iter().try_fold(&**page, |rest, part| Some(rest.split_once(part)?.1)).is_some()
+    };
+    let drawn = async || Some(render(&cluster.site, &url).await).filter(is_in_order);
+    let page = until("the console leads with the blocker", drawn).await;
+    assert!(page.contains(">SELECT $1 AS \"&lt;img src=x&gt;\" FROM accounts"), "{page}");
+    assert!(!page.contains("private"), "{page}");
+
+    query(&operator, &remedy).await.unwrap();
+    cluster.until_healthy().await;
+    load.until_more(100).await;
+    let log = cluster.log(&status.writer().name);
+    assert!(log.contains(&format!("blocker={pid} blocker_state=\"idle in transaction\"")), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

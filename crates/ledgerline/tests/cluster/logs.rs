@@ -1,4 +1,4 @@
-//! A node does not depend on whoever reads its log.
+//! What a node logs of its sessions, and that it does not depend on whoever reads its log.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -44,4 +44,52 @@ async fn a_writer_whose_log_is_not_read_goes_on() {
     let mut lines = BufReader::new(reader).lines().map_while(Result::ok);
     let read = move || lines.any(|line| line.contains("a login failed"));
     assert!(timeout(PATIENCE, tokio::task::spawn_blocking(read)).await.unwrap().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sessions_are_logged_as_their_settings_say_with_no_password_and_no_forged_line() {
+    let cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 8").await;
+    let client = cluster.writer().await;
+    for sql in [
+        "CREATE ROLE clerk LOGIN PASSWORD 'hunter2'; CREATE TABLE t (n int)",
+        "ALTER ROLE clerk PASSWORD E'it\\'s hunter2'",
+        "ALTER ROLE clerk PASWORD hunter2",
+        "ALTER ROLE clerk PASSWORD 'hunter2",
+        "ALTER ROLE nobody PASSWORD $x$hunter2$x$",
+        "DO $$ BEGIN EXECUTE format('CREATE ROLE boss SUPERUSER PASSWORD %L', 'hunter2'); END $$",
+        "CREATE SUBSCRIPTION s CONNECTION 'hunter2' PUBLICATION p",
+        "SELECT 'hunter2'::int",
+        "ALTER ROLE clerk PASSWORD 'a'hunter2'",
+        "ALTER ROLE clerk PASSWORD \"hunter2\"",
+        "SET ROLE clerk; RESET ROLE",
+        "SET application_name = 'a\nforged'; CREATE TABLE \"\nforged\x1b\" (); TABLE \"b\nforged\"",
+        "INSERT INTO t VALUES (111000111); SET log_statement = 'mod'",
+        "INSERT INTO t VALUES (222); SELECT 111000111; SET log_min_duration_statement = 5",
+        "SELECT pg_sleep(0.01); SET log_min_duration_statement = -1; SET log_statement = 'all'",
+        "PREPARE p AS SELECT $1; EXECUTE p('hunter2')",
+        "SELECT 333 AS n; SET log_disconnections = on",
+    ] {
+        query(&client, sql).await.ok();
+    }
+    drop(client);
+    let has_left = async || Some(cluster.log("db-1")).filter(|log| log.contains("a client left"));
+    let log = until("the session's end is logged", has_left).await;
+    for (message, part) in [
+        ("a client logged in", "peer=127.0.0.1:"),
+        ("a statement began", "statement=\"CREATE ROLE clerk LOGIN PASSWORD $1\""),
+        ("a statement began", "statement=\"CREATE TABLE t (n int)\""),
+        ("a routine's statement began", "SUPERUSER PASSWORD $1"),
+        ("a request failed", r#"code="42704" error="role \"nobody\" does not exist""#),
+        ("a session took a role", "role=\"clerk\""),
+        ("a statement began", "VALUES (222)"),
+        ("a statement was slow", "pg_sleep(0.01)"),
+        ("a statement began", "SELECT 333 AS n"),
+    ] {
+        let is_it = |line: &str| line.contains(message) && line.contains(part);
+        assert!(log.lines().any(is_it), "no {part} in {log}");
+    }
+    for unwanted in ["hunter2", "\nforged", "\x1b"] {
+        assert!(!log.contains(unwanted), "{unwanted} is in {log}");
+    }
+    assert!(!log.lines().any(|it| it.contains("began") && it.contains("111000111")), "{log}");
 }

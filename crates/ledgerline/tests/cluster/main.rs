@@ -20,6 +20,7 @@ mod large;
 mod loads;
 mod logs;
 mod main_job;
+mod monitoring;
 mod notify;
 mod operations;
 mod repair;

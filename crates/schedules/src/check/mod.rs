@@ -103,7 +103,7 @@ fn false_deadlock(requests: &[Request]) -> Option<Violation> {
     Some(Violation::new("false-deadlock", detail))
 }
 
-/// A cycle needs another session that waits while this request does. `pg_locks` does not say who
+/// A cycle needs another session that waits while this request does. A run does not record who
 /// holds a row, so it cannot show more.
 fn may_be_in_cycle(requests: &[Request], request: &Request) -> bool {
     requests.iter().any(|other| {

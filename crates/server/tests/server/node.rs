@@ -86,6 +86,16 @@ pub async fn connect(dsn: &str) -> Result<Client, tokio_postgres::Error> {
     Ok(client)
 }
 
+/// A script's rows, as `psql -At` would print them.
+pub async fn ask(client: &Client, sql: &str) -> String {
+    let replies = client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    let rows = replies.iter().filter_map(|reply| {
+        let tokio_postgres::SimpleQueryMessage::Row(row) = reply else { return None };
+        Some(Vec::from_iter((0..row.len()).map(|at| row.get(at).unwrap_or(""))).join("|"))
+    });
+    Vec::from_iter(rows).join("\n")
+}
+
 pub fn code<T>(result: Result<T, tokio_postgres::Error>) -> String {
     let error = result.err().expect("an error");
     error.code().map_or_else(|| format!("{error:?}"), |state| state.code().to_owned())

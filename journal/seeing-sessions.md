@@ -1,0 +1,47 @@
+# Seeing what sessions do
+
+**Decision.** A statement counts in its session's memory, and adds that to its thread's totals when it ends. Only readers add the threads up.
+Lock waits are sampled once a second. The log has no string of any statement.
+
+## The problem
+In a trial as a payments team would run it, one idle transaction held a city's account, and payments stopped for 80 s. `status` and the console said healthy,
+no alert was pending, nothing was logged, and `pg_locks` showed 32 waiters but no holder. After a wrong `DELETE`, nothing said what time to restore to.
+
+## Where counts live
+A cache line that moves between cores costs about 230 ns on the machine at hand, and a payment has thirteen events on three tables to count.
+
+| Option | Outcome |
+|---|---|
+| Shared counters for each table and statement | Not built: five lines that every core writes would be over 1 µs a payment |
+| Totals in each session | Not built: 10,000 sessions would each keep their statements, and be cold when they ran |
+| Four trees in the session, and totals for each thread | Chosen. It takes two uncontended locks for a transaction of one statement |
+
+Pages and temporary bytes are counted in a thread-local that the connection swaps in for each poll, so no handle is passed down through the trees.
+The same place holds the reason why the task last returned pending, which is the wait event. Work that a statement gives to other threads is not counted there.
+
+Tables are counted by tree, since a scan of a partition knows nothing else of it. So `TRUNCATE` restarts a table's counts, which PostgreSQL's does not.
+A statement's id is a hash of its tokens, made once when it is compiled. PostgreSQL hashes the bound tree, and so tells apart tables of one name in two schemas.
+
+## When a blocker is a stall
+| Rule | Why not |
+|---|---|
+| Some wait has lasted three seconds | Clients with a `lock_timeout` never wait that long, and are stopped all the same |
+| Many sessions wait | A busy row has a queue all day, behind holders that keep changing |
+| Many wait behind one holder, of any lock | Programs that elect a leader by an advisory lock would be degraded for good |
+
+The rule is three waiters behind one transaction in three samples, without waits for sessions' advisory locks. A sample takes one blocker for each waiter,
+since all pairs would be 50 million for a queue of 10,000. `pg_blocking_pids` gives them all for one waiter. The generated schedules now take a session
+for waiting only if it names a blocker.
+
+## Keeping passwords out of the log
+The first design logged a statement as written, unless it was about a role or had a word such as `password` or `crypt`. Within the hour it needed cases for
+subscriptions, URLs and `EXECUTE`. Then a test that was already there failed: it casts the cluster's password to `int`, and looks for it in the log.
+No list of words can know what a string is. So all strings are hidden, and the list is gone. The price is that the log has no function's body, and that a slow
+statement cannot always be repeated from it. Numbers stay, so `DELETE … WHERE id > 10` still reads as it was.
+
+The defaults differ from PostgreSQL's, which log little: nobody turns a log on before the mistake that it would have explained. A thread waits for its line to be written,
+so errors are limited to 100 a second.
+
+## postgres_exporter
+It drops all of `pg_stat_database` if one column that it reads is null, which is why hits and temporary files are counted. Its `wal` collector fails on an empty
+`pg_ls_waldir()`, since the sum of no sizes is null. Only an invented file would satisfy it, so the function stays refused and that collector must be turned off.
