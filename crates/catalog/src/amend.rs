@@ -37,7 +37,14 @@ impl Catalog {
         for role in newest.roles() {
             catalog.insert(Object::Role(role.clone()));
         }
-        for old in in_snapshot.objects() {
+        // Databases hold the default privileges, and name no tree.
+        for database in in_snapshot.databases() {
+            catalog.remove(database.id.0);
+        }
+        for database in newest.databases() {
+            catalog.insert(Object::Database(database.clone()));
+        }
+        for old in in_snapshot.objects().filter(|it| !it.is_shared()) {
             if let Some(amended) = amend(old, newest.object(old.oid())) {
                 catalog.insert(amended);
             }
@@ -181,8 +188,6 @@ fn amend(old: &Object, new: Option<&Object>) -> Option<Object> {
         (Object::Function(old), None) if old.security_definer => {
             Some(Function { security_definer: false, ..Function::clone(old) }.into())
         }
-        // It holds the default privileges, and names no tree.
-        (Object::Database(_), Some(new)) => (new != old).then(|| new.clone()),
         (_, Some(new)) => {
             let (was, is) = (old.secured()?, new.secured()?);
             if (was.owner(), was.acl()) == (is.owner(), is.acl()) {

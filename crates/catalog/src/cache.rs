@@ -1,31 +1,32 @@
-//! The committed catalogs that a node's sessions share, and its counter of oids.
+//! The committed catalogs that a node's sessions in one database share, and its counter of oids.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_engine::{Snapshot, Transaction};
-use ledgerline_value::Result;
+use ledgerline_value::{Result, state};
 use tokio::sync::Notify;
 
-use crate::Catalog;
 use crate::EngineResult;
 use crate::amend::Sources;
 use crate::load::load;
 use crate::oids::{Counter, Position};
 use crate::store::{Origin, read_header};
+use crate::{Catalog, DatabaseId};
 use ledgerline_value::panics::Mutex;
 
 /// A statement may take its snapshot, and only ask for that catalog after more DDL has committed.
 const KEPT_VERSIONS: usize = 4;
 
 pub struct CatalogCache {
+    database: DatabaseId,
     /// The objects that are part of the program and not of the volume. Every catalog has them too.
     system: &'static Catalog,
     versions: Mutex<Versions>,
     /// Waiters are notified here when a load ends, however it ends.
     loaded: Notify,
-    /// Locked before `versions`.
-    pub(crate) oids: Mutex<Counter>,
+    /// One for all databases. Locked before `versions`.
+    pub(crate) oids: Arc<Mutex<Counter>>,
 }
 
 #[derive(Default)]
@@ -35,19 +36,36 @@ struct Versions {
     /// Whether a session is loading a catalog. After DDL one session reads the tree, and the rest
     /// wait for it.
     is_loading: bool,
+    /// Whether the last load found no such database.
+    is_dropped: bool,
 }
 
 /// The right to load, which is given up even if the load is abandoned.
 struct Loading<'a>(&'a CatalogCache);
 
 impl CatalogCache {
+    /// Makes the first database's.
     pub fn new(system: &'static Catalog) -> CatalogCache {
         CatalogCache {
+            database: DatabaseId::FIRST,
             system,
             versions: Mutex::default(),
             loaded: Notify::new(),
-            oids: Mutex::default(),
+            oids: Arc::default(),
         }
+    }
+
+    /// Makes another database's, on the same node.
+    pub fn sibling(&self, database: DatabaseId) -> CatalogCache {
+        CatalogCache { database, oids: self.oids.clone(), ..CatalogCache::new(self.system) }
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.database
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.versions.lock().is_dropped
     }
 
     /// Makes `catalog` the one that the transaction's next statement sees. A session keeps its
@@ -137,7 +155,12 @@ impl CatalogCache {
         let mut catalog = match known.as_deref() {
             Some(same) if same.header.generation == header.generation => same.clone(),
             other => {
-                load(txn, &snapshot, header, other.unwrap_or(self.system), self.system).await?
+                let known = other.unwrap_or(self.system);
+                let loaded =
+                    load(txn, &snapshot, (self.database, header), known, self.system).await;
+                self.versions.lock().is_dropped =
+                    loaded.as_ref().is_err_and(|error| error.state == state::DATABASE_DROPPED);
+                loaded?
             }
         };
         catalog.origin = Origin::Committed(version);

@@ -83,6 +83,7 @@ impl Catalog {
         is_exempt: bool,
     ) -> Result<()> {
         let (oid, value) = (object.oid(), self.encode_object(&object)?);
+        let key = self.database.key_of(&object);
         let growth = self.growth_with(oid, plain_bytes(&value), is_exempt)?;
         let must_link = needs_linking(self.object(oid), Some(&object));
         let catalog = self.change(Some((oid, growth)));
@@ -90,13 +91,14 @@ impl Catalog {
         if must_link {
             catalog.link_types();
         }
-        txn.put(TreeId::CATALOG, &oid.to_be_bytes(), &value).await.sql()
+        txn.put(TreeId::CATALOG, &key, &value).await.sql()
     }
 
     pub async fn delete(self: &mut Arc<Self>, txn: &mut Transaction, oid: Oid) -> Result<()> {
+        let Some(key) = self.object(oid).map(|it| self.database.key_of(it)) else { return Ok(()) };
         let growth = self.growth_with(oid, 0, false)?;
         self.change(Some((oid, growth))).remove(oid);
-        txn.delete(TreeId::CATALOG, &oid.to_be_bytes()).await.sql()
+        txn.delete(TreeId::CATALOG, &key).await.sql()
     }
 
     fn change(self: &mut Arc<Self>, object: Option<(Oid, Growth)>) -> &mut Catalog {

@@ -34,6 +34,7 @@ pub struct Claim {
 enum Name<'a> {
     Schema(&'a str),
     Role(&'a str),
+    Database(&'a str),
     Extension(&'a str),
     Publication(&'a str),
     /// The name of a relation, an index or a type in a schema.
@@ -47,13 +48,27 @@ enum Name<'a> {
 }
 
 impl Claim {
+    /// On one of the current database's own objects.
     pub fn on(oid: Oid, mode: LockMode) -> Claim {
         Claim { name: LockName::Definition(oid.into()), mode }
     }
 
+    /// On a role or a database.
+    pub fn on_shared(oid: Oid, mode: LockMode) -> Claim {
+        Claim { name: LockName::Shared(oid.into()), mode }
+    }
+
+    fn on_object(object: &Object, mode: LockMode) -> Claim {
+        let claim = if object.is_shared() { Claim::on_shared } else { Claim::on };
+        claim(object.oid(), mode)
+    }
+
     fn on_name(name: Name) -> Claim {
+        use Name::*;
+        let is_shared = matches!(name, Role(_) | Database(_) | Memberships | Administrators);
+        let lock = if is_shared { LockName::Shared } else { LockName::Definition };
         // The high bit keeps it apart from every oid.
-        Claim { name: LockName::Definition(NAME_KEY.hash_one(name) | 1 << 63), mode: RESHAPE }
+        Claim { name: lock(NAME_KEY.hash_one(name) | 1 << 63), mode: RESHAPE }
     }
 
     /// Whether it conflicts with a claim in `mode` on the same thing.
@@ -65,11 +80,11 @@ impl Claim {
 impl Catalog {
     /// Returns what it takes to replace `old` by `new`. This catalog has all that `new` refers to.
     pub fn claims_for(&self, old: Option<&Object>, new: Option<&Object>) -> Vec<Claim> {
-        let Some(oid) = old.or(new).map(Object::oid) else { return Vec::new() };
+        let Some(object) = old.or(new) else { return Vec::new() };
         let is_amendment = old.zip(new).is_some_and(|(old, new)| is_amendment(old, new));
         // Nobody can have named an object that did not exist.
         let mode = if is_amendment || old.is_none() { AMEND } else { RESHAPE };
-        let mut claims = vec![Claim::on(oid, mode)];
+        let mut claims = vec![Claim::on_object(object, mode)];
 
         let [old_names, new_names] = [old, new].map(|it| it.map(names).unwrap_or_default());
         let taken = new_names.iter().filter(|name| !old_names.contains(name));
@@ -94,7 +109,10 @@ impl Catalog {
         }
         referred.sort_unstable();
         referred.dedup();
-        claims.extend(referred.into_iter().filter(|it| *it != oid).map(|it| Claim::on(it, REFER)));
+        for oid in referred.into_iter().filter(|it| *it != object.oid()) {
+            let known = self.object(oid).map(|it| Claim::on_object(it, REFER));
+            claims.push(known.unwrap_or(Claim::on(oid, REFER)));
+        }
         claims
     }
 
@@ -129,8 +147,10 @@ impl Catalog {
             Object::Publication(publication) => references.extend(publication.members.keys()),
             Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
             Object::Database(database) => {
+                references.extend(database.role_settings.keys());
                 for defaults in &database.default_grants {
-                    references.extend(defaults.schema.into_iter().chain([defaults.role]));
+                    let schema = defaults.schema.filter(|_| database.id == self.database);
+                    references.extend(schema.into_iter().chain([defaults.role]));
                     references.extend(defaults.grants.iter().map(|grant| grant.grantee));
                 }
             }
@@ -161,7 +181,7 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
 
 fn names(object: &Object) -> Vec<Name<'_>> {
     match object {
-        Object::Database(_) => Vec::new(),
+        Object::Database(database) => vec![Name::Database(&database.name)],
         Object::Schema(schema) => vec![Name::Schema(&schema.name)],
         Object::Publication(it) => vec![Name::Publication(&it.name)],
         Object::Role(role) => vec![Name::Role(&role.name)],

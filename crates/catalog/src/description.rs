@@ -12,6 +12,8 @@ use crate::{Actions, Catalog, Column, ColumnId, Object, Oid, Relation, ReplicaId
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TableDescription {
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub database: crate::DatabaseId,
     pub oid: Oid,
     pub schema: String,
     pub name: String,
@@ -64,6 +66,7 @@ impl Catalog {
         let key = table.table()?.primary_key.as_ref().and_then(|key| key.key_columns());
         let publications = self.publications_of(table).into_iter();
         let description = TableDescription {
+            database: self.database,
             oid: table.oid,
             schema: self.schema_name(table.schema).to_owned(),
             name: table.name.clone(),

@@ -7,6 +7,7 @@ mod changes;
 mod collation;
 mod conflicts;
 mod constraint;
+mod database;
 mod default_grants;
 mod description;
 pub mod encoding;
@@ -38,13 +39,14 @@ pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
 pub use constraint::{
     Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
 };
+pub use database::{Database, DatabaseId, LoginSettings};
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use description::{ColumnDescription, TableDescription};
 pub use engine_error::{EngineResult, engine_error};
 pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use names::Namer;
 pub use names::schema_and_name;
-pub use object::{Database, EnumLabel, EnumType, Object, Schema};
+pub use object::{EnumLabel, EnumType, Object, Schema};
 pub use oids::Position;
 pub use partition::{
     ColumnMap, Datum, PartitionBound, PartitionKey, PartitionMap, PartitionOf, Strategy,
@@ -77,7 +79,7 @@ pub const PUBLIC_SCHEMA: Oid = 2200;
 pub const INFORMATION_SCHEMA: Oid = 13000;
 pub const FIRST_USER_OID: Oid = 16384;
 
-pub const DATABASE: Oid = 5;
+/// The first database's.
 pub const DATABASE_NAME: &str = "ledgerline";
 /// Begins the name of each session's schema of temporary objects.
 pub const TEMPORARY_PREFIX: &str = "pg_temp_";

@@ -7,31 +7,35 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use ledgerline_engine::{Direction, Snapshot, Transaction, TreeId};
-use ledgerline_value::{Result, error};
+use ledgerline_value::{Result, bail};
 
 use crate::EngineResult;
 use crate::encoding::{decode, plain_bytes};
 use crate::store::{HEADER_KEY, Header};
 use crate::system_sources::follow_system_changes;
-use crate::{Catalog, Column, FIRST_USER_OID, Object, Oid, Relation};
+use crate::{Catalog, Column, DatabaseId, FIRST_USER_OID, Object, Oid, Relation};
 
 /// The bytes of a committed catalog's objects, in the order of their oids.
 pub(crate) type Stored = Vec<(Oid, Arc<[u8]>)>;
 
-/// `known` is any committed catalog, or `system`, which has only the system's objects.
+/// `known` is any committed catalog of `database`, or `system`, which has only the system's objects.
 pub(crate) async fn load(
     txn: &mut Transaction,
     snapshot: &Snapshot,
-    header: Header,
+    (database, header): (DatabaseId, Header),
     known: &Catalog,
     system: &Catalog,
 ) -> Result<Catalog> {
     let stored = match header.changed_since(known.header.generation) {
-        Some(changed) => read_changed(txn, snapshot, &known.stored, changed).await?,
-        None => read_stored(txn, snapshot, &known.stored).await?,
+        Some(changed) => read_changed(txn, snapshot, database, &known.stored, changed).await?,
+        None => read_stored(txn, snapshot, database, &known.stored).await?,
     };
+    if stored.binary_search_by_key(&database.0, |(oid, _)| *oid).is_err() {
+        bail!(DATABASE_DROPPED, "terminating connection because its database was dropped");
+    }
     let changed = differences(&known.stored, &stored);
     let mut catalog = known.clone();
+    catalog.database = database;
     // A name may have passed from one object to another, so all go before any comes back.
     changed.iter().for_each(|&oid| catalog.remove(oid));
     for &oid in &changed {
@@ -60,13 +64,21 @@ pub(crate) async fn load(
 async fn read_changed(
     txn: &mut Transaction,
     snapshot: &Snapshot,
+    database: DatabaseId,
     known: &Stored,
     changed: BTreeSet<Oid>,
 ) -> Result<Stored> {
     let mut stored: Stored =
         known.iter().filter(|(oid, _)| !changed.contains(oid)).cloned().collect();
     for oid in changed {
-        let bytes = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+        let mut bytes = txn.get(snapshot, TreeId::CATALOG, &database.key(oid)).await.sql()?;
+        if bytes.is_none()
+            && let Some(other) =
+                txn.get(snapshot, TreeId::CATALOG, &DatabaseId::FIRST.key(oid)).await.sql()?
+            && decode::<Object>(&other)?.is_shared()
+        {
+            bytes = Some(other);
+        }
         stored.extend(bytes.map(|bytes| (oid, Arc::from(&*bytes))));
     }
     stored.sort_by_key(|(oid, _)| *oid);
@@ -74,17 +86,38 @@ async fn read_changed(
 }
 
 /// Shares the bytes of `known` wherever they are the same.
-async fn read_stored(txn: &mut Transaction, snapshot: &Snapshot, known: &Stored) -> Result<Stored> {
-    let (low, high) = (Bound::Excluded(HEADER_KEY), Bound::Unbounded);
-    let mut objects = txn.scan(snapshot, TreeId::CATALOG, low, high, Direction::Forward);
-    let (mut stored, mut known) = (Vec::with_capacity(known.len() + 1), known.iter().peekable());
+async fn read_stored(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    database: DatabaseId,
+    known: &Stored,
+) -> Result<Stored> {
+    let scan_after = |txn: &mut Transaction, key: &[u8]| {
+        let (low, high) = (Bound::Excluded(key), Bound::Unbounded);
+        txn.scan(snapshot, TreeId::CATALOG, low, high, Direction::Forward)
+    };
+    let mut objects = scan_after(txn, HEADER_KEY);
+    let mut stored: Stored = Vec::with_capacity(known.len() + 1);
     while let Some((key, bytes)) = objects.next(txn).await.sql()? {
-        let key = key.try_into().map_err(|_| error!(DATA_CORRUPTED, "a catalog key is no oid"))?;
-        let oid = Oid::from_be_bytes(key);
-        while known.next_if(|(earlier, _)| *earlier < oid).is_some() {}
-        let same = known.peek().filter(|(other, old)| *other == oid && **old == *bytes);
-        stored.push((oid, same.map_or_else(|| bytes.into(), |(_, old)| old.clone())));
+        let oid = match key.as_chunks() {
+            (&[oid], []) if database == DatabaseId::FIRST => oid,
+            (&[oid], []) if decode::<Object>(bytes)?.is_shared() => oid,
+            (&[_], []) => continue,
+            (&[home, oid], []) if home == database.0.to_be_bytes() => oid,
+            (&[home, _], []) => {
+                objects = scan_after(txn, &DatabaseId(Oid::from_be_bytes(home)).key(Oid::MAX));
+                continue;
+            }
+            _ => bail!(DATA_CORRUPTED, "a catalog key is no oid"),
+        };
+        let oid = Oid::from_be_bytes(oid);
+        let old = known.binary_search_by_key(&oid, |(oid, _)| *oid).ok().map(|at| &known[at].1);
+        stored.push((
+            oid,
+            old.filter(|old| ***old == *bytes).map_or_else(|| bytes.into(), Arc::clone),
+        ));
     }
+    stored.sort_by_key(|(oid, _)| *oid);
     Ok(stored)
 }
 
@@ -144,7 +177,7 @@ impl Catalog {
                 }
             }
             None => {
-                self.plans.permanent = self.header.generation;
+                self.plans.permanent = self.generation();
                 self.plans.temporary.clear();
                 self.plans.has_shared_temporaries = self.has_shared_temporaries();
             }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, Captured, DATABASE_OWNER, DefaultGrants, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA,
-    Privileges, Publication, Relation, Role, Secured,
+    Acl, DATABASE_OWNER, Database, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
+    Publication, Relation, Role, Secured,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,24 +19,8 @@ pub struct Schema {
     pub comment: Option<String>,
 }
 
-impl Database {
-    /// Makes the one database, as a new volume has it.
-    pub fn new(owner: Oid) -> Database {
-        Database {
-            name: crate::DATABASE_NAME.into(),
-            owner,
-            acl: None,
-            comment: None,
-            default_grants: Vec::new(),
-            settings: Vec::new(),
-            decoy_key: None,
-            captured: None,
-        }
-    }
-}
-
 impl Schema {
-    /// Makes the schema `public`, as a new volume has it.
+    /// Makes the schema `public`, as a new database has it.
     pub fn public() -> Schema {
         let owner = DATABASE_OWNER;
         Schema {
@@ -50,26 +34,6 @@ impl Schema {
             comment: Some("standard public schema".into()),
         }
     }
-}
-
-/// The volume's one database.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Database {
-    pub default_grants: Vec<DefaultGrants>,
-    /// The settings from `ALTER DATABASE … SET`, which are applied at login, before the role's.
-    pub settings: Vec<(String, String)>,
-    pub name: String,
-    pub owner: Oid,
-    pub acl: Acl,
-    pub comment: Option<String>,
-    /// The secret from which every node makes up the same salt for a name that has no password.
-    /// The first writer of a volume that has none adds it.
-    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
-    pub decoy_key: Option<[u8; 32]>,
-    /// `None` until the volume has had a replication slot.
-    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
-    pub captured: Option<Captured>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +72,11 @@ pub enum Object {
 }
 
 impl Object {
+    /// Whether every database has it.
+    pub fn is_shared(&self) -> bool {
+        matches!(self, Object::Database(_) | Object::Role(_))
+    }
+
     /// Returns the object as one that has an owner and privileges, which all but a role have.
     pub fn secured(&self) -> Option<&dyn Secured> {
         match self {
@@ -151,7 +120,7 @@ impl Object {
 
     pub fn oid(&self) -> Oid {
         match self {
-            Object::Database(_) => crate::DATABASE,
+            Object::Database(database) => database.id.0,
             Object::Schema(schema) => schema.oid,
             Object::Relation(relation) => relation.oid,
             Object::Function(function) => function.oid,

@@ -7,7 +7,7 @@
 
 use ledgerline_value::{Result, bail, error};
 
-use crate::{Catalog, FIRST_USER_OID, Object, Oid, Relation, altered_concurrently};
+use crate::{Catalog, DatabaseId, FIRST_USER_OID, Object, Oid, Relation, altered_concurrently};
 
 const LAP: u64 = 1 << 32;
 /// Finding a run of free oids reads the whole catalog, so shorter runs are passed over. No object takes
@@ -29,6 +29,8 @@ pub(crate) struct Counter {
     next: Position,
     /// All from `next` up to here are free, and in one lap.
     free_until: Position,
+    /// The database in which they are free. In the first lap they are free in all.
+    free_in: DatabaseId,
 }
 
 impl Position {
@@ -57,8 +59,10 @@ impl Counter {
     /// The first of `count` consecutive oids.
     pub fn take(&mut self, count: u32, newest: &Catalog) -> Result<Position> {
         assert!(u64::from(count) <= MIN_RUN);
-        if self.next.0 + u64::from(count) > self.free_until.0 {
+        let is_known = self.next.laps() == 0 || self.free_in == newest.database;
+        if !is_known || self.next.0 + u64::from(count) > self.free_until.0 {
             (self.next, self.free_until) = free_run(self.next, newest)?;
+            self.free_in = newest.database;
         }
         let first = self.next;
         self.next.0 += u64::from(count);
@@ -80,8 +84,8 @@ impl Counter {
 /// The start and the end of the first run of free oids at or after `from`.
 fn free_run(from: Position, catalog: &Catalog) -> Result<(Position, Position)> {
     // The highest oid is never given out, so that every run ends within its lap.
-    let mut used = vec![Oid::MAX];
-    catalog.objects().for_each(|object| add_oids(object, &mut used));
+    let mut used = catalog.used_oids();
+    used.push(Oid::MAX);
     used.sort_unstable();
     for (laps, mut start) in [(from.laps(), from.oid()), (from.laps() + 1, FIRST_USER_OID)] {
         for &end in &used[used.partition_point(|&oid| oid < start)..] {
@@ -120,6 +124,13 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
 }
 
 impl Catalog {
+    /// Those of its objects and of all their parts.
+    pub fn used_oids(&self) -> Vec<Oid> {
+        let mut used = Vec::new();
+        self.objects().for_each(|object| add_oids(object, &mut used));
+        used
+    }
+
     /// Fails with 40001 if the oid of one of its objects may mean another in `newest`: the counter has
     /// passed it meanwhile, and the two differ.
     pub(crate) fn confirm_no_oid_reused(&self, newest: &Catalog) -> Result<()> {

@@ -24,6 +24,12 @@ pub struct Role {
     pub replication: bool,
     /// The verifier of the role's password. Without one, the role cannot log in.
     pub verifier: Option<crate::ScramVerifier>,
+    /// The `timestamptz` from which the password is refused.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub valid_until: Option<i64>,
+    /// On each node. It does not bind a superuser.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub connection_limit: Option<u32>,
     pub member_of: Vec<Membership>,
     /// The settings from `ALTER ROLE … SET`, which are applied at login.
     pub settings: Vec<(String, String)>,
@@ -34,9 +40,11 @@ pub struct Role {
 }
 
 impl Role {
-    /// Whether it is a superuser that can log in. With none of those, nobody could ever make another.
+    /// Whether it is a superuser that can log in, for good. With none of those, nobody could ever
+    /// make another.
     pub fn can_administer(&self) -> bool {
-        self.superuser && self.login && self.verifier.is_some()
+        let expires = self.valid_until.is_some_and(|until| until != i64::MAX);
+        self.superuser && self.login && self.verifier.is_some() && !expires
     }
 
     /// Makes a role with the defaults of `CREATE ROLE`.
@@ -51,6 +59,8 @@ impl Role {
             login: false,
             replication: false,
             verifier: None,
+            valid_until: None,
+            connection_limit: None,
             member_of: Vec::new(),
             settings: Vec::new(),
             comment: None,

@@ -121,10 +121,7 @@ impl Catalog {
 
     /// Whether the table's changes go to the change log.
     pub fn is_captured(&self, table: &Relation) -> bool {
-        let Some(crate::Object::Database(database)) = self.object(crate::DATABASE) else {
-            return false;
-        };
-        match database.captured {
+        match self.database_with(self.database).and_then(|it| it.captured) {
             None | Some(Captured::NoTables) => false,
             Some(Captured::PublishedTables) => !self.publications_of(table).is_empty(),
             Some(Captured::AllTables) => self.is_publishable(table),

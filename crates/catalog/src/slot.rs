@@ -11,6 +11,9 @@ pub struct Slot {
     /// Drawn at random. It tells the slot from an earlier one of its name.
     pub id: u64,
     pub name: String,
+    /// It has this database's changes alone.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub database: crate::DatabaseId,
     pub plugin: OutputPlugin,
     pub is_temporary: bool,
     pub state: SlotState,

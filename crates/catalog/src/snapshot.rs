@@ -1,4 +1,4 @@
-//! One immutable version of the whole catalog, and the look-ups on it.
+//! One immutable version of a database's catalog, and the look-ups on it.
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use crate::load::Stored;
 use crate::partition::Siblings;
 use crate::store::{Header, Origin};
 use crate::{
-    Database, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG, Privileges,
-    Publication, Relation, Role, Schema, denied,
+    Database, DatabaseId, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG,
+    Privileges, Publication, Relation, Role, Schema, denied,
 };
 
 /// Copies share all that they have in common, so a change costs the same however large the catalog.
@@ -70,6 +70,7 @@ pub(crate) struct PlanGenerations {
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
+    pub(crate) database: DatabaseId,
     pub(crate) header: Header,
     pub(crate) origin: Origin,
     /// Set exactly if the origin is [`Origin::Changed`].
@@ -89,6 +90,7 @@ pub struct Catalog {
     pub(crate) objects: OrdMap<Oid, Object>,
     schemas: SharedMap<String, Oid>,
     roles: SharedMap<String, Oid>,
+    pub(crate) databases: OrdMap<String, Arc<Database>>,
     publications: OrdMap<String, Arc<Publication>>,
     names: SharedMap<Oid, Arc<Names>>,
     index_tables: SharedMap<Oid, Oid>,
@@ -121,7 +123,7 @@ impl Catalog {
     /// Returns a number that identifies the catalog. Two catalogs with the same generation are the
     /// same.
     pub fn generation(&self) -> u64 {
-        self.header.generation ^ self.variant
+        self.header.generation ^ self.variant ^ u64::from(self.database.scope())
     }
 
     /// Two catalogs with the same one differ at most in other sessions' temporary objects, so a
@@ -175,13 +177,6 @@ impl Catalog {
 
     pub fn role_name(&self, oid: Oid) -> &str {
         self.role(oid).map_or("", |role| &role.name)
-    }
-
-    pub fn database(&self) -> &Arc<Database> {
-        match self.objects.get(&crate::DATABASE) {
-            Some(Object::Database(database)) => database,
-            _ => unreachable!("a catalog is only handed out after bootstrap"),
-        }
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Arc<Schema>> {
@@ -414,7 +409,7 @@ impl Catalog {
         let oid = object.oid();
         self.remove(oid);
         match &object {
-            Object::Database(_) => {}
+            Object::Database(it) => drop(self.databases.insert(it.name.clone(), it.clone())),
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
             Object::Publication(it) => drop(self.publications.insert(it.name.clone(), it.clone())),
             Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
@@ -442,7 +437,8 @@ impl Catalog {
     pub fn remove(&mut self, oid: Oid) {
         let object = self.objects.remove(&oid);
         match &object {
-            None | Some(Object::Database(_)) => {}
+            None => {}
+            Some(Object::Database(it)) => drop(self.databases.remove(&it.name)),
             Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
             Some(Object::Publication(it)) => drop(self.publications.remove(&it.name)),
             Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),

@@ -278,7 +278,7 @@ pub fn altered_concurrently() -> SqlError {
         .with_hint("The transaction might succeed if retried.")
 }
 
-/// Gives an empty volume its database, its `public` schema and its first superuser. Does nothing
+/// Gives an empty volume its databases, their `public` schemas and its first superuser. Does nothing
 /// to a volume that has them, so every new writer calls it.
 pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Result<()> {
     let mut txn = engine.connect(0).begin(Isolation::ReadCommitted);
@@ -299,8 +299,11 @@ pub async fn bootstrap(engine: &Arc<Engine>, user: &str, password: &str) -> Resu
         verifier: Some(ScramVerifier::from_password(password, rand::random())),
         ..Role::new(owner, user)
     };
-    let database = Database { decoy_key: Some(rand::random()), ..Database::new(owner) };
-    for object in [Object::from(superuser), Schema::public().into(), database.into()] {
+    let database = Database { decoy_key: Some(rand::random()), ..Database::first(owner) };
+    let standard = Database::furnish_standard(&mut txn, true).await?.map(Object::from);
+    for object in
+        [superuser.into(), Schema::public().into(), database.into()].into_iter().chain(standard)
+    {
         txn.put(TreeId::CATALOG, &object.oid().to_be_bytes(), &encode(&object)).await.sql()?;
     }
     txn.commit().await.sql()?.wait().await.sql()

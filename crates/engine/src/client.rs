@@ -168,6 +168,12 @@ impl Client {
         }
     }
 
+    /// Keeps its named locks apart from those of clients in other scopes, but for
+    /// [`LockName::Shared`]. The scope is 0 at first. Call this while it holds none.
+    pub fn set_lock_scope(&self, scope: u32) {
+        self.owner().scope.store(scope, Relaxed);
+    }
+
     /// Takes a lock that is held until unlocked as many times, whatever becomes of transactions.
     pub async fn lock_for_session(&self, name: LockName, mode: LockMode, wait: Wait) -> Result<()> {
         let needed = self.session_lock_bytes() + NAMED_LOCK_BYTES;

@@ -225,7 +225,7 @@ impl Shared {
         }
         self.has_catalog.store(true, Ordering::Release);
         // A replica goes on trying, since it may become the writer before any other has done this.
-        while Session::new(&self.node, None).ensure_decoy_key().await.is_err() {
+        while Session::new(&self.node, None).upgrade_catalog().await.is_err() {
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
     }

@@ -21,7 +21,7 @@ pub struct Target {
     pub addresses: Vec<String>,
     pub(super) user: String,
     pub(super) password: Password,
-    pub(super) database: String,
+    pub database: String,
     pub(super) tls: Option<Arc<ClientConfig>>,
     pub(super) tls_required: bool,
     /// Set if the servers are known to be one cluster's nodes: the name that their certificates carry.

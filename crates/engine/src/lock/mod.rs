@@ -69,6 +69,8 @@ pub(crate) struct Locks {
 pub(crate) struct Owner {
     pub id: u32,
     label: i32,
+    /// See [`crate::Client::set_lock_scope`].
+    pub scope: AtomicU32,
     wake: Notify,
     cancelled: AtomicBool,
     /// Whether the owner held a session lock when this node stopped being the writer.
@@ -177,6 +179,7 @@ impl Locks {
             .or_insert(Arc::new(Owner {
                 id,
                 label,
+                scope: AtomicU32::new(0),
                 wake,
                 cancelled,
                 revoked,
@@ -246,7 +249,7 @@ impl Locks {
         if notes.any(|held| held.name == name && held.request.mode == mode) {
             return true;
         }
-        let key = name.key(term);
+        let key = name.key(term, owner.scope.load(Relaxed));
         let noted = name.can_be_noted()
             && mode.is_weak()
             && state.named.len() < MAX_NOTED_LOCKS
@@ -268,7 +271,7 @@ impl Locks {
             *times += 1;
             return Ok(());
         }
-        let request = Request { key: name.key(term), mode, session };
+        let request = Request { key: name.key(term, owner.scope.load(Relaxed)), mode, session };
         let named = Named { name, request, noted: false };
         let mut announcement = Announcement(self.strong_count(named));
         if let Some(count) = announcement.0 {

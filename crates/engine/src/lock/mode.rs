@@ -32,6 +32,9 @@ pub enum LockName {
     Definition(u64),
     /// `space` tells the one-argument form from the two-argument form.
     Advisory { space: u8, key: u64 },
+    /// As `Definition`, but the same in every scope. No other name means the same to clients in
+    /// different scopes.
+    Shared(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,12 +135,15 @@ impl LockName {
     /// Hashes the name into its key in the lock table. Locks on objects, like those on rows, belong
     /// to one term: a transaction left over from an earlier one is in nobody's way.
     #[inline]
-    pub(super) fn key(self, term: u64) -> u64 {
+    pub(super) fn key(self, term: u64, scope: u32) -> u64 {
         let (space, key, term) = match self {
             Self::Object(key) => (0, key, term),
             Self::Definition(key) => (u64::from(u16::MAX), key, term),
+            Self::Shared(key) => (u64::from(u16::MAX - 1), key, term),
             Self::Advisory { space, key } => (u64::from(space) + 1, key, 0),
         };
-        xxhash_rust::xxh3::xxh3_64([space << 48 | term, key].map(u64::to_le_bytes).as_flattened())
+        let scope = if matches!(self, Self::Shared(_)) { 0 } else { scope.into() };
+        let words = [space << 48 | term, key, scope];
+        xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened())
     }
 }

@@ -15,7 +15,9 @@ pub struct Rivals {
 impl Locks {
     pub fn rivals(&self, asker: &Owner, name: LockName, mode: LockMode) -> Rivals {
         let mut rivals = Rivals { name, mode, owners: Vec::new() };
-        for owner in self.owners.lock().values().filter(|owner| owner.id != asker.id) {
+        let scope = |owner: &Owner| owner.scope.load(std::sync::atomic::Ordering::Relaxed);
+        let is_other = |owner: &&Arc<Owner>| owner.id != asker.id && scope(owner) == scope(asker);
+        for owner in self.owners.lock().values().filter(is_other) {
             let state = owner.state.lock();
             if rivals.conflicts_with(&state) {
                 rivals.owners.push((owner.clone(), state.clearings));

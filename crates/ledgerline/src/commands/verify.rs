@@ -12,6 +12,7 @@ use ledgerline_audit::client::{Connection, Error, Target};
 
 use super::clients::own_target;
 use crate::config::Locate;
+use crate::config::secrets::DATABASE;
 use crate::status::NodeRole;
 
 /// Rows or index entries for each statement, and so for each snapshot.
@@ -24,13 +25,17 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 const STEP_LIMIT: Duration = Duration::from_secs(300);
 /// How often progress is printed where there is no terminal to draw a bar on.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
-const UNDEFINED_TABLE: &str = "42P01";
+/// The errors for a table, or its database, that has been dropped.
+const DROPPED: [&str; 3] = ["42P01", "57P04", "3D000"];
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Check only this table or view; may be repeated [default: every table and view]
     #[arg(long = "table", short = 't', value_name = "NAME")]
     tables: Vec<String>,
+    /// Check only this database [default: all; with --dsn, that one's; with --table, ledgerline]
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
     /// Where to check [default: a replica of the cluster, or the writer if it has none]
     #[arg(long, conflicts_with_all = ["dir", "config", "meta", "etcd"])]
     dsn: Option<String>,
@@ -42,6 +47,7 @@ pub struct Args {
 }
 
 struct Table {
+    database: String,
     oid: String,
     name: String,
     /// Only its definition is checked.
@@ -63,18 +69,24 @@ struct Progress {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    let is_whole = args.dsn.is_none() && args.tables.is_empty();
     let target = match &args.dsn {
         Some(dsn) => Target::parse(dsn, args.authority.as_deref())?,
         None => replicas_first(args.cluster).await?,
     };
     let mut session = Session { target, connection: None, next_address: 0 };
-    let tables = list_tables(&mut session, &args.tables).await?;
+    let mut tables = Vec::new();
+    for database in list_databases(&mut session, args.database, is_whole).await? {
+        session.enter(&database);
+        tables.extend(list_tables(&mut session, &args.tables).await?);
+    }
 
     let template = "{prefix} {wide_bar} {human_pos} of about {human_len} entries, {eta} left";
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
     let started = Instant::now();
     let mut progress = Progress { bar, reported: started, checked: 0, problems: 0 };
     for (number, table) in (1..).zip(&tables) {
+        session.enter(&table.database);
         progress.bar.reset();
         progress.bar.set_prefix(format!("[{number}/{}] {}", tables.len(), table.name));
         let checked = check_table(&mut session, table, &mut progress).await;
@@ -114,6 +126,19 @@ async fn replicas_first(cluster: Locate) -> anyhow::Result<Target> {
     Ok(target)
 }
 
+async fn list_databases(
+    session: &mut Session,
+    named: Option<String>,
+    is_whole: bool,
+) -> anyhow::Result<Vec<String>> {
+    const ALL: &str = "SELECT datname FROM pg_catalog.pg_database WHERE datallowconn ORDER BY 1";
+    Ok(match named {
+        Some(name) => vec![name],
+        None if is_whole => session.query(ALL).await?.concat(),
+        None => vec![session.target.database.clone()],
+    })
+}
+
 async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<Vec<Table>> {
     let literal = |name: &String| format!("'{}'::regclass", name.replace('\'', "''"));
     let wanted = match names {
@@ -128,9 +153,12 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
          WHERE {wanted} ORDER BY 2"
     );
+    let database = session.target.database.clone();
+    let prefix = if database == DATABASE { String::new() } else { format!("{database}.") };
     let table = |row: Vec<String>| match <[String; 3]>::try_from(row) {
         Ok([oid, name, kind]) if matches!(&*kind, "r" | "m" | "v") => {
-            Ok(Table { oid, name, is_view: kind == "v" })
+            let name = format!("{prefix}{name}");
+            Ok(Table { database: database.clone(), oid, name, is_view: kind == "v" })
         }
         Ok([_, name, _]) => bail!("{name} is not a table; to check an index, name its table"),
         Err(_) => Err(Error::Protocol.into()),
@@ -152,7 +180,7 @@ async fn check_table(
             table.oid
         );
         let rows = match session.query(&sql).await {
-            Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
+            Err(Error::Server(error)) if DROPPED.contains(&&*error.code) => {
                 return Ok(Ending::Dropped);
             }
             rows => rows?,
@@ -198,6 +226,14 @@ struct Session {
 }
 
 impl Session {
+    fn enter(&mut self, database: &str) {
+        if self.target.database != database {
+            self.target.database = database.to_owned();
+            // The same node serves the next database.
+            self.next_address -= usize::from(self.connection.take().is_some());
+        }
+    }
+
     async fn query(&mut self, sql: &str) -> Result<Vec<Vec<String>>, Error> {
         let mut failing_since = None;
         loop {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{DATABASE_NAME, LockMode, Privileges, Relation, RelationKind};
+use ledgerline_catalog::{LockMode, Privileges, Relation, RelationKind};
 use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, error, key};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Alias, JoinExpr, JoinType, Node, RangeFunction, RangeVar};
@@ -142,7 +142,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn relation(&mut self, name: &RangeVar) -> Result<Arc<Relation>> {
-        if !name.catalogname.is_empty() && name.catalogname != DATABASE_NAME {
+        if !name.catalogname.is_empty() && name.catalogname != self.env.catalog.database().name {
             return Err(SqlError::unsupported("a reference to another database"));
         }
         let relation =

@@ -102,7 +102,7 @@ fn catalog() -> Catalog {
     let owner = BOOTSTRAP_SUPERUSER;
     catalog.insert(Role { superuser: true, ..Role::new(owner, "owner") }.into());
     catalog.insert(Role::new(CLERK, "clerk").into());
-    catalog.insert(Database::new(owner).into());
+    catalog.insert(Database::first(owner).into());
     catalog.insert(Schema::public().into());
     catalog
         .insert(Schema { oid: PG_CATALOG, name: "pg_catalog".into(), ..Schema::public() }.into());

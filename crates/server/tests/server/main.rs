@@ -6,6 +6,7 @@ mod catalog_size;
 mod cold_keys;
 mod commutative;
 mod concurrent_ddl;
+mod databases;
 mod earlier_builds;
 mod early_key_checks;
 mod element_assignments;

@@ -272,7 +272,8 @@ fn is_about_existence(error: &SqlError) -> bool {
     use state::*;
     let missing = [UNDEFINED_TABLE, UNDEFINED_OBJECT, UNDEFINED_FUNCTION, UNDEFINED_COLUMN];
     let present = [DUPLICATE_TABLE, DUPLICATE_OBJECT, DUPLICATE_COLUMN, DUPLICATE_SCHEMA];
-    error.state == INVALID_SCHEMA_NAME || missing.iter().chain(&present).any(|s| *s == error.state)
+    let unnamed = [INVALID_SCHEMA_NAME, INVALID_CATALOG_NAME];
+    missing.iter().chain(&present).chain(&unnamed).any(|s| *s == error.state)
 }
 
 /// Joins the parts, cutting the longer of the first two until the name fits.

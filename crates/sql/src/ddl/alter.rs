@@ -19,7 +19,7 @@ use super::{column, constraint, drop, owner, partition, retype, stored_sql, targ
 use crate::Context;
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Result<()> {
-    let name = Name::of(required(&statement.relation)?)?;
+    let name = Name::of(cx, required(&statement.relation)?)?;
     let found = cx.look_up(|cx| target::class(cx, name, statement.objtype()));
     let Some(item) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     if let Some((kind, command)) = partition_command(statement) {

@@ -44,6 +44,7 @@ pub(super) async fn run<'a, S: Sync + ?Sized, T>(
 ) -> Result<T> {
     cx.txn.check_writable().sql()?;
     temporary::tidy_after_failover(cx);
+    cx.hold_database().await?;
     let mut clears_abandoned = false;
     loop {
         cx.session.check_interrupt()?;

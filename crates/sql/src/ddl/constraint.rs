@@ -234,7 +234,7 @@ async fn add_foreign_key(
     refuse(!constraint.fk_del_set_cols.is_empty(), "ON DELETE SET with a column list")?;
     refuse(!constraint.is_enforced, "NOT ENFORCED")?;
     // Find the parent table, and check that this table may refer to it.
-    let parent = cx.find_relation(Name::of(required(&constraint.pktable)?)?)?;
+    let parent = cx.find_relation(Name::of(cx, required(&constraint.pktable)?)?)?;
     refuse_system_relation(&parent)?;
     if parent.table().is_none() || parent.materialized().is_some() {
         bail!(WRONG_OBJECT_TYPE, "referenced relation \"{}\" is not a table", parent.name);

@@ -2,14 +2,15 @@
 //! cannot fall out of step with them.
 
 use ledgerline_catalog::{
-    Catalog, ColumnId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql, Table,
+    Catalog, ColumnId, DatabaseId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
+    Table,
 };
 use ledgerline_value::Type;
 
 /// Anything that DDL can name. A part of a table comes with the table's oid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Item {
-    Database,
+    Database(DatabaseId),
     Role(Oid),
     Publication(Oid),
     Schema(Oid),
@@ -65,7 +66,9 @@ impl Item {
         let whole = relation.map(|r| format!("{} {}", r.noun(), namer.relation(r)));
         let table = relation.and_then(|relation| relation.table());
         Some(match self {
-            Item::Database => format!("database {}", catalog.database().name),
+            Item::Database(id) => {
+                format!("database {}", catalog.database_with(id).map_or("", |it| &it.name))
+            }
             Item::Role(oid) => format!("role {}", catalog.role(oid)?.name),
             Item::Publication(oid) => format!("publication {}", catalog.publication(oid)?.name),
             Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),

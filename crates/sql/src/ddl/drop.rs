@@ -304,7 +304,7 @@ fn report(cx: &mut Context, targets: &[Item], cascaded: &[Edge], cascade: bool) 
 
 async fn remove(cx: &mut Context, item: Item) -> Result<()> {
     match item {
-        Item::Database | Item::Role(_) => Err(SqlError::unsupported("dropping a database")),
+        Item::Database(_) | Item::Role(_) => Err(SqlError::unsupported("dropping a database")),
         Item::Schema(oid) => {
             super::grant::forget_defaults(cx, |default| default.schema == Some(oid)).await?;
             publication::forget_member(cx, oid).await?;
@@ -315,10 +315,7 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             // A statement may name a relation twice.
             let Some(relation) = cx.catalog.relation(oid).cloned() else { return Ok(()) };
             publication::forget_member(cx, oid).await?;
-            rewrite::drop_trees(cx, &relation).await?;
-            if let Some(sequence) = relation.sequence() {
-                cx.txn.drop_counter(sequence.counter).await.sql()?;
-            }
+            free_storage(cx, &relation).await?;
             if let Some(place) = relation.partition_of() {
                 partition::note_new_members(cx, place.parent).await?;
             }
@@ -330,6 +327,13 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             cx.save(table).await
         }
     }
+}
+
+pub(super) async fn free_storage(cx: &mut Context, relation: &Relation) -> Result<()> {
+    if let Some(sequence) = relation.sequence() {
+        cx.txn.drop_counter(sequence.counter).await.sql()?;
+    }
+    rewrite::drop_trees(cx, relation).await
 }
 
 async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> Result<()> {
@@ -360,7 +364,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
 pub(super) async fn truncate(cx: &mut Context, statement: &TruncateStmt) -> Result<()> {
     let mut tables: Vec<Oid> = Vec::new();
     for name in each!(statement.relations, RangeVar) {
-        let table = cx.look_up_relation(Name::of(name)?)?;
+        let table = cx.look_up_relation(Name::of(cx, name)?)?;
         if table.is_partitioned() && !name.inh {
             bail!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table");
         }

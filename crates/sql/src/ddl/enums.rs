@@ -38,7 +38,7 @@ fn check_label_count(count: usize) -> Result<()> {
 }
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateEnumStmt) -> Result<()> {
-    let Name { schema, name } = Name::from_parts(&strings(&statement.type_name))?;
+    let Name { schema, name } = Name::from_parts(cx, &strings(&statement.type_name))?;
     let schema = cx.creation_schema(schema)?;
     cx.look_up(|cx| check_new_name(cx, schema, name))?;
     check_label_count(statement.vals.len())?;
@@ -95,7 +95,7 @@ fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
-    let name = Name::from_parts(&strings(&statement.type_name))?;
+    let name = Name::from_parts(cx, &strings(&statement.type_name))?;
     let item = cx.look_up(|cx| target::enum_type(cx, name, ObjectType::ObjectType))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
     let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;

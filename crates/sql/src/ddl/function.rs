@@ -27,7 +27,7 @@ pub(super) async fn create(
     statement: &CreateFunctionStmt,
     extension: Option<&str>,
 ) -> Result<()> {
-    let Name { schema, name } = Name::from_parts(&strings(&statement.funcname))?;
+    let Name { schema, name } = Name::from_parts(cx, &strings(&statement.funcname))?;
     let schema = cx.relation_schema(schema, false).await?;
     let options = options(&statement.options)?;
     let (language, body) = language_and_body(statement, &options)?;

@@ -93,7 +93,7 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     }
     let options = storage_options(&statement.table_space, &statement.options)?;
     // Find and lock the table, and check that it may be indexed.
-    let found = cx.look_up_relation(Name::of(required(&statement.relation)?)?)?;
+    let found = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
     cx.claim(&found, mode).await?;
     cx.require_idle(&found, "CREATE INDEX")?;

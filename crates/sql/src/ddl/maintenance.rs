@@ -36,7 +36,7 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
         let mut locked = None;
         loop {
             cx.peek_at_catalog().await?;
-            let relation = cx.find_relation(Name::of(name)?)?;
+            let relation = cx.find_relation(Name::of(cx, name)?)?;
             if !is_lockable(&relation) {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
             }
@@ -104,7 +104,7 @@ fn relations_to_lock(
 pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<()> {
     cx.refresh_catalog().await?;
     for target in each!(statement.rels, VacuumRelation) {
-        let relation = cx.find_relation(Name::of(required(&target.relation)?)?)?;
+        let relation = cx.find_relation(Name::of(cx, required(&target.relation)?)?)?;
         let owns = |object| cx.catalog.acts_as(cx.path.role, object);
         if !owns(relation.owner) && !owns(cx.catalog.database().owner) {
             let verb = if statement.is_vacuumcmd { "vacuum" } else { "analyze" };
@@ -132,7 +132,7 @@ pub(super) async fn reindex(cx: &mut Context, statement: &ReindexStmt) -> Result
         ReindexObjectType::ReindexObjectTable => ObjectType::ObjectTable,
         _ => return refuse(true, "REINDEX of more than a table"),
     };
-    let name = Name::of(required(&statement.relation)?)?;
+    let name = Name::of(cx, required(&statement.relation)?)?;
     let item = cx.look_up(|cx| target::class(cx, name, kind))?;
     if cx.draft(*required(&item.relation())?)?.is_partitioned() {
         return Err(SqlError::unsupported("REINDEX of a partitioned table or index")

@@ -42,7 +42,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> R
 }
 
 pub(super) async fn refresh(cx: &mut Context, statement: &RefreshMatViewStmt) -> Result<()> {
-    let relation = cx.look_up_relation(Name::of(required(&statement.relation)?)?)?;
+    let relation = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?)?;
     let Some(Materialized { populated, .. }) = relation.materialized() else {
         bail!(FEATURE_NOT_SUPPORTED, "\"{}\" is not a materialized view", relation.name);
     };

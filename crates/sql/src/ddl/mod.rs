@@ -12,7 +12,7 @@ pub(crate) mod captured;
 mod column;
 mod concurrently;
 mod constraint;
-pub(crate) mod decoy_key;
+mod database;
 mod deparse;
 pub(crate) mod dependency;
 mod drop;
@@ -43,6 +43,7 @@ mod table;
 mod target;
 pub(crate) mod temporary;
 mod trigger;
+pub(crate) mod upgrade;
 mod view;
 mod view_groups;
 mod view_rows;
@@ -63,6 +64,8 @@ use crate::statement::Arguments;
 pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
     match statement {
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => Some("VACUUM"),
+        NodeEnum::CreatedbStmt(_) => Some("CREATE DATABASE"),
+        NodeEnum::DropdbStmt(_) => Some("DROP DATABASE"),
         NodeEnum::IndexStmt(index) if index.concurrent => Some("CREATE INDEX CONCURRENTLY"),
         NodeEnum::ReindexStmt(it) if !it.params.is_empty() => Some("REINDEX CONCURRENTLY"),
         NodeEnum::DropStmt(drop) if drop.concurrent => Some("DROP INDEX CONCURRENTLY"),
@@ -187,7 +190,10 @@ async fn change(
         AlterRoleSetStmt(it) => Box::pin(role::alter_settings(cx, it)),
         DropRoleStmt(it) => Box::pin(role::drop(cx, it)),
         GrantRoleStmt(it) => Box::pin(role::grant(cx, it)),
-        AlterDatabaseSetStmt(it) => Box::pin(role::alter_database_settings(cx, it)),
+        CreatedbStmt(it) => Box::pin(database::create(cx, it)),
+        DropdbStmt(it) => Box::pin(database::drop(cx, it)),
+        AlterDatabaseStmt(it) => Box::pin(database::alter(cx, it)),
+        AlterDatabaseSetStmt(it) => Box::pin(database::alter_settings(cx, it)),
         CreatePublicationStmt(it) => Box::pin(publication::create(cx, it)),
         AlterPublicationStmt(it) => Box::pin(publication::alter(cx, it)),
         CreateExtensionStmt(it) => Box::pin(extension::create(cx, it)),

@@ -8,7 +8,7 @@ use pg_query::protobuf::{AlterOwnerStmt, DropBehavior, DropOwnedStmt, Node, Reas
 
 use super::dependency::Item;
 use super::syntax::{each, refuse, required};
-use super::{drop, grant, target};
+use super::{database, drop, grant, target};
 use crate::Context;
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterOwnerStmt) -> Result<()> {
@@ -51,24 +51,20 @@ fn require_right_to_hold(cx: &Context, object: &Object, new_owner: Oid) -> Resul
     }
 }
 
-/// Giving away a schema or the database takes the same right as creating one for its new owner.
+/// Giving away a schema or a database takes the same right as creating one for its new owner.
 fn require_right_to_create(cx: &Context, item: Item) -> Result<()> {
-    let may_create_database =
-        cx.catalog.role(cx.path.role).is_some_and(|role| role.superuser || role.create_db);
     match item {
         Item::Schema(_) => {
             cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CREATE)
         }
-        Item::Database if !may_create_database => {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change owner of database")
-        }
+        Item::Database(_) => database::require_right_to_create(cx, "change owner of"),
         _ => Ok(()),
     }
 }
 
 pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
     let oid = match item {
-        Item::Database => ledgerline_catalog::DATABASE,
+        Item::Database(id) => id.0,
         Item::Schema(oid)
         | Item::Enum(oid)
         | Item::Function(oid)
@@ -81,7 +77,7 @@ pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
 
 pub(super) fn item_of(object: &Object) -> Item {
     match object {
-        Object::Database(_) => Item::Database,
+        Object::Database(database) => Item::Database(database.id),
         Object::Schema(schema) => Item::Schema(schema.oid),
         Object::Relation(relation) => Item::Relation(relation.oid),
         Object::Function(function) => Item::Function(function.oid),
@@ -149,7 +145,7 @@ pub(super) async fn reassign(cx: &mut Context, statement: &ReassignOwnedStmt) ->
 pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> Result<()> {
     let roles = controlled_roles(cx, &statement.roles)?;
     let mut items: Vec<Item> = owned_by(cx, &roles)?.iter().map(item_of).collect();
-    items.retain(|item| *item != Item::Database);
+    items.retain(|item| !matches!(item, Item::Database(_)));
     drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
     grant::revoke_everything(cx, &roles).await
 }

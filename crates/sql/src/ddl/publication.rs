@@ -154,7 +154,7 @@ fn find_member(cx: &Context, object: &PublicationObjSpec) -> Result<Oid> {
             let table = required(&object.pubtable)?;
             refuse(table.where_clause.is_some(), "a publication's row filter")?;
             refuse(!table.columns.is_empty(), "a publication's column list")?;
-            Ok(cx.find_relation(Name::of(required(&table.relation)?)?)?.oid)
+            Ok(cx.find_relation(Name::of(cx, required(&table.relation)?)?)?.oid)
         }
     }
 }

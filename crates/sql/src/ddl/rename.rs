@@ -25,7 +25,7 @@ fn find(
     object: &Option<Box<Node>>,
 ) -> Result<Item> {
     cx.look_up(|cx| match relation {
-        Some(relation) => target::class(cx, Name::of(relation)?, kind),
+        Some(relation) => target::class(cx, Name::of(cx, relation)?, kind),
         None => target::find(cx, kind, required(object)?),
     })
 }
@@ -39,10 +39,11 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     // Find what is to be renamed.
     let item = match kind {
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
-            let table = cx.look_up_relation(Name::of(required(&statement.relation)?)?);
+            let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
         }
+        ObjectDatabase => return super::database::rename(cx, old, new).await,
         ObjectSchema => Item::Schema(cx.find_schema(old)?.oid),
         ObjectRole => Item::Role(cx.find_role(old)?),
         _ if statement.relation.is_none() && statement.object.is_none() => {
@@ -249,8 +250,9 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
     let comment = Some(statement.comment.clone()).filter(|comment| !comment.is_empty());
     let catalog = cx.catalog.clone();
     match item {
-        Item::Database => {
-            cx.save(Database { comment, ..Database::clone(catalog.database()) }).await
+        Item::Database(id) => {
+            cx.save(Database { comment, ..Database::clone(required(&catalog.database_with(id))?) })
+                .await
         }
         Item::Publication(oid) => {
             cx.save(Publication { comment, ..publication::draft(cx, oid)? }).await

@@ -1,20 +1,23 @@
 //! `CREATE ROLE`, `ALTER ROLE`, `DROP ROLE`, and granting one role to another.
 
+use std::sync::Arc;
+
 use ledgerline_catalog::predefined::is_predefined;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, DATABASE_OWNER, Database, Membership, Oid, Role, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Claim, DATABASE_OWNER, Database, Membership, Oid, RESHAPE, Role,
+    ScramVerifier,
 };
-use ledgerline_value::{Result, SqlError, bail, error};
+use ledgerline_value::{Result, SqlError, Type, Value, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
-    AlterDatabaseSetStmt, AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt,
-    GrantRoleStmt, RoleStmtType,
+    AlterRoleSetStmt, AlterRoleStmt, CreateRoleStmt, DefElem, DropRoleStmt, GrantRoleStmt,
+    RoleStmtType,
 };
 
 use super::grant::invalid_grant;
 use super::owner::item_of;
 use super::syntax::{
-    apply_setting, argument, each, flag_option, integer_option, options, refuse, required,
+    apply_setting, argument, connection_limit, each, flag_option, options, refuse, required,
     text_option,
 };
 use crate::Context;
@@ -73,7 +76,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateRoleStmt) -> Resu
         bail!(INSUFFICIENT_PRIVILEGE, "permission denied to create role");
     }
     cx.look_up(|cx| check_new_name(cx, &statement.role))?;
-    let drawn = cx.draw_oids(1)?;
+    let drawn = cx.draw_shared_oid().await?;
     let mut role = Role { lap: drawn.laps(), ..Role::new(drawn.oid(), &statement.role) };
     role.login = statement.stmt_type() == RoleStmtType::RolestmtUser;
     configure(cx, role, &options(&statement.options)?, true).await
@@ -118,9 +121,15 @@ async fn configure(
             }
             "isreplication" => role.replication = flag_option(option),
             "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
-            "connectionlimit" => refuse(integer_option(option)? != Some(-1), "CONNECTION LIMIT")?,
+            "connectionlimit" => role.connection_limit = connection_limit(option)?,
             "validUntil" => {
-                refuse(text_option(option).as_deref() != Some("infinity"), "VALID UNTIL")?
+                let text = text_option(option).unwrap_or_default();
+                let Value::TimestampTz(until) =
+                    wire::parse_text(&cx.env, &Type::TimestampTz, &text)?
+                else {
+                    return Err(SqlError::internal("a timestamp was parsed as another type"));
+                };
+                role.valid_until = Some(until);
             }
             "addroleto" | "rolemembers" | "adminmembers" => lists.push(option),
             other => return Err(SqlError::unsupported(format_args!("role option {other}"))),
@@ -196,28 +205,18 @@ async fn verifier(cx: &mut Context, password: Option<String>) -> Result<Option<S
 
 pub(super) async fn alter_settings(cx: &mut Context, statement: &AlterRoleSetStmt) -> Result<()> {
     let Some(spec) = &statement.role else { return Err(SqlError::unsupported("ALTER ROLE ALL")) };
-    let database = &statement.database;
-    if !database.is_empty() && *database != cx.catalog.database().name {
-        bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
-    }
     let mut role = draft(cx, cx.specified_role(spec)?)?;
     if role.oid != cx.path.role {
         require_control(cx, role.oid)?;
     }
-    apply_setting(cx, &mut role.settings, required(&statement.setstmt)?)?;
-    cx.save(role).await
-}
-
-pub(super) async fn alter_database_settings(
-    cx: &mut Context,
-    statement: &AlterDatabaseSetStmt,
-) -> Result<()> {
-    let mut database = Database::clone(cx.catalog.database());
-    if statement.dbname != database.name {
-        bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", statement.dbname);
+    let set = required(&statement.setstmt)?;
+    if statement.database.is_empty() {
+        apply_setting(cx, &mut role.settings, set)?;
+        return cx.save(role).await;
     }
-    cx.require_owner(&database)?;
-    apply_setting(cx, &mut database.settings, required(&statement.setstmt)?)?;
+    let mut database = Database::clone(cx.catalog.find_database(&statement.database)?);
+    apply_setting(cx, database.role_settings.entry(role.oid).or_default(), set)?;
+    database.role_settings.retain(|_, settings| !settings.is_empty());
     cx.save(database).await
 }
 
@@ -237,7 +236,17 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<(
         if [cx.path.role, cx.session.settings.session_role, cx.session.login_role].contains(&oid) {
             bail!(OBJECT_IN_USE, "current user cannot be dropped");
         }
-        check_unused(cx, oid)?;
+        // Other databases' catalogs show all that names the role only once this claim is held.
+        cx.take_claim(Claim::on_shared(oid, RESHAPE)).await?;
+        let others = cx.other_catalogs().await?;
+        check_unused(cx, &others, oid)?;
+        for database in cx.catalog.clone().databases() {
+            if database.role_settings.contains_key(&oid) {
+                let mut database = Database::clone(database);
+                database.role_settings.remove(&oid);
+                cx.save(database).await?;
+            }
+        }
         for other in cx.catalog.clone().roles() {
             if other.member_of.iter().any(|membership| membership.role == oid) {
                 let mut other = Role::clone(other);
@@ -254,7 +263,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropRoleStmt) -> Result<(
     Ok(())
 }
 
-fn check_unused(cx: &Context, role: Oid) -> Result<()> {
+fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> {
     let namer = cx.namer();
     let mut uses = Vec::new();
     for object in cx.catalog.objects() {
@@ -265,7 +274,12 @@ fn check_unused(cx: &Context, role: Oid) -> Result<()> {
             uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
         }
     }
-    let mut defaults = cx.catalog.database().default_grants.iter();
+    for other in others {
+        let count = other.own_objects().filter(|it| other.references(it).contains(&role)).count();
+        let (plural, name) = (if count == 1 { "" } else { "s" }, &other.database().name);
+        uses.extend((count > 0).then(|| format!("{count} object{plural} in database {name}")));
+    }
+    let mut defaults = cx.catalog.databases().flat_map(|it| &it.default_grants);
     if defaults.any(|d| d.role == role || d.grants.iter().any(|grant| grant.grantee == role)) {
         uses.push("default privileges on new objects".into());
     }

@@ -21,7 +21,7 @@ use crate::sequence::position;
 pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Result<()> {
     let target = required(&statement.sequence)?;
     refuse(target.relpersistence == "u", "an unlogged sequence")?;
-    let name = Name::of(target)?;
+    let name = Name::of(cx, target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     if !cx.should_create(statement.if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(());
@@ -145,7 +145,7 @@ fn set_owning_column(cx: &Context, relation: &mut Relation, options: &[&DefElem]
     let owned_by = match parts(required(&option.arg)?)[..] {
         ["none"] => None,
         ref parts => {
-            let (table, column) = Name::with_member(parts)?;
+            let (table, column) = Name::with_member(cx, parts)?;
             let table = cx.find_relation(table)?;
             if table.owner != relation.owner || table.schema != relation.schema {
                 let message = "sequence must have same owner and schema as table it is linked to";
@@ -161,7 +161,7 @@ fn set_owning_column(cx: &Context, relation: &mut Relation, options: &[&DefElem]
 }
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterSeqStmt) -> Result<()> {
-    let found = cx.look_up_relation(Name::of(required(&statement.sequence)?)?);
+    let found = cx.look_up_relation(Name::of(cx, required(&statement.sequence)?)?);
     let Some(relation) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     cx.claim(&relation, LockMode::ShareRowExclusive).await?;
     change(cx, relation.oid, None, &options(&statement.options)?).await
@@ -220,7 +220,7 @@ pub(super) async fn attach(
     }
     let (sequence, _) = configure(cx, None, ty, &options)?;
     let name = match options.iter().find(|option| option.defname == "sequence_name") {
-        Some(option) => Some(Name::from_parts(&parts(required(&option.arg)?))?.name),
+        Some(option) => Some(Name::from_parts(cx, &parts(required(&option.arg)?))?.name),
         None => None,
     };
     bind(cx, table, column, identity, name, sequence).await

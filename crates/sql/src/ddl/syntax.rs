@@ -1,6 +1,5 @@
 //! Taking the parser's nodes apart.
 
-use ledgerline_catalog::DATABASE_NAME;
 use ledgerline_value::{Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, RangeVar, a_const};
@@ -58,23 +57,26 @@ pub(super) struct Name<'a> {
 }
 
 impl<'a> Name<'a> {
-    pub fn from_parts(parts: &[&'a str]) -> Result<Name<'a>> {
+    pub fn from_parts(cx: &Context, parts: &[&'a str]) -> Result<Name<'a>> {
         match *parts {
             [name] => Ok(Name { schema: "", name }),
-            [schema, name] | [DATABASE_NAME, schema, name] => Ok(Name { schema, name }),
+            [schema, name] => Ok(Name { schema, name }),
+            [database, schema, name] if database == cx.catalog.database().name => {
+                Ok(Name { schema, name })
+            }
             [_, _, _] => Err(SqlError::unsupported("a reference to another database")),
             _ => bail!(SYNTAX_ERROR, "improper qualified name: {}", parts.join(".")),
         }
     }
 
-    pub fn of(relation: &'a RangeVar) -> Result<Name<'a>> {
-        Name::from_parts(&range_parts(relation))
+    pub fn of(cx: &Context, relation: &'a RangeVar) -> Result<Name<'a>> {
+        Name::from_parts(cx, &range_parts(relation))
     }
 
     /// Splits `schema.table.member`.
-    pub fn with_member(parts: &[&'a str]) -> Result<(Name<'a>, &'a str)> {
+    pub fn with_member(cx: &Context, parts: &[&'a str]) -> Result<(Name<'a>, &'a str)> {
         match parts {
-            [table @ .., member] if !table.is_empty() => Ok((Name::from_parts(table)?, member)),
+            [table @ .., member] if !table.is_empty() => Ok((Name::from_parts(cx, table)?, member)),
             _ => bail!(SYNTAX_ERROR, "column name must be qualified"),
         }
     }
@@ -136,6 +138,15 @@ pub(super) fn integer_option(option: &DefElem) -> Result<Option<i64>> {
         })
     };
     text_option(option).map(parse).transpose()
+}
+
+/// Reads `CONNECTION LIMIT`, in which -1 means none.
+pub(super) fn connection_limit(option: &DefElem) -> Result<Option<u32>> {
+    match integer_option(option)? {
+        None | Some(-1) => Ok(None),
+        Some(limit @ 0..=0x7fff_ffff) => Ok(Some(limit as u32)),
+        Some(limit) => bail!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}"),
+    }
 }
 
 /// Returns the setting and its value in `SET name = value`. `RESET` has no value, and `RESET ALL`

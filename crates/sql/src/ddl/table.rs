@@ -51,7 +51,7 @@ pub(super) async fn new_table(
     on_commit: OnCommitAction,
 ) -> Result<Option<Relation>> {
     refuse(target.relpersistence == "u", "an unlogged table")?;
-    let name = Name::of(target)?;
+    let name = Name::of(cx, target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     let on_commit = match on_commit {
         OnCommitAction::OncommitNoop => OnCommit::Preserve,
@@ -164,7 +164,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateStmt) -> Result<(
 
 /// Runs `CREATE TYPE … AS (…)`.
 pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt) -> Result<()> {
-    let Name { schema, name } = Name::of(required(&statement.typevar)?)?;
+    let Name { schema, name } = Name::of(cx, required(&statement.typevar)?)?;
     let schema = cx.creation_schema(schema)?;
     cx.look_up(|cx| enums::check_new_name(cx, schema, name))?;
     let mut ty = Relation {
@@ -360,7 +360,7 @@ fn copy_columns(
     table: &mut Relation,
     like: &TableLikeClause,
 ) -> Result<(Arc<Relation>, u32)> {
-    let model = cx.find_relation(Name::of(required(&like.relation)?)?)?;
+    let model = cx.find_relation(Name::of(cx, required(&like.relation)?)?)?;
     cx.catalog.require(cx.path.role, &*model, Privileges::SELECT)?;
     let includes = |what: u32| like.options & what != 0;
     for (_, column) in model.live_columns() {

@@ -35,10 +35,10 @@ pub(super) fn find_or_miss(
     let parts = parts(object);
     match kind {
         ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
-            class(cx, Name::from_parts(&parts)?, kind)
+            class(cx, Name::from_parts(cx, &parts)?, kind)
         }
         ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
-            let (table, name) = Name::with_member(&parts)?;
+            let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
         ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
@@ -46,7 +46,7 @@ pub(super) fn find_or_miss(
             _ => Err(SqlError::internal("a function without its arguments")),
         },
         ObjectType | ObjectDomain => {
-            let name = Name::from_parts(&parts)?;
+            let name = Name::from_parts(cx, &parts)?;
             let item = match cx.find_relation(name) {
                 Ok(it) if relation_kind(&it) == kind => Item::Relation(it.oid),
                 _ => enum_type(cx, name, kind)?,
@@ -60,10 +60,7 @@ pub(super) fn find_or_miss(
             Ok(Item::Publication(cx.catalog.find_publication(&parts.concat())?.oid))
         }
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
-        ObjectDatabase if parts.concat() == cx.catalog.database().name => Ok(Item::Database),
-        ObjectDatabase => {
-            bail!(INVALID_CATALOG_NAME, "database \"{}\" does not exist", parts.concat())
-        }
+        ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
         ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
         | ObjectRule | ObjectStatisticExt
@@ -155,7 +152,7 @@ pub(super) fn enum_type(cx: &Context, name: Name, kind: ObjectType) -> Result<It
 
 pub(super) fn routine(cx: &Context, kind: ObjectType, object: &ObjectWithArgs) -> Result<Item> {
     let parts = strings(&object.objname);
-    let Name { schema, name } = Name::from_parts(&parts)?;
+    let Name { schema, name } = Name::from_parts(cx, &parts)?;
     let noun = if kind == ObjectType::ObjectProcedure { "procedure" } else { "function" };
     let mut found = cx.catalog.find_functions(&cx.path, schema, name)?;
     let mut shown = parts.join(".");
@@ -180,7 +177,7 @@ pub(super) fn routine(cx: &Context, kind: ObjectType, object: &ObjectWithArgs) -
 pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Result<()> {
     let catalog = cx.catalog.clone();
     match item {
-        Item::Database => cx.require_owner(&**catalog.database()),
+        Item::Database(id) => cx.require_owner(&***required(&catalog.database_with(id))?),
         Item::Role(oid) => super::role::require_control(cx, oid),
         Item::Schema(oid) => {
             let schema = *required(&catalog.schema(oid))?;

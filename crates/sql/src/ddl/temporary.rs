@@ -4,11 +4,12 @@
 //! and are indexed like any other. A schema whose session has gone is dropped by a task of its own,
 //! which starts as the session ends, and with a writer's first DDL in case it was a crash.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
+    BOOTSTRAP_SUPERUSER, DatabaseId, Grant, Oid, OnCommit, PUBLIC, Privileges, Relation, Schema,
 };
 use ledgerline_log::Epoch;
 use ledgerline_value::{Result, bail};
@@ -31,9 +32,10 @@ pub struct Temporaries {
 #[derive(Default)]
 pub(crate) struct Tidying {
     is_running: bool,
-    /// A session has ended since the task last looked.
-    is_wanted: bool,
-    /// The epoch in which earlier writers' schemas have been looked for.
+    /// The databases in which a session has ended since the task last looked.
+    wanted: BTreeSet<DatabaseId>,
+    /// The databases in which earlier writers' schemas have been looked for, in `epoch`.
+    searched: BTreeSet<DatabaseId>,
     epoch: Option<Epoch>,
 }
 
@@ -90,32 +92,37 @@ impl Context {
 }
 
 pub(super) fn tidy_after_failover(cx: &Context) {
-    let (node, epoch) = (&cx.session.node, cx.txn.epoch());
-    let is_first = std::mem::replace(&mut node.tidying.lock().epoch, epoch) != epoch;
+    let (node, epoch, database) = (&cx.session.node, cx.txn.epoch(), cx.catalogs.database());
+    let mut tidying = node.tidying.lock();
+    if std::mem::replace(&mut tidying.epoch, epoch) != epoch {
+        tidying.searched.clear();
+    }
+    let is_first = tidying.searched.insert(database);
+    std::mem::drop(tidying);
     if is_first {
-        tidy_soon(node);
+        tidy_soon(node, database);
     }
 }
 
-pub(crate) fn tidy_soon(node: &Arc<SharedState>) {
+pub(crate) fn tidy_soon(node: &Arc<SharedState>, database: DatabaseId) {
     let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
     let mut tidying = node.tidying.lock();
-    tidying.is_wanted = true;
+    tidying.wanted.insert(database);
     if !std::mem::replace(&mut tidying.is_running, true) {
         runtime.spawn(keep_tidying(node.clone()));
     }
 }
 
 async fn keep_tidying(node: Arc<SharedState>) {
-    let has_work = || {
+    let next = || {
         let mut tidying = node.tidying.lock();
-        tidying.is_running = std::mem::take(&mut tidying.is_wanted);
-        tidying.is_running
+        tidying.is_running = !tidying.wanted.is_empty();
+        tidying.wanted.pop_first()
     };
-    while has_work() {
-        if tidy(&mut Session::new(&node, None).cx).await.is_err() {
+    while let Some(database) = next() {
+        if tidy(&mut Session::in_background(&node, database).cx).await.is_err() {
             // The next DDL then starts this task again.
-            node.tidying.lock().epoch = None;
+            node.tidying.lock().searched.remove(&database);
         }
     }
 }

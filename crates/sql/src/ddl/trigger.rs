@@ -29,7 +29,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     refuse(on_truncate && statement.when_clause.is_some(), "WHEN in a TRUNCATE trigger")?;
     // Find and lock the table, and check the right to put a trigger on it.
     let mut table =
-        Relation::clone(&*cx.look_up_relation(Name::of(required(&statement.relation)?)?)?);
+        Relation::clone(&*cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
     refuse(table.view().is_some(), "a trigger on a view")?;
     plain_table_of(&table)?;
@@ -37,7 +37,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 
     // Define the trigger. The second oid is for its constraint, if it has one.
-    let function = trigger_function(cx, Name::from_parts(&strings(&statement.funcname))?)?;
+    let function = trigger_function(cx, Name::from_parts(cx, &strings(&statement.funcname))?)?;
     let columns = strings(&statement.columns).into_iter().map(|name| column_of(&table, name));
     let oid = cx.new_oids(2)?;
     let deferrable = statement.deferrable;

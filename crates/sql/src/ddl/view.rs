@@ -24,7 +24,7 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     let target = required(&statement.view)?;
     refuse(target.relpersistence == "u", "an unlogged view")?;
     refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
-    let name = Name::of(target)?;
+    let name = Name::of(cx, target)?;
 
     let (mut view, columns) =
         define(cx, required(&required(&statement.query)?.node)?, &strings(&statement.aliases))?;

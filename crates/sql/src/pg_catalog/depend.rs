@@ -1,6 +1,6 @@
 //! `pg_depend`, from which `pg_dump` learns in what order to create things.
 
-use ledgerline_catalog::{Catalog, DATABASE, Oid, RelationKind};
+use ledgerline_catalog::{Catalog, Oid, RelationKind};
 
 use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
@@ -24,7 +24,7 @@ type Address = (Oid, Oid, i64);
 
 fn address(item: Item) -> Address {
     match item {
-        Item::Database => (PG_DATABASE, DATABASE, 0),
+        Item::Database(id) => (PG_DATABASE, id.0, 0),
         Item::Role(oid) => (PG_AUTHID, oid, 0),
         Item::Publication(oid) => (super::publications::PG_PUBLICATION, oid, 0),
         Item::Schema(oid) => (PG_NAMESPACE, oid, 0),

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::predefined::READ_ALL_STATS;
-use ledgerline_catalog::{EngineResult, Oid, PG_CATALOG, Privileges, Relation, schema_and_name};
+use ledgerline_catalog::{
+    DatabaseId, EngineResult, Oid, PG_CATALOG, Privileges, Relation, schema_and_name,
+};
 use ledgerline_engine::{Counter, TreeId};
 use ledgerline_log::page::PAGE_SIZE;
 use ledgerline_value::{ObjectNames, Result, Type, Value, bail, builtin, state};
@@ -120,15 +122,23 @@ fn sizes() -> Vec<Function> {
         Volatile "pg_indexes_size" [(RegClass)] -> Int8 = size(cx, oid(&args[0]), false, true).await?;
         Volatile "pg_total_relation_size" [(RegClass)] -> Int8 =
             size(cx, oid(&args[0]), true, true).await?;
-        Volatile "pg_database_size" [(Name) (Oid)] -> Int8 = {
-            if !cx.catalog.acts_as(cx.path.role, READ_ALL_STATS) {
-                cx.catalog.require(cx.path.role, &**cx.catalog.database(), Privileges::CONNECT)?;
-            }
-            let tables = cx.catalog.user_relations();
-            let all = tables.flat_map(|table| trees(table, true, true)).collect();
-            bytes(cx, all).await?
-        };
+        Volatile "pg_database_size" [(Name) (Oid)] -> Int8 = database_size(cx, &args[0]).await?;
     }
+}
+
+async fn database_size(cx: &mut Context, database: &Value) -> Result<Option<i64>> {
+    let id = DatabaseId(super::rights::database_oid(cx, database)?);
+    let Some(database) = cx.catalog.database_with(id) else { return Ok(None) };
+    if !cx.catalog.acts_as(cx.path.role, READ_ALL_STATS) {
+        cx.catalog.require(cx.path.role, &**database, Privileges::CONNECT)?;
+    }
+    let catalog = match cx.newest_catalog_of(id).await {
+        Err(error) if error.state == state::DATABASE_DROPPED => return Ok(None),
+        _ if id == cx.catalog.database_id() => cx.catalog.clone(),
+        other => other?,
+    };
+    let all = catalog.user_relations().flat_map(|table| trees(table, true, true)).collect();
+    bytes(cx, all).await.map(Some)
 }
 
 /// Returns the oid of a relation given by oid or by name.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, DATABASE, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG, Parallel,
+    Catalog, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG, Parallel,
     ParameterMode, Role, Schema,
 };
 use ledgerline_value::{Value, Volatility};
@@ -96,12 +96,22 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             PG_DATABASE,
             "pg_database",
             "oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, \
-             datistemplate bool=f, datallowconn bool=t, datconnlimit int4=-1, datfrozenxid xid=0, \
+             datistemplate bool, datallowconn bool, datconnlimit int4, datfrozenxid xid=0, \
              datminmxid xid=0, dattablespace oid=1663, datcollate text=C, datctype text=C, \
              daticulocale text=null, datcollversion text=null, datacl _aclitem",
             |cx| {
-                let it = cx.catalog.database();
-                vec![row![DATABASE, &*it.name, it.owner, acl(&cx.catalog, &**it)]]
+                let rows = cx.catalog.databases().map(|it| {
+                    row![
+                        it.id.0,
+                        &*it.name,
+                        it.owner,
+                        it.is_template,
+                        !it.refuses_connections,
+                        shown_limit(it.connection_limit),
+                        acl(&cx.catalog, &**it)
+                    ]
+                });
+                rows.collect()
             },
         ),
         SystemRelation::new(
@@ -134,6 +144,14 @@ pub(super) fn relations() -> Vec<SystemRelation> {
     .collect()
 }
 
+fn shown_limit(limit: Option<u32>) -> i32 {
+    limit.map_or(-1, u32::cast_signed)
+}
+
+fn valid_until(role: &Role) -> Option<Value> {
+    role.valid_until.map(Value::TimestampTz)
+}
+
 fn role_relations() -> Vec<SystemRelation> {
     fn attributes(role: &Role) -> Row {
         row![
@@ -152,9 +170,12 @@ fn role_relations() -> Vec<SystemRelation> {
             "pg_authid",
             "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, \
              rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool=f, \
-             rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz=null",
+             rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz",
             |cx| {
-                let verifier = |role: &Role| row![role.verifier.as_ref().map(|it| it.to_text())];
+                let verifier = |role: &Role| {
+                    let text = role.verifier.as_ref().map(|it| it.to_text());
+                    row![shown_limit(role.connection_limit), text, valid_until(role)]
+                };
                 cx.catalog
                     .roles()
                     .map(|it| [row![it.oid], attributes(it), verifier(it)].concat())
@@ -166,21 +187,26 @@ fn role_relations() -> Vec<SystemRelation> {
             12000,
             "pg_roles",
             "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, \
-             rolcanlogin bool, rolreplication bool, rolconnlimit int4=-1, \
-             rolpassword text=********, rolvaliduntil timestamptz=null, rolbypassrls bool=f, \
+             rolcanlogin bool, rolreplication bool, rolconnlimit int4, \
+             rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, \
              rolconfig _text, oid oid",
             |cx| {
-                let roles = cx.catalog.roles();
-                roles
-                    .map(|it| [attributes(it), row![settings(&it.settings), it.oid]].concat())
-                    .collect()
+                let rest = |it: &Role| {
+                    row![
+                        shown_limit(it.connection_limit),
+                        valid_until(it),
+                        settings(&it.settings),
+                        it.oid
+                    ]
+                };
+                cx.catalog.roles().map(|it| [attributes(it), rest(it)].concat()).collect()
             },
         ),
         SystemRelation::new(
             12014,
             "pg_user",
             "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, \
-             usebypassrls bool=f, passwd text=********, valuntil timestamptz=null, useconfig _text",
+             usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text",
             |cx| {
                 let users = cx.catalog.roles().filter(|role| role.login);
                 let describe = |it: &Role| {
@@ -190,6 +216,7 @@ fn role_relations() -> Vec<SystemRelation> {
                         it.create_db,
                         it.superuser,
                         it.replication,
+                        valid_until(it),
                         settings(&it.settings)
                     ]
                 };
@@ -216,9 +243,11 @@ fn role_relations() -> Vec<SystemRelation> {
             "setdatabase oid, setrole oid, setconfig _text",
             |cx| {
                 let roles = cx.catalog.roles().map(|role| (0, role.oid, &role.settings));
-                let all = roles
-                    .chain([(DATABASE, 0, &cx.catalog.database().settings)])
-                    .filter(|it| !it.2.is_empty());
+                let in_databases = cx.catalog.databases().flat_map(|it| {
+                    let lists = it.role_settings.iter().chain([(&0, &it.settings)]);
+                    lists.map(|(role, list)| (it.id.0, *role, list))
+                });
+                let all = roles.chain(in_databases).filter(|it| !it.2.is_empty());
                 all.map(|(database, role, list)| row![database, role, settings(list)]).collect()
             },
         ),

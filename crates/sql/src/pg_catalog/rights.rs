@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_catalog::{Catalog, DATABASE, Grant, ObjectClass, Oid, PUBLIC, Privileges, Secured};
+use ledgerline_catalog::{Catalog, Grant, ObjectClass, Oid, PUBLIC, Privileges, Secured};
 use ledgerline_value::{ObjectNames, Result, Type, Value, bail, error};
 
 use super::info_functions::class_oid;
@@ -109,11 +109,10 @@ fn schema_oid(cx: &Context, value: &Value) -> Result<Oid> {
     schema.ok_or_else(|| error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"))
 }
 
-fn database_oid(cx: &Context, value: &Value) -> Result<Oid> {
+pub(super) fn database_oid(cx: &Context, value: &Value) -> Result<Oid> {
     match value.as_str() {
         None => Ok(oid(value)),
-        Some(name) if name == cx.catalog.database().name => Ok(DATABASE),
-        Some(name) => bail!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"),
+        Some(name) => Ok(cx.catalog.find_database(name)?.id.0),
     }
 }
 

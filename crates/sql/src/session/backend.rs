@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::task::AtomicWaker;
-use ledgerline_catalog::{CatalogCache, Oid, TEMPORARY_PREFIX};
+use ledgerline_catalog::{CatalogCache, Database, DatabaseId, Oid, Role, TEMPORARY_PREFIX};
 use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{Client, Engine, Ticket};
 use ledgerline_log::prefetch::WorkingSet;
@@ -25,7 +25,9 @@ pub const SUPERUSER_RESERVED_CONNECTIONS: usize = 3;
 /// What all the sessions of one database node share.
 pub struct SharedState {
     pub engine: Arc<Engine>,
+    /// The first database's. Like every other, it has the roles and the databases.
     pub catalogs: Arc<CatalogCache>,
+    pub(super) other_catalogs: super::databases::OtherCatalogs,
     pub max_connections: usize,
     pub started: i64,
     pub(crate) tidying: Mutex<Tidying>,
@@ -73,6 +75,7 @@ pub struct Backend {
 #[derive(Clone, Default)]
 pub(super) struct Activity {
     pub role: Oid,
+    pub database: DatabaseId,
     pub application: ApplicationName,
     pub state: &'static str,
     pub query: Option<Arc<str>>,
@@ -124,6 +127,7 @@ impl SharedState {
             notifications: notify::Queue::new(engine.memory()),
             engine,
             catalogs: Arc::new(CatalogCache::new(crate::pg_catalog::catalog())),
+            other_catalogs: Default::default(),
             max_connections,
             started: datetime::now(),
             tidying: Mutex::default(),
@@ -174,14 +178,31 @@ impl SharedState {
     }
 
     /// Gives a session that has proved its role one of the `max_connections`, and shows it to others.
-    pub(super) fn admit(&self, backend: &Arc<Backend>, is_superuser: bool) -> Result<()> {
+    pub(super) fn admit(
+        &self,
+        backend: &Arc<Backend>,
+        role: &Role,
+        database: &Database,
+    ) -> Result<()> {
+        backend.activity.lock().role = role.oid;
         let mut backends = self.backends.lock();
         if backends.len() >= self.max_connections {
             bail!(TOO_MANY_CONNECTIONS, "sorry, too many clients already");
         }
-        if !is_superuser && backends.len() + SUPERUSER_RESERVED_CONNECTIONS >= self.max_connections
+        if !role.superuser
+            && backends.len() + SUPERUSER_RESERVED_CONNECTIONS >= self.max_connections
         {
             bail!(TOO_MANY_CONNECTIONS, "remaining connection slots are reserved for superusers");
+        }
+        let is_full = |limit: Option<u32>, counts: &dyn Fn(&Activity) -> bool| {
+            let counted = backends.values().filter(|it| counts(&it.activity.lock()));
+            !role.superuser && limit.is_some_and(|limit| counted.count() >= limit as usize)
+        };
+        if is_full(role.connection_limit, &|it| it.role == role.oid) {
+            bail!(TOO_MANY_CONNECTIONS, "too many connections for role \"{}\"", role.name);
+        }
+        if is_full(database.connection_limit, &|it| it.database == database.id) {
+            bail!(TOO_MANY_CONNECTIONS, "too many connections for database \"{}\"", database.name);
         }
         backends.insert(backend.pid, backend.clone());
         Ok(())
@@ -220,6 +241,10 @@ impl Backend {
             wait_event: AtomicU8::new(0),
             waker: AtomicWaker::new(),
         })
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.activity.lock().database
     }
 
     pub fn interrupt(&self, why: Interrupt) {

@@ -25,6 +25,7 @@ pub(super) struct Exports(Mutex<BTreeMap<String, Exported>>);
 #[derive(Clone)]
 struct Exported {
     snapshot: Snapshot,
+    database: ledgerline_catalog::DatabaseId,
     is_serializable: bool,
     is_read_only: bool,
 }
@@ -60,6 +61,7 @@ impl Context {
         let _memory = self.account().charge_for(EXPORT_BYTES)?;
         let exported = Exported {
             snapshot,
+            database: self.catalogs.database(),
             is_serializable: self.txn.isolation() == Isolation::Serializable,
             is_read_only: self.session.modes.read_only || self.is_standby(),
         };
@@ -96,6 +98,9 @@ impl Context {
         };
         let exported = self.session.node.exports.0.lock().get(identifier).cloned();
         let exported = exported.ok_or_else(invalid)?;
+        if exported.database != self.catalogs.database() {
+            bail!(FEATURE_NOT_SUPPORTED, "cannot import a snapshot from a different database");
+        }
         if isolation == Isolation::Serializable {
             self.check_serializable_import(&exported)?;
         }

@@ -96,17 +96,24 @@ fn signal(cx: &mut Context, pid: &Value, why: Interrupt) -> Result<bool> {
         );
         return Ok(false);
     };
-    let (own, theirs) = (cx.session.role(), backend.activity.lock().role);
-    let outranks = cx.catalog.is_superuser(theirs) && !cx.catalog.is_superuser(own);
-    let may_signal = cx.catalog.acts_as(own, theirs) || cx.catalog.acts_as(own, SIGNAL_BACKEND);
-    if outranks || !may_signal {
-        bail!(
-            INSUFFICIENT_PRIVILEGE,
-            "must be a member of the role whose session is being stopped"
-        );
-    }
+    cx.require_right_to_signal(&backend)?;
     backend.interrupt(why);
     cx.session.check_interrupt().map(|()| true)
+}
+
+impl Context {
+    pub(crate) fn require_right_to_signal(&self, backend: &super::Backend) -> Result<()> {
+        let (catalog, own) = (&self.catalog, self.session.role());
+        let theirs = backend.activity.lock().role;
+        let outranks = catalog.is_superuser(theirs) && !catalog.is_superuser(own);
+        if outranks || !catalog.acts_as(own, theirs) && !catalog.acts_as(own, SIGNAL_BACKEND) {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "must be a member of the role whose session is being stopped"
+            );
+        }
+        Ok(())
+    }
 }
 
 async fn sleep(cx: &mut Context, seconds: &Value) -> Result<Value> {

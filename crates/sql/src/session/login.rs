@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
-use ledgerline_value::{Result, bail};
+use ledgerline_value::{Result, bail, datetime};
 use ring::hmac;
 
 use super::settings::table::REPORTED;
@@ -58,17 +58,17 @@ impl Session {
 
     /// What to show a stranger as the salt of a name that has no password. Call after [`Session::verifier`].
     pub fn decoy_salt(&self, user: &str) -> Option<[u8; 16]> {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.cx.catalog.database().decoy_key?);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.cx.catalog.first_database().decoy_key?);
         hmac::sign(&key, user.as_bytes()).as_ref().first_chunk().copied()
     }
 
-    /// Succeeds once the volume durably has the key for [`Session::decoy_salt`]. Only the writer can add it.
-    pub async fn ensure_decoy_key(mut self) -> Result<()> {
+    /// Succeeds once the volume durably has all that a new one does. Only the writer can add that.
+    pub async fn upgrade_catalog(mut self) -> Result<()> {
         let cx = &mut self.cx;
         cx.begin();
         cx.refresh_catalog().await?;
-        if cx.catalog.database().decoy_key.is_none() {
-            crate::ddl::decoy_key::add(cx).await?;
+        if crate::ddl::upgrade::is_needed(&cx.catalog) {
+            crate::ddl::upgrade::run(cx).await?;
         }
         cx.commit().await?;
         cx.session.owed.ticket.wait().await.sql()
@@ -83,34 +83,49 @@ impl Session {
     ) -> Result<()> {
         // A client can take its time over the exchange, and the role may be locked meanwhile.
         let proven = self.cx.catalog.role_named(user).and_then(|role| role.verifier.clone());
-        if self.verifier(user).await? != proven {
+        let is_changed = self.verifier(user).await? != proven;
+        let valid_until = self.cx.catalog.role_named(user).and_then(|role| role.valid_until);
+        if is_changed || valid_until.is_some_and(|until| until < datetime::now()) {
             bail!(INVALID_PASSWORD, "password authentication failed for user \"{user}\"");
         }
         self.cx.session.node.engine.confirm_readable().await.sql()?;
-        let catalog = self.cx.catalog.clone();
+        let proven_role = self.cx.catalog.role_named(user).map(|role| role.oid);
+        let id = self.cx.catalog.find_database(database)?.id;
+        self.enter_database(id);
         let cx = &mut self.cx;
-        let Some(role) = catalog.role_named(user).filter(|role| role.login) else {
+        cx.begin();
+        let epoch = cx.txn.epoch();
+        cx.hold_database().await?;
+        cx.peek_at_catalog().await?;
+        let catalog = cx.catalog.clone();
+        let Some(role) = proven_role.and_then(|oid| catalog.role(oid)).filter(|role| role.login)
+        else {
             bail!(
                 INVALID_AUTHORIZATION_SPECIFICATION,
                 "role \"{user}\" is not permitted to log in"
             );
         };
-        if database != catalog.database().name {
-            bail!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
+        if catalog.database().name != database {
+            bail!(INVALID_CATALOG_NAME, "database \"{database}\" has just been renamed");
+        } else if catalog.database().refuses_connections {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "database \"{database}\" is not currently accepting connections"
+            );
         }
-        catalog.require(role.oid, &**catalog.database(), Privileges::CONNECT)?;
+        let database = catalog.database();
+        catalog.require(role.oid, &**database, Privileges::CONNECT)?;
         if cx.session.replication.takes_commands {
             super::replication::require_right(&catalog, role.oid)?;
         }
-        cx.session.node.admit(&cx.session.backend, catalog.is_superuser(role.oid))?;
+        cx.session.node.admit(&cx.session.backend, role, database)?;
 
-        cx.begin();
         cx.session.has_seen_writer = !cx.is_standby();
         cx.session.login_role = role.oid;
         cx.note_role_taken(role.oid);
-        cx.session.backend.activity.lock().role = role.oid;
         cx.session.settings.set_roles(role.oid, None, false)?;
-        for (name, value) in catalog.database().settings.iter().chain(&role.settings) {
+        let in_database = database.role_settings.get(&role.oid).into_iter().flatten();
+        for (name, value) in database.settings.iter().chain(&role.settings).chain(in_database) {
             if let Err(error) = cx.assign_setting(name, Some(value), false).await {
                 cx.session.notice(Severity::Warning, error);
             }
@@ -119,6 +134,12 @@ impl Session {
             cx.set_setting(name, Some(value), false).await?;
         }
         cx.commit().await?;
+        // A lock from before this node became the writer keeps nobody out.
+        cx.begin();
+        if cx.txn.epoch() != epoch {
+            cx.hold_database().await?;
+        }
+        cx.roll_back();
         cx.session.settings.finish_login();
         self.note_catalog_revealed();
         self.note_login();

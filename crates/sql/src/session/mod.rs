@@ -5,6 +5,7 @@
 mod backend;
 mod clearance;
 mod cursor;
+mod databases;
 mod exported;
 mod functions;
 mod identity;
@@ -235,7 +236,7 @@ impl Session {
         // client back to its list of hosts.
         let demoted =
             error.state == code::READ_ONLY_SQL_TRANSACTION && self.cx.is_on_former_writer();
-        let is_fatal = demoted || backend.is_terminated();
+        let is_fatal = demoted || backend.is_terminated() || self.cx.catalogs.is_dropped();
         backend.activity.lock().has_failed = true;
         self.note_failure(&error);
 
@@ -316,7 +317,7 @@ impl Drop for Session {
         self.cx.session.backend.client.unlock_all_for_session();
         self.cx.session.node.forget(self.cx.session.backend.pid);
         if self.cx.session.temporaries.is_some() {
-            crate::ddl::temporary::tidy_soon(&self.cx.session.node);
+            crate::ddl::temporary::tidy_soon(&self.cx.session.node, self.cx.catalogs.database());
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The system views that show sessions: `pg_stat_activity` and its kin.
 
-use ledgerline_catalog::DATABASE;
 use ledgerline_catalog::predefined::READ_ALL_STATS;
 use ledgerline_value::{ObjectNames, Type, Value};
 
@@ -75,11 +74,11 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
 fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Option<Vec<Value>> {
     let activity = backend.activity.lock().clone();
     let user = cx.catalog.role(activity.role)?;
-    let database = &*cx.catalog.database().name;
+    let database = cx.catalog.database_with(activity.database).map(|it| &*it.name);
     let is_own = backend.pid == cx.session.backend.pid;
     let name = &activity.application;
     let application = if is_own { &name.newest } else { name.for_others() };
-    let public = row![DATABASE, database, backend.pid, user.oid, &*user.name, application];
+    let public = row![activity.database.0, database, backend.pid, user.oid, &*user.name, application];
     let lock_wait = awaited_lock.map(|lock| ("Lock", lock));
     let (wait_type, wait) = lock_wait.or(monitor::wait_event(backend, activity.state)).unzip();
     let time = |micros: Option<i64>| micros.map(Value::TimestampTz);

@@ -25,7 +25,7 @@ pub(in crate::ddl) async fn start_partition(
     table: &mut Relation,
     parent: &RangeVar,
 ) -> Result<Oid> {
-    let parent = cx.look_up_relation(Name::of(parent)?)?;
+    let parent = cx.look_up_relation(Name::of(cx, parent)?)?;
     plain_table_of(&parent)?;
     cx.require_owner(&*parent)?;
     if !parent.is_partitioned() {
@@ -58,7 +58,7 @@ pub(in crate::ddl) async fn attach(
     command: &PartitionCmd,
 ) -> Result<()> {
     let parent = partitioned_table(cx, parent)?;
-    let table = cx.look_up_relation(Name::of(required(&command.name)?)?)?;
+    let table = cx.look_up_relation(Name::of(cx, required(&command.name)?)?)?;
     cx.claim(&table, LockMode::AccessExclusive).await?;
     cx.require_idle(&table, "ALTER TABLE")?;
     if plain_table_of(&table)?.partition_of.is_some() {
@@ -197,7 +197,7 @@ pub(in crate::ddl) async fn attach_index(
     oid: Oid,
     command: &PartitionCmd,
 ) -> Result<()> {
-    let name = Name::of(required(&command.name)?)?;
+    let name = Name::of(cx, required(&command.name)?)?;
     let found = cx.look_up(|cx| target::class(cx, name, ObjectType::ObjectIndex))?;
     let catalog = cx.catalog.clone();
     let found = if let Item::Index(_, oid) = found { catalog.index(oid) } else { None };

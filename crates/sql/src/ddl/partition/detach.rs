@@ -41,7 +41,7 @@ fn find(cx: &mut Context, parent: Oid, command: &PartitionCmd) -> Result<Relatio
             "cannot detach partitions concurrently when a default partition exists"
         );
     }
-    let table = cx.look_up_relation(Name::of(required(&command.name)?)?)?;
+    let table = cx.look_up_relation(Name::of(cx, required(&command.name)?)?)?;
     if table.partition_of().is_none_or(|it| it.parent != parent.oid) {
         let (name, parent) = (&table.name, &parent.name);
         bail!(UNDEFINED_TABLE, "relation \"{name}\" is not a partition of relation \"{parent}\"");

@@ -1,6 +1,6 @@
 //! `pg_locks`, `pg_blocking_pids`, and the wait events of `pg_stat_activity`.
 
-use ledgerline_catalog::{Catalog, DATABASE, Oid};
+use ledgerline_catalog::{Catalog, Oid};
 use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{LockInfo, LockName, TreeId};
 use ledgerline_value::{Value, datetime};
@@ -70,7 +70,7 @@ pub(in crate::session) fn wait_event(
 pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
     match name {
         Some(LockName::Object(_)) => "relation",
-        Some(LockName::Definition(_)) => "object",
+        Some(LockName::Definition(_) | LockName::Shared(_)) => "object",
         Some(LockName::Advisory { .. }) => "advisory",
         None => "tuple",
     }
@@ -87,7 +87,7 @@ fn lock(lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
         Some(LockName::Advisory { space, key }) => {
             row![(key >> 32) as u32, key as u32, i32::from(space)]
         }
-        Some(LockName::Definition(key)) => row![Value::Null, u32::try_from(key).ok(), Value::Null],
+        Some(LockName::Definition(key) | LockName::Shared(key)) => row![Value::Null, u32::try_from(key).ok(), Value::Null],
         _ => vec![Value::Null; 3],
     };
     let holder = row![
@@ -97,5 +97,6 @@ fn lock(lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
         lock.granted,
         (!lock.granted).then(|| Value::TimestampTz(now - lock.waited.as_micros() as i64)),
     ];
-    [row![lock_type(lock.name), DATABASE, relation, page, tuple], object, holder].concat()
+    let database = cx.session.node.backend(lock.client).map(|it| it.database().0);
+    [row![lock_type(lock.name), database, relation, page, tuple], object, holder].concat()
 }

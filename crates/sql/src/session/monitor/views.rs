@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::predefined::READ_ALL_STATS;
-use ledgerline_catalog::{DATABASE, EngineResult, Oid, Relation};
+use ledgerline_catalog::{EngineResult, Oid, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_log::page::PAGE_SIZE;
 use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, datetime};
@@ -31,7 +31,7 @@ const STATEMENTS: &str = "userid oid, dbid oid, toplevel bool=t, queryid int8, q
     jit_inlining_count int8=0, jit_inlining_time float8=0, jit_optimization_count int8=0, \
     jit_optimization_time float8=0, jit_emission_count int8=0, jit_emission_time float8=0, \
     stats_since timestamptz, last_call timestamptz";
-const DATABASES: &str = "datid oid, datname name, numbackends int4, xact_commit int8, \
+const cx.catalog.database_id().0S: &str = "datid oid, datname name, numbackends int4, xact_commit int8, \
     xact_rollback int8, blks_read int8, blks_hit int8, tup_returned int8, tup_fetched int8, \
     tup_inserted int8, tup_updated int8, tup_deleted int8, conflicts int8, temp_files int8, \
     temp_bytes int8, deadlocks int8, checksum_failures int8=null, \
@@ -79,10 +79,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 vec![row![int8(gathered.evictions), since(cx, gathered.statements_reset)]]
             },
         ),
-        View::new(12702, "pg_stat_database", DATABASES, database),
+        View::new(12702, "pg_stat_database", cx.catalog.database_id().0S, database),
         View::new(12703, "pg_stat_database_conflicts", CONFLICTS, |cx| {
             let count = cx.session.node.monitor.counts.gather().totals.database.snapshots_too_old;
-            vec![row![DATABASE, &*cx.catalog.database().name, int8(count)]]
+            vec![row![cx.catalog.database_id().0, &*cx.catalog.database().name, int8(count)]]
         }),
         View::reading(12704, "pg_stat_all_tables", TABLES, |cx| Box::pin(tables(cx))),
         View::reading(12146, "pg_stat_user_tables", TABLES, |cx| Box::pin(tables(cx))),
@@ -143,7 +143,7 @@ fn reset(cx: &Context) -> Result<Value> {
 fn reset_statements(cx: &Context, args: &[Value]) -> Result<Value> {
     require_superuser(cx, "pg_stat_statements_reset")?;
     let (role, id) = (oid(&args[0]), args[2].as_int().unwrap_or_default());
-    if [0, DATABASE].contains(&oid(&args[1])) {
+    if [0, cx.catalog.database_id().0].contains(&oid(&args[1])) {
         let mut gathered = cx.session.node.monitor.counts.gather();
         let is_meant = |key: &(Oid, i64)| [0, key.0].contains(&role) && [0, key.1].contains(&id);
         gathered.totals.statements.retain(|key, _| !is_meant(key));
@@ -173,7 +173,7 @@ fn statements(cx: &Context) -> Vec<Row> {
         let runs = counts.runs;
         row![
             role,
-            DATABASE,
+            cx.catalog.database_id().0,
             is_shown.then_some(id),
             if is_shown { &*counts.text } else { "<insufficient privilege>" },
             int8(runs.calls),
@@ -208,7 +208,7 @@ fn database(cx: &Context) -> Vec<Row> {
     let (counts, rows) = (gathered.totals.database, sum(gathered.totals.trees.values()));
     let (reset, deadlocks_before) = gathered.reset.unzip();
     vec![row![
-        DATABASE,
+        cx.catalog.database_id().0,
         &*cx.catalog.database().name,
         connections as i32,
         int8(counts.commits),

@@ -28,7 +28,7 @@ const MAX_PAYLOAD_BYTES: usize = 7999;
 const ACTION_BYTES: usize = 96;
 /// Whoever notifies holds this from before its commit is ordered until its notifications are queued,
 /// so that they are queued in commit order. The number is neither an OID nor the hash of a name.
-const ORDER_LOCK: LockName = LockName::Definition(1 << 32);
+const ORDER_LOCK: LockName = LockName::Shared(1 << 32);
 
 /// A channel and a payload, in one allocation with a zero between them. Text cannot contain one.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -201,7 +201,7 @@ impl Context {
             session.owed.has_commit = true;
             session.backend.committing.store(true, Relaxed);
             let ticket = ticket.for_observer();
-            session.node.notifications.publish(session.backend.pid, notifications, ticket);
+            session.node.notifications.publish(&session.backend, notifications, ticket);
         }
         Ok(ticket)
     }

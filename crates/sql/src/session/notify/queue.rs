@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
+use ledgerline_catalog::DatabaseId;
 use ledgerline_engine::Ticket;
 use ledgerline_memory::{Account, Budget, Charge};
 use ledgerline_value::panics::Mutex;
@@ -48,6 +49,7 @@ pub(super) struct Batch {
 /// The side of a listener that those who notify can reach.
 pub(super) struct Inbox {
     pub backend: Arc<Backend>,
+    database: DatabaseId,
     /// A ticket of the term in which it began to listen. It can hear nothing of a later writer's.
     term: Ticket,
     pub backlog: Mutex<Backlog>,
@@ -89,7 +91,7 @@ impl Queue {
             is_closed: false,
             memory: self.account.charge(),
         });
-        let inbox = Arc::new(Inbox { backend, term, backlog });
+        let inbox = Arc::new(Inbox { database: backend.database(), backend, term, backlog });
         self.listeners.lock().all.insert(inbox.backend.pid, inbox.clone());
         inbox
     }
@@ -113,9 +115,15 @@ impl Queue {
         }
     }
 
-    /// Gives a commit's notifications to all who listen on any of their channels. The caller keeps
-    /// the calls in commit order. It never waits for a listener.
-    pub(super) fn publish(&self, sender: i32, notifications: Vec<Notification>, ticket: Ticket) {
+    /// Gives a commit's notifications to all in its database who listen on any of their channels.
+    /// The caller keeps the calls in commit order. It never waits for a listener.
+    pub(super) fn publish(
+        &self,
+        sender: &Backend,
+        notifications: Vec<Notification>,
+        ticket: Ticket,
+    ) {
+        let (sender, database) = (sender.pid, sender.database());
         let bytes =
             size_of::<Batch>() + notifications.iter().map(Notification::bytes).sum::<usize>();
         // The sender has just given up a charge for the same memory.
@@ -127,7 +135,9 @@ impl Queue {
 
         let listeners = self.listeners.lock();
         let subscribed = channels.into_iter().filter_map(|name| listeners.by_channel.get(name));
-        subscribed.flat_map(Inboxes::values).for_each(|inbox| inbox.push(&batch));
+        for inbox in subscribed.flat_map(Inboxes::values).filter(|it| it.database == database) {
+            inbox.push(&batch);
+        }
         drop(batch);
         if self.account.bytes() > self.capacity() {
             self.end_laggards(&listeners.all);

@@ -51,6 +51,7 @@ impl Context {
         let slot = Slot {
             id: rand::random(),
             name: new.name.to_owned(),
+            database: self.catalogs.database(),
             plugin,
             is_temporary: new.is_temporary,
             state: SlotState::Creating,
@@ -76,7 +77,7 @@ impl Context {
     }
 
     async fn capture_at_least(&mut self, needed: Captured) -> Result<()> {
-        let cx = &mut Session::new(&self.session.node, None).cx;
+        let cx = &mut Session::in_background(&self.session.node, self.catalogs.database()).cx;
         cx.begin();
         let (own, aside) = (self.txn.client().clone(), cx.txn.client().clone());
         let raise = ddl::captured::keep_within(cx, needed..=Captured::AllTables);

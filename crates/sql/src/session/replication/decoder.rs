@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{EngineResult, Oid, Slot};
+use ledgerline_catalog::{DatabaseId, EngineResult, Oid, Slot};
 use ledgerline_engine::{ChangedCommit, Isolation, Run, Snapshot, Transaction};
 use ledgerline_value::{Result, bail, datetime};
 
@@ -20,6 +20,7 @@ const BATCH_BYTES: usize = 1 << 20;
 
 pub(super) struct Decoder {
     node: Arc<SharedState>,
+    database: DatabaseId,
     role: Oid,
     hold: Arc<Hold>,
     txn: Transaction,
@@ -51,11 +52,19 @@ impl Decoder {
         options: &Options,
     ) -> Result<Decoder> {
         slots::require_whole(slot)?;
+        if slot.database != cx.catalogs.database() {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "replication slot \"{}\" was not created in this database",
+                slot.name
+            );
+        }
         let node = cx.session.node.clone();
         let mut txn = slots::begin_aside(&node);
-        let catalog = node.catalogs.newest(&mut txn).await?;
+        let catalog = cx.catalogs.newest(&mut txn).await?;
         Ok(Decoder {
             plugin: plugin::start(slot.plugin, options, &catalog, cx.env.clone())?,
+            database: slot.database,
             role: cx.session.role(),
             tables: Tables::default(),
             position: slot.confirmed,
@@ -163,7 +172,9 @@ impl Decoder {
             if out.bytes() >= BATCH_BYTES {
                 return Ok(false);
             }
-            self.plugin.change(commit, at.next, &tables[table], change, out)?;
+            if tables[table].description.database == self.database {
+                self.plugin.change(commit, at.next, &tables[table], change, out)?;
+            }
             at.next = after;
         }
         *at = Partial { run: at.run + 1, run_start: after, next: after };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_catalog::{DATABASE_NAME, EngineResult};
+use ledgerline_catalog::EngineResult;
 use ledgerline_engine::Isolation;
 use ledgerline_planner::ResultColumn;
 use ledgerline_value::{PgLsn, Result, Type, Value, bail, state};
@@ -53,7 +53,12 @@ impl Session {
             session.backend.interruptible(position_with_snapshot(&session.node)).await??;
         // No role has this name, and every node of the volume makes the same number of it.
         let system = u128::from_le_bytes(self.decoy_salt("\0system").unwrap_or_default()) >> 65;
-        let row = row![system.to_string(), 1, PgLsn(position).to_string(), DATABASE_NAME];
+        let row = row![
+            system.to_string(),
+            1,
+            PgLsn(position).to_string(),
+            &*self.cx.catalog.database().name
+        ];
         self.send_row(["systemid", "timeline", "xlogpos", "dbname"], &row, out)
     }
 

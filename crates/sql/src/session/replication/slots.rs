@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_catalog::encoding::{decode, encode};
-use ledgerline_catalog::{EngineResult, Slot, SlotState};
+use ledgerline_catalog::{DatabaseId, EngineResult, Slot, SlotState};
 use ledgerline_engine::{Isolation, RowLock, Snapshot, Transaction, TreeId, Wait};
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, SqlError, bail, error};
@@ -125,6 +125,11 @@ pub(super) async fn read(
     node.slot_holders.decode(txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?.as_deref())
 }
 
+pub(super) async fn have_ever_existed(txn: &mut Transaction) -> Result<bool> {
+    let snapshot = txn.latest().sql()?;
+    Ok(txn.get(&snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?.is_some())
+}
+
 /// The newest list, which nobody else can change until the transaction ends.
 pub(super) struct Locked {
     pub slots: Vec<Slot>,
@@ -191,6 +196,16 @@ impl Context {
             Ok(slot.confirmed)
         })
         .await
+    }
+
+    /// Drops a database's slots if this transaction commits. None is in use, as it has no sessions.
+    pub(crate) async fn drop_slots_of(&mut self, database: DatabaseId) -> Result<()> {
+        if !have_ever_existed(&mut self.txn).await? {
+            return Ok(());
+        }
+        let mut locked = Locked::take(&self.session.node, &mut self.txn).await?;
+        locked.slots.retain(|slot| slot.database != database);
+        locked.save(&mut self.txn).await
     }
 
     pub(super) async fn drop_slot(&mut self, name: &str) -> Result<()> {

@@ -114,7 +114,9 @@ impl Plugin for TestDecoding {
     }
 
     fn commit(&mut self, commit: &CommitInfo, out: &mut Messages) {
-        self.has_begun = false;
+        if !std::mem::take(&mut self.has_begun) {
+            return;
+        }
         let mut line = self.with_xid("COMMIT", commit);
         if self.shows_time {
             line +=

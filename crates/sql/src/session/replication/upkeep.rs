@@ -4,12 +4,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_catalog::{Captured, Catalog, EngineResult, SlotState};
+use ledgerline_catalog::{Captured, Catalog, DatabaseId, EngineResult, SlotState};
 use ledgerline_engine::Transaction;
 use ledgerline_host::Gauge;
 use ledgerline_value::Result;
 
-use super::slots::{Locked, begin_aside};
+use super::slots::{self, Locked, begin_aside};
 use crate::ddl;
 use crate::session::settings::table::{self, SLOT_BOUND};
 use crate::session::{Session, SharedState};
@@ -31,7 +31,7 @@ pub struct SlotUpkeep {
 /// How many bytes of changes one slot may hold back. That is no more than the room that is left, so
 /// a stopped consumer loses its slot before anyone's write is refused.
 pub(super) fn bound(catalog: &Catalog, txn: &Transaction) -> u64 {
-    let set = catalog.database().settings.iter().find(|(name, _)| name == SLOT_BOUND);
+    let set = catalog.first_database().settings.iter().find(|(name, _)| name == SLOT_BOUND);
     let text =
         set.map(|(_, value)| value.as_str()).or(table::find(SLOT_BOUND).map(|it| it.default));
     let chosen = text.and_then(table::megabytes).expect("a stored setting is valid") << 20;
@@ -59,18 +59,22 @@ impl SlotUpkeep {
             return Ok(());
         }
         let catalog = self.node.catalogs.newest(&mut begin_aside(&self.node)).await?;
-        let Some(captured) = catalog.database().captured else { return Ok(()) };
-        let (horizon, needed) = self.enforce(&catalog, &report).await?;
+        if !slots::have_ever_existed(&mut begin_aside(&self.node)).await? {
+            return Ok(());
+        }
+        let (horizon, slots) = self.enforce(&catalog, &report).await?;
         self.trim(horizon).await?;
-        if needed < captured {
-            Box::pin(self.capture_less()).await?;
+        for database in catalog.databases() {
+            if Some(needed_by(&slots, database.id)) < database.captured {
+                Box::pin(self.capture_less(database.id)).await?;
+            }
         }
         Ok(())
     }
 
     /// Gives up the slots that are past the bound. Returns the position up to which no other needs
-    /// any change, and what they need captured.
-    async fn enforce(&self, catalog: &Catalog, report: &impl Fn(&str)) -> Result<(u64, Captured)> {
+    /// any change, and the slots.
+    async fn enforce(&self, catalog: &Catalog, report: &impl Fn(&str)) -> Result<(u64, Locked)> {
         let mut txn = begin_aside(&self.node);
         let bound = bound(catalog, &txn);
         self.bound_bytes.set(bound as i64);
@@ -92,7 +96,7 @@ impl SlotUpkeep {
         given_up.iter().for_each(|name| report(name));
         self.held_bytes.set(most as i64);
         self.lost.set(locked.slots.iter().filter(|it| it.state == SlotState::Lost).count() as i64);
-        Ok((horizon, needed_by(&locked)))
+        Ok((horizon, locked))
     }
 
     async fn trim(&self, horizon: u64) -> Result<()> {
@@ -108,17 +112,18 @@ impl SlotUpkeep {
     }
 
     /// The list stays locked until the commit, so a slot that is added meanwhile finds the result.
-    async fn capture_less(&self) -> Result<()> {
-        let cx = &mut Session::new(&self.node, None).cx;
+    async fn capture_less(&self, database: DatabaseId) -> Result<()> {
+        let cx = &mut Session::in_background(&self.node, database).cx;
         cx.begin();
         cx.txn.client().set_lock_timeout(Some(LOCK_TIMEOUT));
-        let needed = needed_by(&Locked::take(&self.node, &mut cx.txn).await?);
+        let needed = needed_by(&Locked::take(&self.node, &mut cx.txn).await?, database);
         ddl::captured::keep_within(cx, Captured::NoTables..=needed).await?;
         cx.commit().await
     }
 }
 
-fn needed_by(list: &Locked) -> Captured {
-    let whole = list.slots.iter().filter(|slot| slot.state != SlotState::Lost);
+fn needed_by(list: &Locked, database: DatabaseId) -> Captured {
+    let whole =
+        list.slots.iter().filter(|it| it.database == database && it.state != SlotState::Lost);
     whole.map(|slot| slot.plugin.needs()).max().unwrap_or(Captured::NoTables)
 }

@@ -1,7 +1,7 @@
 //! `pg_replication_slots` and `pg_stat_replication`.
 
 use ledgerline_catalog::predefined::READ_ALL_STATS;
-use ledgerline_catalog::{DATABASE, DATABASE_NAME, EngineResult, SlotState};
+use ledgerline_catalog::{EngineResult, SlotState};
 use ledgerline_value::{PgLsn, Result, Value};
 
 use super::slots::{self, Holder};
@@ -55,8 +55,8 @@ async fn slot_rows(cx: &mut Context) -> Result<Vec<Row>> {
         rows.push(row![
             slot.name,
             slot.plugin.name(),
-            DATABASE,
-            DATABASE_NAME,
+            slot.database.0,
+            cx.catalog.database_with(slot.database).map(|it| &*it.name),
             slot.is_temporary,
             holder.is_some(),
             holder.map(|holder| holder.pid),
