@@ -21,6 +21,7 @@ const MAX_SITES: usize = 4096;
 pub struct Moment {
     zone: TimeZone,
     zone_name: String,
+    day_first: bool,
     /// `None` if no literal depended on the clock.
     time: Option<i64>,
     /// The search path and what the statement named. A change to either has the literals read anew.
@@ -58,7 +59,8 @@ impl Drop for Restore<'_> {
 
 impl PartialEq for Moment {
     fn eq(&self, other: &Moment) -> bool {
-        (&self.zone_name, self.time) == (&other.zone_name, other.time)
+        (&self.zone_name, self.day_first, self.time)
+            == (&other.zone_name, other.day_first, other.time)
     }
 }
 
@@ -77,6 +79,7 @@ impl Moment {
     /// Whether its literals would be read in the same way now.
     pub fn is_present(&self, env: &value::Context) -> bool {
         self.time.is_none_or(|time| time == env.transaction_time)
+            && self.day_first == env.day_first
             && self.zone_name == env.time_zone.to_string()
     }
 }
@@ -132,7 +135,7 @@ impl PlanEnv<'_> {
         let Some(known) = known else { return Ok(None) };
         let mut env = self.eval.clone();
         if let Some(known) = &known {
-            env.time_zone = known.zone.clone();
+            (env.time_zone, env.day_first) = (known.zone.clone(), known.day_first);
             env.transaction_time = known.time.unwrap_or(env.transaction_time);
         }
         let (value, time) = (cast.apply(&env, text.clone())?, env.transaction_time);
@@ -142,7 +145,9 @@ impl PlanEnv<'_> {
         let (zone_name, time) = (env.time_zone.to_string(), reads_clock.then_some(time));
         if let Some(reading) = &mut *reading.lock() {
             let (zone, schemas, relations) = (env.time_zone, Vec::new(), Vec::new());
-            reading.found = Some(Arc::new(Moment { zone, zone_name, time, schemas, relations }));
+            let day_first = env.day_first;
+            reading.found =
+                Some(Arc::new(Moment { zone, zone_name, day_first, time, schemas, relations }));
         }
         Ok(Some(value))
     }

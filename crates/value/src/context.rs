@@ -21,6 +21,8 @@ pub struct Context {
     pub time_zone: TimeZone,
     /// Whether `IntervalStyle` is `iso_8601`.
     pub iso_intervals: bool,
+    /// Whether `DateStyle` has the order `DMY`.
+    pub day_first: bool,
     pub transaction_time: i64,
     pub statement_time: i64,
     /// The present, for `clock_timestamp()`.
@@ -42,6 +44,7 @@ impl Context {
         Context {
             time_zone: TimeZone::UTC,
             iso_intervals: false,
+            day_first: false,
             transaction_time: now,
             statement_time: now,
             clock: crate::datetime::now,

@@ -1,5 +1,7 @@
 //! Giving expressions the types that their places need.
 
+use std::borrow::Cow;
+
 use ledgerline_catalog::Column;
 use ledgerline_value::{
     Cast, Category, Coercion, NO_TYPMOD, Result, SqlError, TimeZone, Type, Value, bail,
@@ -79,8 +81,9 @@ impl Binder<'_> {
                 return Ok(Some(retyped(expr)));
             }
             Kind::Const(text) if expr.ty == Type::Unknown => {
-                let value =
-                    cast.apply(self.env.eval, text.clone()).map_err(|error| error.at(location))?;
+                let value = cast
+                    .apply(&self.literal_context(), text.clone())
+                    .map_err(|error| error.at(location))?;
                 self.note_literal(location, ty, &value);
                 match &value {
                     Value::Reg(oid, _) => self.note_use(*oid),
@@ -156,11 +159,21 @@ impl Binder<'_> {
         Ok(converted.map(|expr| Binder::fit(expr, typmod, how == Coercion::Explicit)))
     }
 
-    /// Whether a literal means the same in another time zone on another day. One that does not
+    /// Stored SQL has the month first, whatever the session's order.
+    fn literal_context(&self) -> Cow<'_, ledgerline_value::Context> {
+        let mut context = Cow::Borrowed(self.env.eval);
+        if context.day_first && self.stored_uses.is_some() {
+            context.to_mut().day_first = false;
+        }
+        context
+    }
+
+    /// Whether a literal means the same under other settings on another day. One that does not
     /// is fixed as `moment.rs` says, or else read when the plan is run.
     fn reads_alike_everywhere(&self, cast: &Cast, text: &Value, value: &Value) -> bool {
         let mut elsewhere = self.env.eval.clone();
         elsewhere.transaction_time += OVER_A_DAY;
+        elsewhere.day_first = !elsewhere.day_first && self.stored_uses.is_none();
         ["UTC", "+05:45"].into_iter().flat_map(TimeZone::parse).all(|zone| {
             elsewhere.time_zone = zone;
             cast.apply(&elsewhere, text.clone()).is_ok_and(|other| other == *value)

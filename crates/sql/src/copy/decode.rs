@@ -20,6 +20,8 @@ pub struct Decoder {
     ended: bool,
     /// Whether lines end in a carriage return and a newline. The first decides for all.
     is_crlf: Option<bool>,
+    /// Whether they end in a carriage return alone. They then count as not `is_crlf`.
+    is_cr: bool,
     /// The last row's fields, unescaped, end to end.
     bytes: Vec<u8>,
     fields: Vec<Option<Range<usize>>>,
@@ -47,6 +49,7 @@ impl Decoder {
             past_signature: false,
             ended: false,
             is_crlf: None,
+            is_cr: false,
             bytes: Vec::new(),
             fields: Vec::new(),
         }
@@ -57,8 +60,15 @@ impl Decoder {
         const MOST_BYTES: usize = 32 << 10;
         let input = &self.input[self.start..];
         let input = input[..input.len().min(MOST_BYTES)].to_vec();
-        let Decoder { past_signature, ended, is_crlf, .. } = *self;
-        Decoder { input, past_signature, ended, is_crlf, ..Decoder::new(self.options.clone()) }
+        let Decoder { past_signature, ended, is_crlf, is_cr, .. } = *self;
+        Decoder {
+            input,
+            past_signature,
+            ended,
+            is_crlf,
+            is_cr,
+            ..Decoder::new(self.options.clone())
+        }
     }
 
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
@@ -103,7 +113,7 @@ impl Decoder {
     fn text_row(&mut self, last: bool) -> Result<bool> {
         // A line that has been searched before is not searched from its start again. One that ends
         // in a bare newline is an error once the first has ended otherwise.
-        let may_be_plain = self.scanned == self.start && self.is_crlf != Some(true);
+        let may_be_plain = self.scanned == self.start && self.is_crlf != Some(true) && !self.is_cr;
         self.is_in_place = may_be_plain && self.split_plain_line();
         if self.is_in_place {
             return Ok(true);
@@ -126,7 +136,8 @@ impl Decoder {
         let stripped = line.strip_suffix(b"\r").filter(|before| !is_escaped(before));
         let (line, has_newline) = (stripped.unwrap_or(line), end < input.len());
         let is_crlf = stripped.is_some();
-        if (has_newline || is_crlf) && *self.is_crlf.get_or_insert(is_crlf) != is_crlf {
+        let is_stray = self.is_cr && input.get(end) == Some(&b'\n');
+        if is_stray || (has_newline || is_crlf) && *self.is_crlf.get_or_insert(is_crlf) != is_crlf {
             let how = if self.options.format == Format::Csv { "unquoted" } else { "literal" };
             let what = if is_crlf { "carriage return" } else { "newline" };
             bail!(BAD_COPY_FILE_FORMAT, "{how} {what} found in data");
@@ -190,6 +201,11 @@ impl Decoder {
                 self.in_quotes = !self.in_quotes;
             } else if byte == b'\n' && !self.in_quotes {
                 return Some(self.scanned);
+            } else if byte == b'\r' && !self.in_quotes {
+                self.is_cr |= self.is_crlf.is_none() && *self.input.get(self.scanned + 1)? != b'\n';
+                if self.is_cr {
+                    return Some(self.scanned);
+                }
             }
             self.scanned += 1;
         }
@@ -392,6 +408,8 @@ mod tests {
             let count = |data: &[u8]| decode(format, data, piece).ok().map(|rows| rows.len());
             assert_eq!(count(b"a\r\nb\r\nc"), Some(3));
             assert_eq!(count(b"a\r\n\\.\r\nb\n"), Some(1));
+            assert_eq!(count(b"a\r\rb\r"), Some(3));
+            assert_eq!(count(b"a\rb\nc"), None);
             assert_eq!(count(b"a\nb\r\n"), None);
             assert_eq!(count(b"a\nb\r"), None);
             assert_eq!(count(b"a\r\nb\n"), None);

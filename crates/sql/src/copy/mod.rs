@@ -1,5 +1,6 @@
 //! `COPY` between a table or a query and the client.
 
+mod charset;
 mod decode;
 mod encode;
 mod options;
@@ -9,7 +10,10 @@ use std::sync::Arc;
 use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{ColumnId, EngineResult, Privileges, Relation};
 use ledgerline_engine::{LockMode, LockName, Wait};
-use ledgerline_value::{Result, SqlError, Value, bail, error, wire};
+use ledgerline_planner::bind::Binder;
+use ledgerline_value::{
+    Coercion, NO_TYPMOD, Result, SqlError, Type, Value, apply_typmod, bail, error, wire,
+};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, RangeVar};
 
@@ -20,6 +24,7 @@ use crate::Context;
 use crate::ddl::large_load;
 use crate::exec::ROWS_AHEAD;
 use crate::exec::modify::TableWriter;
+use crate::scalar::Scalar;
 use crate::session::{Output, Session, Stream, Tag, node_text};
 use crate::statement::{Plan, compile};
 
@@ -31,8 +36,6 @@ pub(crate) async fn run(
     if copy.is_program || !copy.filename.is_empty() {
         return Err(SqlError::unsupported("COPY with a file or a program on the server")
             .with_hint("Use STDIN or STDOUT, as psql's \\copy does."));
-    } else if copy.where_clause.is_some() {
-        return Err(SqlError::unsupported("COPY … WHERE"));
     }
     let count = match &copy.relation {
         Some(name) if copy.is_from => from_client(session, copy, name, out).await?,
@@ -135,10 +138,12 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
         line = [BINARY_SIGNATURE, &[0; 8]].concat();
     } else if encoder.options.header != Header::None {
         encoder.header(columns, &mut line);
+        encoder.options.charset.encode(&mut line)?;
         out.copy_out(&std::mem::take(&mut line))?;
     }
     while stream.advance(&mut session.cx, usize::MAX).await? {
         encoder.row(&session.cx.env, columns, stream.current().1.unwrap_or_default(), &mut line)?;
+        encoder.options.charset.encode(&mut line)?;
         out.copy_out(&line)?;
         line.clear();
         count += 1;
@@ -188,13 +193,16 @@ async fn from_client(
     let options = Options::parse(copy, &names)?;
     let format = options.format;
     let header = options.header;
+    let condition = condition(&session.cx, copy, &table)?;
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
+    writer.condition = condition.clone();
     let mut moves_at = Some(large_load::first_try(&session.cx));
     session.cx.exec.unread_load = Some(table.oid);
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 
     let cx = &mut session.cx;
+    let mut transcoder = options.charset.transcoder();
     let mut decoder = Decoder::new(options);
     let mut values = Vec::new();
     let mut line = 0u64;
@@ -202,8 +210,17 @@ async fn from_client(
     let mut more = true;
     // Take the data as it arrives, and insert each row once the whole of it has come.
     while more {
-        more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
         let place = |line| format!("COPY {}, line {line}", table.name);
+        if let Some(error) = transcoder.as_mut().and_then(|it| it.failure.take()) {
+            return Err(error.with_context(place(line + 1)));
+        }
+        let start = decoder.input.len();
+        more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
+        if let Some(transcoder) = &mut transcoder {
+            transcoder.convert(&mut decoder.input, start, !more);
+            // The rows before a bad byte are read first, so that its error has the right line.
+            more |= transcoder.failure.is_some();
+        }
         while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
             line += 1;
             if line.is_multiple_of(ROWS_AHEAD as u64) && cx.txn.expects_misses() {
@@ -222,7 +239,16 @@ async fn from_client(
             } else {
                 match parse_row(cx, &decoder, format, &table, &ids, &mut values) {
                     Ok(()) => writer.insert(cx, &mut values).await,
-                    Err(error) => Err(error),
+                    Err(error) => {
+                        let field = ids.get(values.len()).zip(decoder.fields().nth(values.len()));
+                        let field = field.map(|(&id, bytes)| {
+                            describe_field(
+                                &table.columns[id].name,
+                                bytes.filter(|_| format != Format::Binary),
+                            )
+                        });
+                        return Err(error.with_context(place(line) + &field.unwrap_or_default()));
+                    }
                 }
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
@@ -235,6 +261,7 @@ async fn from_client(
                 writer.finish(cx).await?;
                 let moved = Box::pin(large_load::move_table(cx, table.clone())).await?;
                 writer = TableWriter::new(cx, &moved, &ids).await?;
+                writer.condition = condition.clone();
                 if let Some(snapshot) = snapshot {
                     writer.inherit(cx, snapshot, !Arc::ptr_eq(&moved, &table));
                 }
@@ -246,6 +273,30 @@ async fn from_client(
     writer.finish(cx).await.map(|()| count)
 }
 
+fn condition(cx: &Context, copy: &CopyStmt, table: &Relation) -> Result<Option<Arc<Scalar>>> {
+    const PLACE: &str = "COPY FROM WHERE conditions";
+    let Some(node) = &copy.where_clause else { return Ok(None) };
+    let binder = Binder::new(cx.plan_env(), &[], None);
+    let condition = Scalar::compile_over(cx, binder, node, Some(table), PLACE)?;
+    if condition.columns.iter().any(|&id| table.columns[id].generated) {
+        bail!(INVALID_COLUMN_REFERENCE, "generated columns are not supported in {PLACE}");
+    }
+    let ty = condition.ty.clone();
+    match condition.cast(cx, &Type::Bool, NO_TYPMOD, Coercion::Assignment)? {
+        None => bail!(DATATYPE_MISMATCH, "argument of WHERE must be type boolean, not type {ty}"),
+        condition => Ok(condition.map(Arc::new)),
+    }
+}
+
+/// Ends an error's context, which quotes as much of the value as PostgreSQL's does.
+fn describe_field(column: &str, text: Option<&[u8]>) -> String {
+    const MAX_QUOTED_BYTES: usize = 100;
+    let Some(text) = text else { return format!(", column {column}") };
+    let more = if text.len() > MAX_QUOTED_BYTES { "..." } else { "" };
+    let start = String::from_utf8_lossy(&text[..text.len().min(MAX_QUOTED_BYTES)]);
+    format!(", column {column}: \"{}{more}\"", start.replace('\0', "\u{fffd}"))
+}
+
 fn check_header(decoder: &Decoder, names: &[&str], header: Header) -> Result<()> {
     if header == Header::Match
         && !decoder.fields().eq(names.iter().map(|name| Some(name.as_bytes())))
@@ -255,6 +306,7 @@ fn check_header(decoder: &Decoder, names: &[&str], header: Header) -> Result<()>
     Ok(())
 }
 
+/// After an error, `values` has the fields before the one at fault.
 fn parse_row(
     cx: &Context,
     decoder: &Decoder,
@@ -269,11 +321,12 @@ fn parse_row(
         && format != Format::Binary
         && decoder.fields().all(|it| it.is_none_or(<[u8]>::is_empty));
     if fields.len() > ids.len() + usize::from(is_empty_row) {
+        values.resize(ids.len(), Value::Null);
         bail!(BAD_COPY_FILE_FORMAT, "extra data after last expected column");
     }
     values.clear();
     for column in ids.iter().map(|&id| &table.columns[id]) {
-        values.push(match fields.next() {
+        let value = match fields.next() {
             None => {
                 return Err(error!(
                     BAD_COPY_FILE_FORMAT,
@@ -287,6 +340,10 @@ fn parse_row(
             Some(Some(bytes)) => {
                 wire::parse_field(&cx.env, &column.ty, column.typmod, wire::check_text(bytes)?)?
             }
+        };
+        values.push(match column.typmod {
+            NO_TYPMOD => value,
+            typmod => apply_typmod(value, &column.ty, typmod, false)?,
         });
     }
     Ok(())

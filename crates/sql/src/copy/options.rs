@@ -4,6 +4,7 @@ use ledgerline_value::{Result, SqlError, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, DefElem};
 
+use super::charset::Charset;
 use crate::session::settings::table::parse_bool;
 use crate::session::{node_text, option_text};
 
@@ -24,6 +25,7 @@ pub enum Header {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub format: Format,
+    pub charset: Charset,
     pub delimiter: u8,
     pub null: String,
     pub header: Header,
@@ -41,6 +43,7 @@ impl Options {
         let is_csv = format == Format::Csv;
         Options {
             format,
+            charset: Charset::Utf8,
             delimiter: if is_csv { b',' } else { b'\t' },
             null: if is_csv { "" } else { "\\N" }.to_owned(),
             header: Header::None,
@@ -113,8 +116,8 @@ impl Options {
             "force_quote" if !is_from => self.force_quote = chosen(option, columns)?,
             "force_not_null" if is_from => self.force_not_null = chosen(option, columns)?,
             "force_null" if is_from => self.force_null = chosen(option, columns)?,
-            "encoding"
-                if text.is_some_and(|text| text.replace('-', "").eq_ignore_ascii_case("utf8")) => {}
+            "encoding" if self.format == Format::Binary => {}
+            "encoding" => self.charset = Charset::named(&text.unwrap_or_default())?,
             _ => {
                 return Err(SqlError::unsupported(format!(
                     "the COPY option \"{name}\" in this form"

@@ -257,6 +257,7 @@ impl Context {
         session.applied_settings = session.settings.version();
         self.env.time_zone = session.settings.time_zone.clone();
         self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
+        self.env.day_first = session.settings.get("DateStyle") == Some("ISO, DMY");
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
         self.txn.set_early_results(session.settings.is_on("ledgerline.early_results"));
         let logs_waits = session.settings.is_on("log_lock_waits");

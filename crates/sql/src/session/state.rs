@@ -142,7 +142,8 @@ impl Context {
     /// Call when `path` or the time zone has changed.
     pub(crate) fn update_scope(&mut self) {
         let time_zone = self.session.settings.get("TimeZone");
-        self.session.naming = HASH_KEY.hash_one((&self.path, time_zone, self.env.iso_intervals));
+        self.session.naming =
+            HASH_KEY.hash_one((&self.path, time_zone, self.env.iso_intervals, self.env.day_first));
     }
 }
 

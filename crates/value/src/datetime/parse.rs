@@ -1,4 +1,4 @@
-//! Reading dates and times: ISO 8601, month-day-year with slashes, and months by name.
+//! Reading dates and times: ISO 8601, numbers in the order of `DateStyle`, and months by name.
 
 use super::{
     Civil, MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_MINUTE, MICROS_PER_SECOND, MONTHS, TimeZone,
@@ -19,7 +19,14 @@ pub(crate) fn parse(context: &Context, ty: &Type, text: &str) -> Result<Value> {
             error!(INVALID_DATETIME_FORMAT, "invalid input syntax for type {ty}: \"{text}\"")
         }
         Fault::Range => {
-            error!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{text}\"")
+            let error =
+                error!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{text}\"");
+            let mut reversed = context.clone();
+            reversed.day_first ^= true;
+            match read(&reversed, ty, text) {
+                Ok(_) => error.with_hint("Perhaps you need a different \"datestyle\" setting."),
+                Err(_) => error,
+            }
         }
         Fault::Other(error) => error,
     })
@@ -40,7 +47,10 @@ fn may_be_unusual(ty: &Type, text: &str) -> bool {
         rest = if word.is_empty() { after_digits } else { after_word };
         if word.is_empty() {
             fields += 1;
-            is_marked |= !matches!(digits.len(), 1 | 2 | 4) || *ty == Type::Time;
+            // Five digits alone are a spreadsheet's serial number, and no date.
+            let is_plain = matches!(digits.len(), 1 | 2 | 4)
+                || digits.len() == 5 && digits == wire::trim(&text);
+            is_marked |= !is_plain || *ty == Type::Time;
         } else if month(word).is_some() {
             fields += 1;
         } else if MARKS.split_whitespace().any(|mark| mark == word) {
@@ -93,8 +103,12 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
     }
 
     // Otherwise, read the fields one at a time.
-    let mut parts =
-        Parts { today: date_of(now).into(), time_first: *ty == Type::Time, ..Parts::default() };
+    let mut parts = Parts {
+        today: date_of(now).into(),
+        day_first: context.day_first,
+        time_first: *ty == Type::Time,
+        ..Parts::default()
+    };
     let mut rest = text.as_str();
     while !rest.is_empty() {
         rest = parts.take(rest)?.trim_start_matches(is_gap);
@@ -120,6 +134,7 @@ fn read(context: &Context, ty: &Type, text: &str) -> Result<Value, Fault> {
 #[derive(Default)]
 struct Parts<'a> {
     today: i64,
+    day_first: bool,
     /// A bare number is a time rather than a date.
     time_first: bool,
     /// Some field has been read already.
@@ -222,6 +237,7 @@ impl<'a> Parts<'a> {
     fn year_first(&mut self) {
         if self.numbers[0].len() == 2 {
             self.numbers.rotate_left(1);
+            self.day_first = false;
         }
     }
 
@@ -366,6 +382,7 @@ impl<'a> Parts<'a> {
         {
             ([], None, Some(days)) if !is_bc => return Ok(days),
             (&[year, month, day], None, None) if year.len() > 2 => (year, number(month)?, day),
+            (&[day, month, year], None, None) if self.day_first => (year, number(month)?, day),
             (&[month, day, year], None, None) => (year, number(month)?, day),
             (&[year, day], Some(month), None) if year.len() > 2 => (year, month, day),
             (&[day, year], Some(month), None) => (year, month, day),

@@ -22,10 +22,13 @@ use super::{InUse, Writing, foreign_key, violation};
 use crate::Context;
 use crate::exec::foresight::foresee_insert;
 use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
+use crate::scalar::Scalar;
 
 /// Inserts rows as `INSERT` does. The caller holds the table's lock and has checked privileges.
 /// The relation need not be in the catalog.
 pub struct TableWriter {
+    /// Rows that do not pass it, once they have their defaults, are left out.
+    pub condition: Option<Arc<Scalar>>,
     target: Target,
     given: Vec<ColumnId>,
     defaults: Vec<(ColumnId, Expr)>,
@@ -109,6 +112,7 @@ impl TableWriter {
         let target =
             Target::with_partitions(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[])?;
         Ok(TableWriter {
+            condition: None,
             can_insert_at_once: can_insert_at_once(&target),
             target,
             given: columns.to_vec(),
@@ -136,7 +140,7 @@ impl TableWriter {
     }
 
     /// Takes values of the columns' types, leaves others in their place, and applies their
-    /// modifiers. False if a trigger skipped the row.
+    /// modifiers. False if a trigger or the condition skipped the row.
     pub async fn insert(&mut self, cx: &mut Context, values: &mut [Value]) -> Result<bool> {
         let TableWriter { target, row, .. } = self;
         let run = &mut Run::new(cx, &[], &mut self.state);
@@ -150,6 +154,11 @@ impl TableWriter {
         }
         for (id, default) in &self.defaults {
             row[*id] = run.eval(default, &[]).await?;
+        }
+        if let Some(condition) = &self.condition
+            && Box::pin(condition.eval(run.cx, row)).await?.as_bool() != Some(true)
+        {
+            return Ok(false);
         }
         let target = route(target, run, row)?;
         if self.can_insert_at_once && run.cx.txn.is_loading(target.layout.tree) {

@@ -24,7 +24,7 @@ pub(super) fn relation() -> SystemRelation {
             let has_rows = locks.iter().any(|lock| lock.row.is_some());
             let tables = if has_rows { tables_by_tree(&cx.catalog) } else { Default::default() };
             let now = datetime::now();
-            locks.iter().map(|it| lock(it, &tables, now)).collect()
+            locks.iter().map(|it| lock(cx, it, &tables, now)).collect()
         },
     )
     .live()
@@ -76,7 +76,7 @@ pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
     }
 }
 
-fn lock(lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
+fn lock(cx: &Context, lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
     let relation = match lock.name {
         Some(LockName::Object(oid)) => Some(oid as Oid),
         _ => lock.row.and_then(|(tree, _)| tables.get(&tree).copied()),

@@ -210,7 +210,13 @@ impl Settings {
     pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let reset = || self.at_login.get(name).unwrap_or_default().to_owned();
         let (name, value) = match table::find(name) {
-            Some(known) => (known.name.to_owned(), known.normalize(value.unwrap_or(&reset()))?),
+            Some(known) => {
+                let mut value = known.normalize(value.unwrap_or(&reset()))?;
+                if matches!(known.kind, table::Kind::DateStyle) && value == table::ISO_STYLE {
+                    value = self.get(known.name).unwrap_or_default().to_owned();
+                }
+                (known.name.to_owned(), value)
+            }
             None if name.contains('.') && !name.starts_with("ledgerline.") => {
                 if self.custom.len() >= MAX_CUSTOM_SETTINGS && !self.was_made(name) {
                     bail!(PROGRAM_LIMIT_EXCEEDED, "too many custom settings");

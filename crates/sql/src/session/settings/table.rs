@@ -28,6 +28,8 @@ pub enum Kind {
     /// Comma-separated identifiers.
     Names,
     TimeZone,
+    /// The style ISO, with the order MDY or DMY.
+    DateStyle,
     /// Some of PL/pgSQL's optional checks.
     ExtraChecks,
     /// PostgreSQL has other values, which would change answers; we have only the default, under
@@ -37,6 +39,8 @@ pub enum Kind {
     Fixed,
 }
 
+/// A `DateStyle` that leaves the order of day and month as it is.
+pub const ISO_STYLE: &str = "ISO";
 pub const ISOLATION_LEVELS: &[&str] =
     &["read uncommitted", "read committed", "repeatable read", "serializable"];
 const MESSAGE_LEVELS: &[&str] = &[
@@ -69,7 +73,7 @@ definitions! {
     "client_min_messages" = "notice": Choice(MESSAGE_LEVELS),
     "data_checksums" = "on": Fixed,
     "data_directory_mode" = "0700": Fixed,
-    "DateStyle" = "ISO, MDY": Only(&["iso", "mdy", "mdy,iso", "iso,us"]),
+    "DateStyle" = "ISO, MDY": DateStyle,
     "deadlock_timeout" = "1s": Milliseconds,
     "default_table_access_method" = "heap": Only(&[]),
     "default_tablespace" = "": Only(&["pg_default"]),
@@ -273,7 +277,7 @@ impl Definition {
                 match value.replace(['-', '_', '\''], "").to_ascii_lowercase().as_str() {
                     "utf8" | "unicode" => "UTF8".to_owned(),
                     "sqlascii" => "SQL_ASCII".to_owned(),
-                    _ => return Err(SqlError::unsupported(format!("client_encoding \"{value}\""))),
+                    _ => return Err(SqlError::unsupported(format!("client_encoding \"{value}\"")).with_hint("Use UTF8. For a file in another encoding, give COPY the option ENCODING.")),
                 }
             }
             Kind::Choice(_)
@@ -292,6 +296,21 @@ impl Definition {
                 super::ExtraChecks::parse(value).map(|_| value.to_owned()).ok_or_else(invalid)?
             }
             Kind::TimeZone => TimeZone::parse(value)?.to_string(),
+            Kind::DateStyle => {
+                let mut order = None;
+                for word in value.to_ascii_lowercase().split(',') {
+                    let named = match word.trim() {
+                        "iso" | "default" => continue,
+                        "mdy" | "us" | "noneuro" | "noneuropean" => "MDY",
+                        "dmy" | "euro" | "european" => "DMY",
+                        _ => return Err(SqlError::unsupported(format!("{name} = \"{value}\""))),
+                    };
+                    if *order.get_or_insert(named) != named {
+                        return Err(invalid());
+                    }
+                }
+                order.map_or(ISO_STYLE.to_owned(), |order| format!("ISO, {order}"))
+            }
             Kind::Only(spellings) => {
                 let plain = |text: &str| text.replace(' ', "").to_ascii_lowercase();
                 if plain(value) != plain(self.default) && !spellings.contains(&&*plain(value)) {
