@@ -119,6 +119,7 @@ impl Context {
         let txn = self.txn.fork()?;
         let backend = Backend::new(self.session.backend.pid, None, txn.client().clone());
         let mut fork = Context::new(txn, State::new(self.session.node.clone(), backend));
+        fork.catalogs = self.catalogs.clone();
         fork.session.settings.return_to(self.session.settings.mark());
         (fork.catalog, fork.path) = (self.catalog.clone(), self.path.clone());
         let own = std::mem::replace(&mut fork.env, self.env.clone());
