@@ -78,7 +78,8 @@ fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Opti
     let is_own = backend.pid == cx.session.backend.pid;
     let name = &activity.application;
     let application = if is_own { &name.newest } else { name.for_others() };
-    let public = row![activity.database.0, database, backend.pid, user.oid, &*user.name, application];
+    let public =
+        row![activity.database.0, database, backend.pid, user.oid, &*user.name, application];
     let lock_wait = awaited_lock.map(|lock| ("Lock", lock));
     let (wait_type, wait) = lock_wait.or(monitor::wait_event(backend, activity.state)).unzip();
     let time = |micros: Option<i64>| micros.map(Value::TimestampTz);

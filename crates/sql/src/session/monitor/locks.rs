@@ -87,7 +87,9 @@ fn lock(cx: &Context, lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64
         Some(LockName::Advisory { space, key }) => {
             row![(key >> 32) as u32, key as u32, i32::from(space)]
         }
-        Some(LockName::Definition(key) | LockName::Shared(key)) => row![Value::Null, u32::try_from(key).ok(), Value::Null],
+        Some(LockName::Definition(key) | LockName::Shared(key)) => {
+            row![Value::Null, u32::try_from(key).ok(), Value::Null]
+        }
         _ => vec![Value::Null; 3],
     };
     let holder = row![

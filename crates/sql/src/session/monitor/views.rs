@@ -31,7 +31,7 @@ const STATEMENTS: &str = "userid oid, dbid oid, toplevel bool=t, queryid int8, q
     jit_inlining_count int8=0, jit_inlining_time float8=0, jit_optimization_count int8=0, \
     jit_optimization_time float8=0, jit_emission_count int8=0, jit_emission_time float8=0, \
     stats_since timestamptz, last_call timestamptz";
-const cx.catalog.database_id().0S: &str = "datid oid, datname name, numbackends int4, xact_commit int8, \
+const DATABASES: &str = "datid oid, datname name, numbackends int4, xact_commit int8, \
     xact_rollback int8, blks_read int8, blks_hit int8, tup_returned int8, tup_fetched int8, \
     tup_inserted int8, tup_updated int8, tup_deleted int8, conflicts int8, temp_files int8, \
     temp_bytes int8, deadlocks int8, checksum_failures int8=null, \
@@ -79,7 +79,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 vec![row![int8(gathered.evictions), since(cx, gathered.statements_reset)]]
             },
         ),
-        View::new(12702, "pg_stat_database", cx.catalog.database_id().0S, database),
+        View::new(12702, "pg_stat_database", DATABASES, database),
         View::new(12703, "pg_stat_database_conflicts", CONFLICTS, |cx| {
             let count = cx.session.node.monitor.counts.gather().totals.database.snapshots_too_old;
             vec![row![cx.catalog.database_id().0, &*cx.catalog.database().name, int8(count)]]
