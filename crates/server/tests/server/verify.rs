@@ -80,7 +80,12 @@ impl Damaged {
     async fn problems(&self) -> Vec<String> {
         let whole = problems(&self.client).await;
         let replica = self.node.replica();
-        assert_eq!(problems_in_steps(&replica.client().await).await.0, whole);
+        assert_eq!(problems_in_steps(&replica.client().await, 1).await.0, whole);
+        // And with sums of entries, and workers.
+        let divided = replica.client().await;
+        divided.batch_execute(crate::parallel::FORCE).await.unwrap();
+        assert_eq!(problems(&divided).await, whole);
+        assert_eq!(problems_in_steps(&divided, 3000).await.0, whole);
         whole
     }
 }
@@ -93,8 +98,10 @@ async fn problems(client: &Client) -> Vec<String> {
 }
 
 /// Also gives how many entries each step checked.
-async fn problems_in_steps(client: &Client) -> (Vec<String>, Vec<i64>) {
-    let sql = format!("SELECT {PROBLEM}, checked, resume FROM ledgerline_verify_step('t', $1, 1)");
+async fn problems_in_steps(client: &Client, entries: usize) -> (Vec<String>, Vec<i64>) {
+    let sql = format!(
+        "SELECT {PROBLEM}, checked, resume FROM ledgerline_verify_step('t', $1, {entries})"
+    );
     let (mut problems, mut steps, mut position) = (Vec::new(), Vec::new(), Some(Vec::<u8>::new()));
     while let Some(from) = position {
         let mut rows = client.query(&sql, &[&from]).await.unwrap();
@@ -116,9 +123,14 @@ async fn a_sound_table_has_no_problems_and_each_entry_is_checked_once() {
         ALTER TABLE t ADD COLUMN later numeric NOT NULL DEFAULT 1.50";
     db.client.batch_execute(more).await.unwrap();
     assert_eq!(db.problems().await, [""; 0]);
-    let steps = problems_in_steps(&db.client).await.1;
+    let steps = problems_in_steps(&db.client, 1).await.1;
     assert!(steps.len() > 100);
     assert_eq!(steps.iter().sum::<i64>(), 3 * 10_003 + 10_001);
+    db.client.batch_execute(crate::parallel::FORCE).await.unwrap();
+    assert_eq!(
+        problems_in_steps(&db.client, 3000).await.1.iter().sum::<i64>(),
+        3 * 10_003 + 10_001
+    );
 }
 
 #[tokio::test]

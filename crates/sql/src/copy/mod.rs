@@ -1,6 +1,7 @@
 //! `COPY` between a table or a query and the client.
 
 mod charset;
+mod chunks;
 mod decode;
 mod encode;
 mod options;
@@ -17,6 +18,7 @@ use ledgerline_value::{
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, RangeVar};
 
+use self::chunks::Chunks;
 use self::decode::Decoder;
 use self::encode::{BINARY_SIGNATURE, Encoder};
 use self::options::{Format, Header, Options};
@@ -24,6 +26,7 @@ use crate::Context;
 use crate::ddl::large_load;
 use crate::exec::ROWS_AHEAD;
 use crate::exec::modify::TableWriter;
+use crate::progress::{self, Task};
 use crate::scalar::Scalar;
 use crate::session::{Output, Session, Stream, Tag, node_text};
 use crate::statement::{Plan, compile};
@@ -133,6 +136,8 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
     let mut encoder = Encoder::new(options);
     let mut line = Vec::new();
     let mut count = 0;
+    let table = copy.relation.as_ref().map(|name| resolve(&session.cx, copy, name)).transpose()?;
+    let _shown = progress::show(&session.cx, Task::Copy, "COPY TO", table.map_or(0, |it| it.0.oid));
     out.start_copy(false, is_binary, columns.len());
     if is_binary {
         line = [BINARY_SIGNATURE, &[0; 8]].concat();
@@ -147,6 +152,7 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
         out.copy_out(&line)?;
         line.clear();
         count += 1;
+        progress::count_copied(&session.cx, count);
         if out.is_full() {
             session.release(out).await?;
         }
@@ -198,6 +204,7 @@ async fn from_client(
     writer.condition = condition.clone();
     let mut moves_at = Some(large_load::first_try(&session.cx));
     session.cx.exec.unread_load = Some(table.oid);
+    let _shown = progress::show(&session.cx, Task::Copy, "COPY FROM", table.oid);
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 
@@ -208,6 +215,7 @@ async fn from_client(
     let mut line = 0u64;
     let mut count = 0;
     let mut more = true;
+    let mut chunks = Chunks::new(format);
     // Take the data as it arrives, and insert each row once the whole of it has come.
     while more {
         let place = |line| format!("COPY {}, line {line}", table.name);
@@ -220,6 +228,14 @@ async fn from_client(
             transcoder.convert(&mut decoder.input, start, !more);
             // The rows before a bad byte are read first, so that its error has the right line.
             more |= transcoder.failure.is_some();
+        }
+        let is_readable = transcoder.as_ref().is_none_or(|it| it.failure.is_none());
+        let must_move = moves_at.is_some_and(|bytes| cx.txn.buffered_bytes() >= bytes);
+        let (may_hold, before) = (more && !must_move && is_readable, line);
+        let is_held = chunks.feed(cx, &mut decoder, &mut writer, &mut line, may_hold).await;
+        count += line - before;
+        if is_held.map_err(|error| error.with_context(place(line + 1)))? {
+            continue;
         }
         while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
             line += 1;
@@ -252,6 +268,7 @@ async fn from_client(
                 }
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
+            progress::count_copied(cx, count);
             cx.maybe_yield().await?;
             if moves_at.take_if(|bytes| cx.txn.buffered_bytes() >= *bytes).is_none() {
                 continue;

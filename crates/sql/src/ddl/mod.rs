@@ -44,6 +44,7 @@ mod target;
 pub(crate) mod temporary;
 mod trigger;
 pub(crate) mod upgrade;
+mod vacuum_full;
 mod view;
 mod view_groups;
 mod view_rows;
