@@ -17,7 +17,8 @@ A cache line that moves between cores costs about 230 ns on the machine at hand,
 | Four trees in the session, and totals for each thread | Chosen. It takes two uncontended locks for a transaction of one statement |
 
 Pages and temporary bytes are counted in a thread-local that the connection swaps in for each poll, so no handle is passed down through the trees.
-The same place holds the reason why the task last returned pending, which is the wait event. Work that a statement gives to other threads is not counted there.
+The same place holds the reason why the task last returned pending, which is the wait event. A parallel worker's counts join its session's when its piece is taken.
+At first a payment showed no hits at all, since its descents are made together, ahead of its statements, on a path that was not counted.
 
 Tables are counted by tree, since a scan of a partition knows nothing else of it. So `TRUNCATE` restarts a table's counts, which PostgreSQL's does not.
 A statement's id is a hash of its tokens, made once when it is compiled. PostgreSQL hashes the bound tree, and so tells apart tables of one name in two schemas.

@@ -183,6 +183,7 @@ impl KeyPrefetch {
         searches.iter().for_each(|(_, _, held, _)| held.page().prefetch_search());
         searches.retain(|(descent, id, held, search)| {
             let page = held.page();
+            crate::usage::count_page_use();
             if let Held::Cached(frame) = &*held {
                 frame.touch();
                 base.offer_top(*id, page);

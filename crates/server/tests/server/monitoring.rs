@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::node::{Node, ask, code, until};
+use crate::node::{Node, ask, code, connect, until};
 use crate::raw::{Raw, bind, execute, parse, query, sync};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, note text);
@@ -227,4 +227,44 @@ async fn what_workers_read_counts_for_their_statement() {
     let counts = "SELECT seq_scan, seq_tup_read, shared_blks_hit + shared_blks_read > 300
         FROM pg_stat_user_tables, pg_stat_statements WHERE query LIKE 'SELECT sum%'";
     assert_eq!(ask(&client, counts).await, "1|5000|t");
+}
+
+#[tokio::test]
+async fn pages_that_a_routine_finds_ahead_of_its_statements_are_hits() {
+    let first = Node::writer();
+    let function = "CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE t SET note = '' WHERE id = 1; UPDATE t SET note = '' WHERE id = 2; END $$";
+    ask(&first.client().await, &format!("{TABLE}; {function}")).await;
+    let node = first.successor(ledgerline_server::engine_config(64 << 20));
+    let client = node.client().await;
+    for _ in 0..50 {
+        ask(&client, "BEGIN; SELECT f(); ROLLBACK").await;
+    }
+    let hits = "SELECT shared_blks_hit >= calls FROM pg_stat_statements WHERE query = 'SELECT f()'";
+    assert_eq!(ask(&client, hits).await, "t");
+}
+
+#[tokio::test]
+async fn each_database_has_its_own_counts_and_its_own_names() {
+    let node = Node::writer();
+    let first = node.client().await;
+    ask(&first, "CREATE DATABASE other").await;
+    let in_other = async || connect(&format!("{} dbname=other", node.dsn())).await.unwrap();
+    let (holder, waiter) = (in_other().await, in_other().await);
+    ask(&first, TABLE).await;
+    ask(&holder, &format!("{TABLE}; ALTER TABLE t RENAME TO u")).await;
+    let calls = "SELECT datname, calls FROM pg_stat_statements JOIN pg_database d ON d.oid = dbid
+        WHERE query LIKE 'INSERT%' ORDER BY 1";
+    assert_eq!(ask(&first, calls).await, "ledgerline|1\nother|1");
+    ask(&first, "SELECT pg_stat_reset()").await;
+    let counts = "SELECT datname, numbackends, xact_commit, xact_rollback, tup_inserted
+        FROM pg_stat_database WHERE numbackends > 0 ORDER BY 1";
+    assert_eq!(ask(&first, counts).await, "ledgerline|1|1|0|0\nother|2|1|0|100");
+
+    ask(&holder, "BEGIN; DELETE FROM u WHERE id = 1").await;
+    tokio::spawn(async move { waiter.batch_execute("DELETE FROM u").await });
+    until(async || !node.server.blockers().is_empty()).await;
+    let blocker = &node.server.blockers()[0];
+    assert_eq!((&*blocker.database, &*blocker.waiters[0].lock), ("other", "a row of u"));
+    until(async || node.server.overview().tables.len() == 2).await;
 }

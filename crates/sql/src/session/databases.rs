@@ -53,6 +53,7 @@ impl Session {
     /// Moves it from the first database, before it has taken any lock.
     pub(super) fn enter_database(&mut self, database: DatabaseId) {
         let cx = &mut self.cx;
+        cx.session.tally.database = database;
         (cx.catalogs, cx.catalog) = (cx.session.node.catalogs_of(database), Arc::default());
         cx.txn.client().set_lock_scope(database.scope());
         cx.session.backend.activity.lock().database = database;

@@ -119,6 +119,7 @@ impl Context {
         let backend = Backend::new(self.session.backend.pid, None, txn.client().clone());
         let mut fork = Context::new(txn, State::new(self.session.node.clone(), backend));
         fork.catalogs = self.catalogs.clone();
+        fork.session.tally.database = self.session.tally.database;
         fork.session.settings.return_to(self.session.settings.mark());
         (fork.catalog, fork.path) = (self.catalog.clone(), self.path.clone());
         let own = std::mem::replace(&mut fork.env, self.env.clone());
@@ -200,6 +201,7 @@ impl State {
         let old = std::mem::replace(self, State::new(self.node.clone(), self.backend.clone()));
         self.settings = old.settings;
         self.login_role = old.login_role;
+        self.tally = old.tally;
         self.roles_taken = old.roles_taken;
         self.notices = old.notices;
         self.notice_bytes = old.notice_bytes;

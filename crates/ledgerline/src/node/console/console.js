@@ -111,8 +111,8 @@ function replaceUnlessSelected(id, children) {
 }
 
 function drawBlockers({ blockers }) {
-  const rowsOf = ({ node, pid, user, state, statement, transaction_seconds: age, waiting, waiters }) => [
-    ["blocker", node, pid, `${user}, ${state}`, age === null ? "" : `${age} s`, statement],
+  const rowsOf = ({ node, pid, user, database, state, statement, transaction_seconds: age, waiting, waiters }) => [
+    ["blocker", node, pid, `${user} in ${database}, ${state}`, age === null ? "" : `${age} s`, statement],
     ...waiters.map((it) => ["", "", it.pid, `waits behind ${it.behind} for ${it.lock}`, `${it.seconds} s`, it.statement]),
     ...(waiting > waiters.length ? [["dim", "", "", `and ${whole(waiting - waiters.length)} more`, "", ""]] : []),
   ];
@@ -121,11 +121,11 @@ function drawBlockers({ blockers }) {
 }
 
 function drawWork({ statements = [], tables = [] }) {
-  drawTable("statements", { Statement: "long", Node: "", Calls: "number", Mean: "number", Total: "number" },
-    statements.map(({ statement, node, calls, total_ms }) =>
-      ["", statement, node, whole(calls), `${(total_ms / calls).toFixed(2)} ms`, `${(total_ms / 1000).toFixed(1)} s`]));
-  drawTable("tables", { Table: "long", Rows: "number", Size: "number", Indexes: "number" },
-    tables.map((it) => ["", it.name, whole(it.rows), size(it.table_bytes), size(it.index_bytes)]));
+  drawTable("statements", { Statement: "long", Database: "", Node: "", Calls: "number", Mean: "number", Total: "number" },
+    statements.map(({ statement, database, node, calls, total_ms }) =>
+      ["", statement, database, node, whole(calls), `${(total_ms / calls).toFixed(2)} ms`, `${(total_ms / 1000).toFixed(1)} s`]));
+  drawTable("tables", { Table: "long", Database: "", Rows: "number", Size: "number", Indexes: "number" },
+    tables.map((it) => ["", it.name, it.database, whole(it.rows), size(it.table_bytes), size(it.index_bytes)]));
 }
 
 function drawNode(node, isDemo) {

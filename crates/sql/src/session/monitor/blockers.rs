@@ -1,14 +1,15 @@
 //! Finding the transactions that others wait behind, from a sample of the lock waits each second.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 
-use ledgerline_catalog::{Catalog, Oid};
-use ledgerline_engine::{LockName, LockWait, TreeId};
+use ledgerline_catalog::Catalog;
+use ledgerline_engine::LockWait;
 use ledgerline_value::datetime;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::locks::{lock_type, tables_by_tree};
+use super::locks::{Tables, lock_type};
 use super::log::log_left_out;
 use super::text::{for_log, normalize, shorten};
 use crate::session::backend::Activity;
@@ -28,6 +29,7 @@ const MAX_LOGGED_WAITS: usize = 20;
 pub struct Blocker {
     pub pid: i32,
     pub user: String,
+    pub database: String,
     pub application: String,
     /// As in `pg_stat_activity`.
     pub state: String,
@@ -64,8 +66,9 @@ pub(super) struct Watch {
 
 struct Sample<'a> {
     node: &'a SharedState,
+    /// Any database's, for the names of roles and databases.
     catalog: &'a Catalog,
-    tables: FxHashMap<TreeId, Oid>,
+    tables: RefCell<Tables>,
 }
 
 impl Watch {
@@ -73,8 +76,7 @@ impl Watch {
     pub fn sample(&mut self, node: &SharedState, catalog: &Catalog) -> Vec<Blocker> {
         let mut waits = node.engine.lock_waits();
         waits.sort_by_key(|wait| Reverse(wait.waited));
-        let tables = if waits.is_empty() { Default::default() } else { tables_by_tree(catalog) };
-        let sample = Sample { node, catalog, tables };
+        let sample = Sample { node, catalog, tables: RefCell::default() };
         self.log_long_waits(&sample, &waits);
 
         // A transaction is remembered until it ends, since its waiters may come and go.
@@ -121,6 +123,7 @@ impl Watch {
                     target: SESSION_LOG,
                     pid = wait.client,
                     user = sample.user(&waiter),
+                    database = sample.database(&waiter),
                     lock = sample.lock(wait),
                     waited_ms = wait.waited.as_millis() as u64,
                     statement = waiter.query.as_deref().map(for_log),
@@ -168,12 +171,15 @@ impl Sample<'_> {
         self.catalog.role(activity.role).map_or("", |role| &role.name)
     }
 
+    fn database(&self, activity: &Activity) -> &str {
+        self.catalog.database_with(activity.database).map_or("", |database| &database.name)
+    }
+
     fn lock(&self, wait: &LockWait) -> String {
-        let table = match wait.name {
-            Some(LockName::Object(oid)) => Some(oid as Oid),
-            _ => wait.tree.and_then(|tree| self.tables.get(&tree).copied()),
-        };
-        match (table.and_then(|oid| self.catalog.relation(oid)), wait.name) {
+        let database = self.node.backend(wait.client).map(|it| it.database()).unwrap_or_default();
+        let table = self.tables.borrow_mut().of_lock(self.node, database, wait.name, wait.tree);
+        let catalog = self.node.catalogs_of(database).newest_cached().unwrap_or_default();
+        match (table.and_then(|oid| catalog.relation(oid)), wait.name) {
             (Some(table), None) => format!("a row of {}", table.name),
             (Some(table), Some(_)) => format!("{:?}Lock on {}", wait.mode, table.name),
             (None, name) => format!("{:?}Lock of type {}", wait.mode, lock_type(name)),
@@ -199,6 +205,7 @@ impl Sample<'_> {
         Blocker {
             pid,
             user: self.user(activity).to_owned(),
+            database: self.database(activity).to_owned(),
             application: shorten(activity.application.for_others()).to_owned(),
             state: activity.state.to_owned(),
             statement: statement(activity),

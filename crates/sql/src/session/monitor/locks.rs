@@ -1,6 +1,6 @@
 //! `pg_locks`, `pg_blocking_pids`, and the wait events of `pg_stat_activity`.
 
-use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_catalog::{DatabaseId, Oid};
 use ledgerline_engine::usage::WaitEvent;
 use ledgerline_engine::{LockInfo, LockName, TreeId};
 use ledgerline_value::{Value, datetime};
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::totals::trees_of;
 use crate::Context;
-use crate::session::Backend;
+use crate::session::{Backend, SharedState};
 use crate::system_object::relation::Row;
 use crate::system_object::{Function, SystemRelation, builtins, row};
 
@@ -21,10 +21,8 @@ pub(super) fn relation() -> SystemRelation {
          pid int4, mode text, granted bool, fastpath bool=f, waitstart timestamptz",
         |cx| {
             let locks = cx.session.node.engine.locks();
-            let has_rows = locks.iter().any(|lock| lock.row.is_some());
-            let tables = if has_rows { tables_by_tree(&cx.catalog) } else { Default::default() };
-            let now = datetime::now();
-            locks.iter().map(|it| lock(cx, it, &tables, now)).collect()
+            let (mut tables, now) = (Tables::default(), datetime::now());
+            locks.iter().map(|it| lock(&cx.session.node, it, &mut tables, now)).collect()
         },
     )
     .live()
@@ -41,10 +39,30 @@ pub(super) fn functions() -> impl Iterator<Item = Function> {
     all.into_iter().map(Function::returning_array)
 }
 
-/// The table that each tree belongs to, as its rows or as an index.
-pub(super) fn tables_by_tree(catalog: &Catalog) -> FxHashMap<TreeId, Oid> {
-    let relations = catalog.user_relations();
-    relations.flat_map(|table| trees_of(table).map(|tree| (tree, table.oid))).collect()
+/// The table that each tree belongs to, as its rows or as an index, for the databases asked about so far.
+#[derive(Default)]
+pub(super) struct Tables(FxHashMap<DatabaseId, FxHashMap<TreeId, Oid>>);
+
+impl Tables {
+    /// The table that a lock is on, by its name or by the tree of its row.
+    pub fn of_lock(
+        &mut self,
+        node: &SharedState,
+        database: DatabaseId,
+        name: Option<LockName>,
+        tree: Option<TreeId>,
+    ) -> Option<Oid> {
+        if let Some(LockName::Object(oid)) = name {
+            return Some(oid as Oid);
+        }
+        let tree = tree?;
+        let list = || {
+            let catalog = node.catalogs_of(database).newest_cached().unwrap_or_default();
+            let relations = catalog.user_relations();
+            relations.flat_map(|table| trees_of(table).map(|tree| (tree, table.oid))).collect()
+        };
+        self.0.entry(database).or_insert_with(list).get(&tree).copied()
+    }
 }
 
 /// The type of lock that each waiting session wants.
@@ -76,11 +94,10 @@ pub(super) fn lock_type(name: Option<LockName>) -> &'static str {
     }
 }
 
-fn lock(cx: &Context, lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64) -> Row {
-    let relation = match lock.name {
-        Some(LockName::Object(oid)) => Some(oid as Oid),
-        _ => lock.row.and_then(|(tree, _)| tables.get(&tree).copied()),
-    };
+fn lock(node: &SharedState, lock: &LockInfo, tables: &mut Tables, now: i64) -> Row {
+    let database = node.backend(lock.client).map(|it| it.database());
+    let tree = lock.row.map(|(tree, _)| tree);
+    let relation = tables.of_lock(node, database.unwrap_or_default(), lock.name, tree);
     // A row has no fixed place. These two only tell it from the others, so that joins pair its locks.
     let (page, tuple) = lock.row.map(|(_, it)| ((it >> 15) as i32, (it & 0x7fff) as i32)).unzip();
     let object = match lock.name {
@@ -99,6 +116,6 @@ fn lock(cx: &Context, lock: &LockInfo, tables: &FxHashMap<TreeId, Oid>, now: i64
         lock.granted,
         (!lock.granted).then(|| Value::TimestampTz(now - lock.waited.as_micros() as i64)),
     ];
-    let database = cx.session.node.backend(lock.client).map(|it| it.database().0);
+    let database = database.map(|id| id.0);
     [row![lock_type(lock.name), database, relation, page, tuple], object, holder].concat()
 }

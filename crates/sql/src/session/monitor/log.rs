@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
-use ledgerline_catalog::{Oid, PUBLIC};
+use ledgerline_catalog::Oid;
 use ledgerline_value::{self as value, SqlError, Value, datetime, state, wire};
 use pg_query::NodeEnum;
 
@@ -28,6 +28,7 @@ macro_rules! session_line {
             target: SESSION_LOG,
             pid = cx.session.backend.pid,
             user = cx.catalog.role(cx.session.login_role).map(|role| &*role.name),
+            database = cx.catalog.database_with(cx.session.tally.database).map(|it| &*it.name),
             application = cx.session.settings.get("application_name").map(shorten),
             $($rest)*
         )
@@ -152,7 +153,9 @@ impl Session {
         if [state::INSUFFICIENT_RESOURCES, state::CANNOT_CONNECT_NOW].contains(&error.state) {
             return;
         } else if error.state == state::SNAPSHOT_TOO_OLD {
-            self.cx.session.publish_counts(|totals| totals.database.snapshots_too_old += 1);
+            self.cx.session.count_for_database(|counts| counts.snapshots_too_old += 1);
+        } else if error.state == state::DEADLOCK_DETECTED {
+            self.cx.session.count_for_database(|counts| counts.deadlocks += 1);
         }
         let session = &self.cx.session;
         let covers_errors =
@@ -177,7 +180,8 @@ impl Session {
     }
 
     pub(in crate::session) fn note_login(&mut self) {
-        self.cx.session.publish_counts(|totals| totals.database.sessions += 1);
+        self.cx.session.count_for_database(|counts| counts.sessions += 1);
+        self.cx.session.tally.has_client = true;
         if self.cx.session.settings.is_on("log_connections") {
             let peer = self.backend().address.map(tracing::field::display);
             session_line!(&self.cx, peer, "a client logged in");
@@ -187,7 +191,7 @@ impl Session {
     pub(in crate::session) fn note_departure(&mut self) {
         let session = &mut self.cx.session;
         session.publish_tally();
-        if session.login_role != PUBLIC && session.settings.is_on("log_disconnections") {
+        if session.tally.has_client && session.settings.is_on("log_disconnections") {
             let seconds = (datetime::now() - session.backend.started) / 1_000_000;
             session_line!(&self.cx, seconds, "a client left");
         }

@@ -32,6 +32,7 @@ pub struct Overview {
 pub struct TopStatement {
     pub statement: String,
     pub user: String,
+    pub database: String,
     pub calls: u64,
     pub rows: u64,
     pub total_ms: f64,
@@ -41,6 +42,7 @@ pub struct TopStatement {
 /// The engine's estimates.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableSize {
+    pub database: String,
     pub name: String,
     pub rows: u64,
     pub table_bytes: u64,
@@ -66,9 +68,13 @@ impl SharedState {
         let gathered = self.monitor.counts.gather();
         let mut all = Vec::from_iter(gathered.statements());
         all.sort_unstable_by(|a, b| b.1.runs.total_ms.total_cmp(&a.1.runs.total_ms));
-        let top = all.into_iter().take(SHOWN_STATEMENTS).map(|(&(role, _), it)| TopStatement {
+        let top = all.into_iter().take(SHOWN_STATEMENTS).map(|(key, it)| TopStatement {
             statement: it.text.to_string(),
-            user: catalog.role(role).map(|role| role.name.clone()).unwrap_or_default(),
+            database: catalog
+                .database_with(key.database)
+                .map(|it| it.name.clone())
+                .unwrap_or_default(),
+            user: catalog.role(key.role).map(|role| role.name.clone()).unwrap_or_default(),
             calls: it.runs.calls,
             rows: it.runs.rows,
             total_ms: it.runs.total_ms,
@@ -87,7 +93,9 @@ impl SharedState {
             tokio::time::sleep(SAMPLE_EVERY).await;
             let Some(catalog) = self.catalogs.newest_cached() else { continue };
             *monitor.blockers.lock() = watch.sample(&self, &catalog);
-            monitor.counts.gather().prune_trees(&catalog);
+            let catalogs =
+                catalog.databases().filter_map(|it| self.catalogs_of(it.id).newest_cached());
+            monitor.counts.gather().prune_trees(catalogs);
             monitor.failure_lines.report_left_out("failures");
             monitor.slow_lines.report_left_out("slow statements");
         }
@@ -112,22 +120,24 @@ impl SharedState {
 
     async fn largest_tables(&self) -> Result<Vec<TableSize>> {
         let mut txn = self.engine.connect(0).begin(Isolation::ReadCommitted);
-        let catalog = self.catalogs.newest(&mut txn).await?;
         let mut tables = Vec::new();
-        for relation in catalog.user_relations() {
-            let Some(table) = relation.table() else { continue };
-            let own = txn.tree_size(table.tree).await.sql()?;
-            let mut index_pages = 0;
-            for tree in trees_of(relation).skip(1).collect::<Vec<_>>() {
-                index_pages += txn.tree_size(tree).await.sql()?.pages;
+        for catalog in self.newest_catalogs(&mut txn).await? {
+            for relation in catalog.user_relations() {
+                let Some(table) = relation.table() else { continue };
+                let own = txn.tree_size(table.tree).await.sql()?;
+                let mut index_pages = 0;
+                for tree in trees_of(relation).skip(1).collect::<Vec<_>>() {
+                    index_pages += txn.tree_size(tree).await.sql()?.pages;
+                }
+                tables.push(TableSize {
+                    database: catalog.database().name.clone(),
+                    name: format!("{}.{}", catalog.schema_name(relation.schema), relation.name),
+                    rows: own.rows,
+                    table_bytes: own.pages * PAGE_SIZE as u64,
+                    index_bytes: index_pages * PAGE_SIZE as u64,
+                });
+                tokio::task::yield_now().await;
             }
-            tables.push(TableSize {
-                name: format!("{}.{}", catalog.schema_name(relation.schema), relation.name),
-                rows: own.rows,
-                table_bytes: own.pages * PAGE_SIZE as u64,
-                index_bytes: index_pages * PAGE_SIZE as u64,
-            });
-            tokio::task::yield_now().await;
         }
         // A table's name may not be shown before it is durable (R2).
         txn.rollback().wait().await.sql()?;

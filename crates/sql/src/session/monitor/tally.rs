@@ -3,13 +3,13 @@
 use std::ops::Index;
 use std::time::Instant;
 
-use ledgerline_catalog::{Oid, PUBLIC};
+use ledgerline_catalog::{DatabaseId, Oid};
 use ledgerline_engine::TreeId;
 use ledgerline_engine::usage::Usage;
 use pg_query::NodeEnum;
 use smallvec::SmallVec;
 
-use super::totals::{Runs, Totals};
+use super::totals::{DatabaseCounts, Runs, StatementKey, Totals};
 use crate::session::plan_cache::statement::Kind;
 use crate::session::portal::{Portal, Progress};
 use crate::session::{Session, State, Statement, Tag};
@@ -34,6 +34,9 @@ pub(super) struct TreeCounts([u64; TreeEvent::Delete as usize + 1]);
 
 #[derive(Default)]
 pub(crate) struct Tally {
+    pub(in crate::session) database: DatabaseId,
+    /// Whether a client has logged in. The transactions of a login, and the node's own, are not counted.
+    pub(super) has_client: bool,
     trees: SmallVec<[(TreeId, TreeCounts); TALLIED_TREES]>,
     /// The rows that the client's present statement has updated or deleted, at any depth.
     pub(super) rows_changed: u64,
@@ -95,22 +98,26 @@ impl State {
     pub(super) fn publish_counts(&mut self, more: impl FnOnce(&mut Totals)) {
         self.node.monitor.counts.update(|totals| {
             for (tree, counts) in &self.tally.trees {
-                totals.trees.entry(*tree).or_default().add(counts);
+                totals.trees.entry((self.tally.database, *tree)).or_default().add(counts);
             }
             more(totals);
         });
         self.tally.trees.clear();
     }
 
-    /// Counts the end of a transaction, unless it only served a login.
+    #[inline]
+    pub(super) fn count_for_database(&mut self, count: impl FnOnce(&mut DatabaseCounts)) {
+        let database = self.tally.database;
+        self.publish_counts(|totals| count(totals.database(database)));
+    }
+
     #[inline]
     pub(in crate::session) fn count_transaction(&mut self, has_committed: bool) {
-        if self.login_role != PUBLIC {
-            self.publish_counts(|totals| match has_committed {
-                true => totals.database.commits += 1,
-                false => totals.database.rollbacks += 1,
-            });
-        }
+        let times = u64::from(self.tally.has_client);
+        self.count_for_database(|counts| match has_committed {
+            true => counts.commits += times,
+            false => counts.rollbacks += times,
+        });
     }
 }
 
@@ -151,13 +158,16 @@ impl Session {
         };
         let success = portal.statement.as_deref().filter(|it| !prepares(it)).zip(rows);
         let arrived = self.cx.env.statement_time;
+        let database = self.cx.session.tally.database;
         self.cx.session.publish_counts(|totals| {
-            totals.database.active_time += time;
-            totals.database.usage += usage;
+            let counts = totals.database(database);
+            counts.active_time += time;
+            counts.usage += usage;
             if let Some((Statement { label, .. }, rows)) = success {
                 let runs = Runs::one(time, rows, usage, arrived);
                 let runs = if is_call { runs } else { runs.continuing() };
-                totals.add_runs((role, label.query_id), &label.normalized, runs);
+                let key = StatementKey { database, role, query_id: label.query_id };
+                totals.add_runs(key, &label.normalized, runs);
             }
         });
         if let Some((statement, rows)) = success {

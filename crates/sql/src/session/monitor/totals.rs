@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_catalog::{Catalog, Oid};
+use ledgerline_catalog::{Catalog, DatabaseId, Oid};
 use ledgerline_engine::TreeId;
 use ledgerline_engine::usage::Usage;
 use ledgerline_value::panics::{Mutex, MutexGuard};
@@ -32,10 +32,16 @@ struct Unshared(Mutex<Totals>);
 
 #[derive(Default)]
 pub(super) struct Totals {
-    pub database: DatabaseCounts,
-    pub trees: FxHashMap<TreeId, TreeCounts>,
-    /// By role and query id.
-    pub statements: FxHashMap<(Oid, i64), StatementCounts>,
+    pub databases: FxHashMap<DatabaseId, DatabaseCounts>,
+    pub trees: FxHashMap<(DatabaseId, TreeId), TreeCounts>,
+    pub statements: FxHashMap<StatementKey, StatementCounts>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct StatementKey {
+    pub database: DatabaseId,
+    pub role: Oid,
+    pub query_id: i64,
 }
 
 #[derive(Default)]
@@ -44,8 +50,10 @@ pub(super) struct Gathered {
     /// How often statements have been forgotten for lack of room.
     pub evictions: u64,
     pub statements_reset: Option<i64>,
-    /// When the other counts were reset, and how many deadlocks the engine had counted then.
-    pub reset: Option<(i64, u64)>,
+    /// When each database's other counts were reset.
+    pub resets: FxHashMap<DatabaseId, i64>,
+    /// The sum of each database's trees, including those that have been dropped.
+    pub rows: FxHashMap<DatabaseId, TreeCounts>,
     trees_after_pruning: usize,
 }
 
@@ -56,6 +64,7 @@ pub(super) struct DatabaseCounts {
     pub active_time: Duration,
     pub usage: Usage,
     pub sessions: u64,
+    pub deadlocks: u64,
     pub snapshots_too_old: u64,
 }
 
@@ -106,7 +115,12 @@ impl Counts {
 
 impl Totals {
     #[inline]
-    pub fn add_runs(&mut self, key: (Oid, i64), text: &Arc<str>, runs: Runs) {
+    pub fn database(&mut self, id: DatabaseId) -> &mut DatabaseCounts {
+        self.databases.entry(id).or_default()
+    }
+
+    #[inline]
+    pub fn add_runs(&mut self, key: StatementKey, text: &Arc<str>, runs: Runs) {
         (self.statements.entry(key))
             .and_modify(|known| known.runs.add(runs))
             .or_insert_with(|| StatementCounts { text: text.clone(), runs });
@@ -114,16 +128,20 @@ impl Totals {
 }
 
 impl Gathered {
-    fn add(&mut self, Totals { database, trees, statements }: Totals) {
-        let sum = &mut self.totals.database;
-        sum.commits += database.commits;
-        sum.rollbacks += database.rollbacks;
-        sum.active_time += database.active_time;
-        sum.usage += database.usage;
-        sum.sessions += database.sessions;
-        sum.snapshots_too_old += database.snapshots_too_old;
-        for (tree, counts) in trees {
-            self.totals.trees.entry(tree).or_default().add(&counts);
+    fn add(&mut self, Totals { databases, trees, statements }: Totals) {
+        for (id, database) in databases {
+            let sum = self.totals.database(id);
+            sum.commits += database.commits;
+            sum.rollbacks += database.rollbacks;
+            sum.active_time += database.active_time;
+            sum.usage += database.usage;
+            sum.sessions += database.sessions;
+            sum.snapshots_too_old += database.snapshots_too_old;
+            sum.deadlocks += database.deadlocks;
+        }
+        for (key, counts) in trees {
+            self.rows.entry(key.0).or_default().add(&counts);
+            self.totals.trees.entry(key).or_default().add(&counts);
         }
         for (key, StatementCounts { text, runs }) in statements {
             self.totals.add_runs(key, &text, runs);
@@ -134,7 +152,7 @@ impl Gathered {
     }
 
     /// Leaves out any statement whose only call began before a reset.
-    pub fn statements(&self) -> impl Iterator<Item = (&(Oid, i64), &StatementCounts)> {
+    pub fn statements(&self) -> impl Iterator<Item = (&StatementKey, &StatementCounts)> {
         self.totals.statements.iter().filter(|(_, it)| it.runs.calls > 0)
     }
 
@@ -149,14 +167,17 @@ impl Gathered {
         self.evictions += 1;
     }
 
-    /// Forgets the trees that `catalog` lacks, each time that the counted ones have doubled.
-    pub fn prune_trees(&mut self, catalog: &Catalog) {
+    /// Forgets the trees that the catalogs lack, each time that the counted ones have doubled.
+    pub fn prune_trees(&mut self, catalogs: impl Iterator<Item = Arc<Catalog>>) {
         let trees = &mut self.totals.trees;
         if trees.len() < LEAST_TREES_TO_PRUNE.max(2 * self.trees_after_pruning) {
             return;
         }
-        let live = FxHashSet::from_iter(catalog.user_relations().flat_map(|it| trees_of(it)));
-        trees.retain(|tree, _| live.contains(tree));
+        let mut live = FxHashSet::default();
+        for catalog in catalogs {
+            live.extend(catalog.user_relations().flat_map(|it| trees_of(it)));
+        }
+        trees.retain(|(_, tree), _| live.contains(tree));
         self.trees_after_pruning = trees.len();
     }
 }

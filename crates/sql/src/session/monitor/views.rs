@@ -5,14 +5,15 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::predefined::READ_ALL_STATS;
-use ledgerline_catalog::{EngineResult, Oid, Relation};
+use ledgerline_catalog::{Database, EngineResult, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_log::page::PAGE_SIZE;
 use ledgerline_value::{Field, Result, SqlError, Type, Value, bail, datetime};
+use rustc_hash::FxHashMap;
 
 use super::tally::TreeCounts;
 use super::tally::TreeEvent::{Delete, IndexRow, IndexScan, Insert, SeqRow, SeqScan, Update};
-use super::totals::trees_of;
+use super::totals::{DatabaseCounts, Gathered, StatementKey, trees_of};
 use crate::Context;
 use crate::system_object::function::{oid, text};
 use crate::system_object::relation::Row;
@@ -79,10 +80,9 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 vec![row![int8(gathered.evictions), since(cx, gathered.statements_reset)]]
             },
         ),
-        View::new(12702, "pg_stat_database", DATABASES, database),
+        View::new(12702, "pg_stat_database", DATABASES, databases),
         View::new(12703, "pg_stat_database_conflicts", CONFLICTS, |cx| {
-            let count = cx.session.node.monitor.counts.gather().totals.database.snapshots_too_old;
-            vec![row![cx.catalog.database_id().0, &*cx.catalog.database().name, int8(count)]]
+            database_rows(cx, |_, counts, _| row![int8(counts.snapshots_too_old)])
         }),
         View::reading(12704, "pg_stat_all_tables", TABLES, |cx| Box::pin(tables(cx))),
         View::reading(12146, "pg_stat_user_tables", TABLES, |cx| Box::pin(tables(cx))),
@@ -131,25 +131,28 @@ fn require_superuser(cx: &Context, function: &str) -> Result<()> {
 
 fn reset(cx: &Context) -> Result<Value> {
     require_superuser(cx, "pg_stat_reset")?;
-    let deadlocks = cx.session.node.engine.stats().deadlocks;
+    let database = cx.catalog.database_id();
     let mut gathered = cx.session.node.monitor.counts.gather();
-    gathered.totals.database = Default::default();
-    gathered.totals.trees.clear();
-    gathered.reset = Some((datetime::now(), deadlocks));
+    gathered.totals.databases.remove(&database);
+    gathered.totals.trees.retain(|key, _| key.0 != database);
+    gathered.rows.remove(&database);
+    gathered.resets.insert(database, datetime::now());
     Ok(Value::VOID)
 }
 
 /// The arguments are a role, a database and a query id. Zero stands for any.
 fn reset_statements(cx: &Context, args: &[Value]) -> Result<Value> {
     require_superuser(cx, "pg_stat_statements_reset")?;
-    let (role, id) = (oid(&args[0]), args[2].as_int().unwrap_or_default());
-    if [0, cx.catalog.database_id().0].contains(&oid(&args[1])) {
-        let mut gathered = cx.session.node.monitor.counts.gather();
-        let is_meant = |key: &(Oid, i64)| [0, key.0].contains(&role) && [0, key.1].contains(&id);
-        gathered.totals.statements.retain(|key, _| !is_meant(key));
-        if (role, id) == (0, 0) {
-            (gathered.evictions, gathered.statements_reset) = (0, Some(datetime::now()));
-        }
+    let (role, database, id) = (oid(&args[0]), oid(&args[1]), args[2].as_int().unwrap_or_default());
+    let is_meant = |key: &StatementKey| {
+        [0, key.role].contains(&role)
+            && [0, key.database.0].contains(&database)
+            && [0, key.query_id].contains(&id)
+    };
+    let mut gathered = cx.session.node.monitor.counts.gather();
+    gathered.totals.statements.retain(|key, _| !is_meant(key));
+    if (role, database, id) == (0, 0, 0) {
+        (gathered.evictions, gathered.statements_reset) = (0, Some(datetime::now()));
     }
     Ok(Value::VOID)
 }
@@ -168,13 +171,13 @@ fn statements(cx: &Context) -> Vec<Row> {
     drop(gathered);
     let viewer = cx.session.role();
     let sees_all = cx.catalog.acts_as(viewer, READ_ALL_STATS);
-    let rows = all.into_iter().map(|((role, id), counts)| {
+    let rows = all.into_iter().map(|(StatementKey { database, role, query_id }, counts)| {
         let is_shown = sees_all || cx.catalog.acts_as(viewer, role);
         let runs = counts.runs;
         row![
             role,
-            cx.catalog.database_id().0,
-            is_shown.then_some(id),
+            database.0,
+            is_shown.then_some(query_id),
             if is_shown { &*counts.text } else { "<insufficient privilege>" },
             int8(runs.calls),
             Value::Float8(runs.total_ms),
@@ -201,33 +204,45 @@ fn sum<'a>(all: impl Iterator<Item = &'a TreeCounts>) -> TreeCounts {
     sum
 }
 
-fn database(cx: &Context) -> Vec<Row> {
-    let node = &cx.session.node;
-    let (connections, deadlocks) = (node.connections(), node.engine.stats().deadlocks);
-    let gathered = node.monitor.counts.gather();
-    let (counts, rows) = (gathered.totals.database, sum(gathered.totals.trees.values()));
-    let (reset, deadlocks_before) = gathered.reset.unzip();
-    vec![row![
-        cx.catalog.database_id().0,
-        &*cx.catalog.database().name,
-        connections as i32,
-        int8(counts.commits),
-        int8(counts.rollbacks),
-        int8(counts.usage.page_reads),
-        int8(counts.usage.page_hits()),
-        int8(rows[SeqRow] + rows[IndexRow]),
-        int8(rows[IndexRow]),
-        int8(rows[Insert]),
-        int8(rows[Update]),
-        int8(rows[Delete]),
-        int8(counts.snapshots_too_old),
-        int8(counts.usage.temporary_files),
-        int8(counts.usage.temporary_bytes),
-        int8(deadlocks.saturating_sub(deadlocks_before.unwrap_or(0))),
-        Value::Float8(counts.active_time.as_secs_f64() * 1e3),
-        int8(counts.sessions),
-        since(cx, reset),
-    ]]
+fn database_rows(
+    cx: &Context,
+    rest: impl Fn(&Database, DatabaseCounts, &Gathered) -> Row,
+) -> Vec<Row> {
+    let gathered = cx.session.node.monitor.counts.gather();
+    let rows = cx.catalog.databases().map(|it| {
+        let counts = gathered.totals.databases.get(&it.id).copied().unwrap_or_default();
+        [row![it.id.0, &*it.name], rest(it, counts, &gathered)].concat()
+    });
+    rows.collect()
+}
+
+fn databases(cx: &Context) -> Vec<Row> {
+    let mut connections = FxHashMap::<_, i32>::default();
+    for backend in cx.session.node.backends() {
+        *connections.entry(backend.database()).or_default() += 1;
+    }
+    database_rows(cx, |Database { id, .. }, counts, gathered| {
+        let rows = gathered.rows.get(id).copied().unwrap_or_default();
+        row![
+            connections.get(id).copied().unwrap_or(0),
+            int8(counts.commits),
+            int8(counts.rollbacks),
+            int8(counts.usage.page_reads),
+            int8(counts.usage.page_hits()),
+            int8(rows[SeqRow] + rows[IndexRow]),
+            int8(rows[IndexRow]),
+            int8(rows[Insert]),
+            int8(rows[Update]),
+            int8(rows[Delete]),
+            int8(counts.snapshots_too_old),
+            int8(counts.usage.temporary_files),
+            int8(counts.usage.temporary_bytes),
+            int8(counts.deadlocks),
+            Value::Float8(counts.active_time.as_secs_f64() * 1e3),
+            int8(counts.sessions),
+            since(cx, gathered.resets.get(id).copied()),
+        ]
+    })
 }
 
 fn table_name(cx: &Context, table: &Relation) -> Row {
@@ -247,7 +262,8 @@ async fn tables(cx: &mut Context) -> Result<Vec<Row>> {
     for relation in catalog.user_relations() {
         let Some(table) = relation.table() else { continue };
         let live = cx.txn.tree_size(table.tree).await.sql()?.rows;
-        let counts = sum(trees_of(relation).filter_map(|tree| trees.get(&tree)));
+        let counts =
+            sum(trees_of(relation).filter_map(|tree| trees.get(&(cx.catalog.database_id(), tree))));
         let events = [SeqScan, SeqRow, IndexScan, IndexRow, Insert, Update, Delete];
         let counts = events.map(|event| counts[event]).into_iter().chain([live]).map(int8);
         rows.push(table_name(cx, relation).into_iter().chain(counts).collect());
@@ -258,7 +274,7 @@ async fn tables(cx: &mut Context) -> Result<Vec<Row>> {
 fn indexes(cx: &Context) -> Vec<Row> {
     let trees = cx.session.node.monitor.counts.gather().totals.trees.clone();
     index_rows(cx, |tree| {
-        let counts = trees.get(&tree).copied().unwrap_or_default();
+        let counts = trees.get(&(cx.catalog.database_id(), tree)).copied().unwrap_or_default();
         [IndexScan, IndexRow, IndexRow].map(|event| int8(counts[event])).into()
     })
 }
