@@ -4,6 +4,7 @@
 //! as its left side. Its rows over a range of keys are its rows over each piece of that range, in turn.
 
 use ledgerline_catalog::Direction;
+use ledgerline_value::Volatility;
 use ledgerline_value::stack::with_stack;
 use rustc_hash::FxHashSet;
 
@@ -55,6 +56,25 @@ impl PlanNode {
             Op::Project(input, exprs) => exprs.iter().all(is_safe) && input.cannot_fail(),
             _ => false,
         })
+    }
+
+    /// Whether a pipeline's rows could change with a setting such as the time zone, once its scan has begun.
+    pub fn follows_settings(&self) -> bool {
+        self.has_stable_call(true)
+    }
+
+    fn has_stable_call(&self, has_begun: bool) -> bool {
+        let is_stable = |expr: &Expr| match &expr.kind {
+            Kind::Subplan(subplan) => subplan.node.has_stable_call(false),
+            _ => expr.own_volatility() != Volatility::Immutable,
+        };
+        let exprs = match &self.op {
+            Op::Scan(scan) if has_begun => scan.filter.iter().collect(),
+            _ => self.own_exprs().unwrap_or_default(),
+        };
+        let mut inputs = self.inputs().into_iter().enumerate();
+        exprs.into_iter().any(|expr| expr.find(&is_stable).is_some())
+            || with_stack(|| inputs.any(|(at, input)| input.has_stable_call(has_begun && at == 0)))
     }
 
     /// Finds the operator that has this [`PlanNode::address`], here or beneath, or in a subquery.

@@ -50,6 +50,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "counted_calls",
         "late_columns",
         "with_writes",
+        "routine_loops",
         "altering_tables",
     ] {
         let node = Node::writer();

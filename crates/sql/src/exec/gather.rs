@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_engine::Snapshot;
-use ledgerline_planner::plan::{Actual, Op, PlanNode};
+use ledgerline_planner::plan::{Actual, Grouping, Op, PlanNode};
 use ledgerline_value::{Result, SqlError, Value};
 use rustc_hash::FxHashMap;
 
@@ -186,7 +186,7 @@ pub(super) struct Gather<'p> {
 impl<'p> Gather<'p> {
     /// If `top` is an aggregate, the rows are its partial results.
     pub fn new(run: &Run<'_>, top: &'p PlanNode, rest: Rest) -> Self {
-        Gather {
+        let mut gather = Gather {
             top,
             splitter: Splitter::new(
                 run.cx,
@@ -200,7 +200,13 @@ impl<'p> Gather<'p> {
             given: 0,
             own: None,
             is_abandoned: false,
+        };
+        // A cursor's client may change the time zone between two rows, which workers would have made already.
+        let is_read_at_once = matches!(&top.op, Op::Aggregate(it) if it.keys == 0 || it.strategy != Grouping::Streaming);
+        if !is_read_at_once && top.follows_settings() {
+            gather.abandon(None);
         }
+        gather
     }
 
     /// Moves on to the next piece. Returns false at the end.
