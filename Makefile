@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo check test test-spilled known-bugs check-promises lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo check test test-spilled known-bugs check-promises check-upgrade lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -57,6 +57,10 @@ check-promises: build ## Some 35 minutes of faults under load, judged from outsi
 	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,old-metadata-three,restart-all \
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs
+
+check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose messages differ
+	@scripts/setup.sh test
+	$(PYTHON) checks/upgrade/roll.py
 
 test-spilled: export LEDGERLINE_SPILL_BYTES = 0
 test-spilled: ## The SQL suites, generated schedules and the simulator, with every transaction on disk

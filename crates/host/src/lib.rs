@@ -15,6 +15,7 @@ pub mod real;
 mod stages;
 mod temporary;
 mod time;
+mod wire;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ pub use objects::{Listed, Listing, ObjectError, ObjectResult, ObjectStore};
 pub use stages::{STAGE_SAMPLE, Stage};
 pub use temporary::write_temporary;
 pub use time::Instant;
+pub use wire::{WIRE_VERSION, Wire};
 
 /// Clocks, tasks and randomness.
 pub trait Runtime: Send + Sync {
@@ -71,6 +73,7 @@ pub enum Priority {
 pub struct Host {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
+    pub wire: Wire,
     pub metrics: Metrics,
 }
 

@@ -182,14 +182,14 @@ async fn peers_from_outside_the_cluster_are_not_heard() {
 }
 
 #[tokio::test]
-async fn another_version_or_a_bad_frame_closes_that_connection() {
+async fn an_older_version_or_a_bad_frame_closes_that_connection() {
     let (host, address) = (real::host(None), free_address());
     let (inbox, mut heard) = collector();
     host.network.listen(&address, inbox).unwrap();
-    let greeting = [&b"LDGRL"[..], &real::WIRE_VERSION.to_le_bytes(), &[0]].concat();
+    let greeting = [&b"LDGRL"[..], &ledgerline_host::WIRE_VERSION.to_le_bytes(), &[0]].concat();
     let oversized = [&greeting[..], &[0xff; 8]].concat();
     let zeros = [&greeting[..], &[0; 8]].concat();
-    for bytes in [b"LDGRL\xff\xff\0".to_vec(), oversized, zeros] {
+    for bytes in [b"LDGRL\x09\0\0".to_vec(), oversized, zeros] {
         let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
         socket.write_all(&bytes).await.unwrap();
         socket.read_to_end(&mut Vec::new()).await.ok();

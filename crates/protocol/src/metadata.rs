@@ -22,6 +22,8 @@ pub const VOLUME_KEY: &str = "volume";
 /// The key of the cluster's id, a `u64`, drawn by the first storage node. A disk that bears another
 /// is refused.
 pub const CLUSTER_KEY: &str = "cluster";
+/// The key of the wire version that every node reads, a `u16`. It is absent until an upgrade raises it.
+pub const WIRE_VERSION_KEY: &str = "wire-version";
 /// A storage node's key is this and its name. The value is a [`Registration`].
 pub const STORAGE_PREFIX: &str = "storage/";
 /// A database node's key is this and its name. The value is a [`DatabaseNode`].

@@ -193,7 +193,12 @@ impl Machine {
 impl Process {
     pub fn host(&self) -> Host {
         let metrics = self.metrics.clone();
-        Host { runtime: self.runtime.clone(), network: self.port.network(), metrics }
+        Host {
+            runtime: self.runtime.clone(),
+            network: self.port.network(),
+            wire: Default::default(),
+            metrics,
+        }
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {

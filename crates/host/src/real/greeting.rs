@@ -6,13 +6,13 @@ use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-/// Raise this with any change to the frames, or to a message, that the previous build would misread
-/// or could not safely ignore (`docs/formats.md`).
-pub const WIRE_VERSION: u16 = 10;
+use crate::WIRE_VERSION;
 
 const MAGIC: [u8; 5] = *b"LDGRL";
 
-pub(super) async fn exchange(socket: &mut TcpStream, tls: bool) -> io::Result<()> {
+/// Each side names the newest version that it reads, and refuses a peer that could not read what it
+/// sends, which is `in_force`. So whether a newer release can work with this one is for that to say.
+pub(super) async fn exchange(socket: &mut TcpStream, tls: bool, in_force: u16) -> io::Result<()> {
     socket.write_all(&[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[tls.into()]].concat()).await?;
     let mut theirs = [0; 8];
     socket.read_exact(&mut theirs).await?;
@@ -20,8 +20,8 @@ pub(super) async fn exchange(socket: &mut TcpStream, tls: bool) -> io::Result<()
     let version = u16::from_le_bytes([low, high]);
     let mismatch = if magic != MAGIC {
         "the peer is not a Ledgerline node".to_owned()
-    } else if version != WIRE_VERSION {
-        format!("the peer speaks wire version {version}, and this node version {WIRE_VERSION}")
+    } else if version < in_force {
+        format!("the peer speaks wire version {version}, and this node version {in_force}")
     } else if tls && their_tls == 0 {
         "this node requires TLS, and the peer has no certificates".to_owned()
     } else if !tls && their_tls != 0 {

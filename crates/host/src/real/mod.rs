@@ -20,22 +20,22 @@ mod vmclock;
 use std::sync::Arc;
 
 pub use disk::Folder;
-pub use greeting::WIRE_VERSION;
 pub use network::{TcpNetwork, bind};
 pub use objects::{check_object_store_url, object_store};
 pub use pending::{PendingConnections, PendingSlot};
 pub use runtime::{HALT_TARGET, TokioRuntime, background_threads, strangers_thread};
 pub use tls::{NODE_NAME, Tls, crypto_provider};
 
-use crate::{Host, Metrics};
+use crate::{Host, Metrics, Wire};
 
 /// Returns a host on the current tokio runtime. With `tls`, it talks only to holders of a
 /// certificate from the same authority.
 pub fn host(tls: Option<Tls>) -> Host {
-    let metrics = Metrics::default();
+    let (metrics, wire) = (Metrics::default(), Wire::default());
     Host {
         runtime: Arc::new(TokioRuntime::current()),
-        network: Arc::new(TcpNetwork::new(tls, &metrics)),
+        network: Arc::new(TcpNetwork::new(tls, &metrics, wire.clone())),
+        wire,
         metrics,
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
 use super::{PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread};
-use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
+use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials, Wire};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
 /// and the fourth means that a link is never idle for long after a partition ends.
@@ -47,6 +47,7 @@ pub struct TcpNetwork(Arc<Endpoint>);
 struct Endpoint {
     runtime: tokio::runtime::Handle,
     tls: Option<Tls>,
+    wire: Wire,
     traffic: Traffic,
     refused: Counter,
     redials: Redials,
@@ -55,10 +56,11 @@ struct Endpoint {
 
 impl TcpNetwork {
     /// Makes the network. It must be called inside a tokio runtime.
-    pub fn new(tls: Option<Tls>, metrics: &Metrics) -> Self {
+    pub fn new(tls: Option<Tls>, metrics: &Metrics, wire: Wire) -> Self {
         Self(Arc::new(Endpoint {
             runtime: tokio::runtime::Handle::current(),
             tls,
+            wire,
             traffic: Traffic::new(metrics),
             refused: metrics.counter(
                 "net_refused_connections",
@@ -240,7 +242,7 @@ impl Endpoint {
         SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
         let handshake = async {
-            greeting::exchange(&mut socket, self.tls.is_some()).await?;
+            greeting::exchange(&mut socket, self.tls.is_some(), self.wire.in_force()).await?;
             let (socket, session) = match (&self.tls, side) {
                 (None, _) => return Ok((socket, None)),
                 (Some(tls), Side::Dialler) => tls.connect(socket).await?,

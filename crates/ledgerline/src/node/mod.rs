@@ -10,6 +10,7 @@ pub mod logging;
 mod machine;
 mod read_only;
 mod traffic;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -99,6 +100,10 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
 
     let until_told = async {
         start(&cluster, &node, &host, &controls).await?;
+        let db = controls.db.get().cloned();
+        upgrade::start(&cluster, &host, move || {
+            db.as_ref().is_some_and(|db| db.report(false).takes_writes())
+        })?;
         controls.stop.notified().await;
         anyhow::Ok(true)
     };
@@ -232,6 +237,8 @@ impl Controls {
                 ControlReply::Report(Box::new(Report {
                     name: self.name.clone(),
                     pid: std::process::id(),
+                    release: env!("CARGO_PKG_VERSION").into(),
+                    wire_version: ledgerline_host::WIRE_VERSION,
                     home: Home::of_this_process(),
                     events: if history { self.recent.events() } else { Vec::new() },
                     db: db

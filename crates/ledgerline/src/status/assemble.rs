@@ -299,6 +299,7 @@ impl NodeView {
             zone: known.zone.clone(),
             up: report.is_some(),
             pid: *pid,
+            release: report.as_ref().map(|it| it.release.clone()),
             trouble,
             summary: summary.to_owned(),
             address: known.address.clone(),
@@ -453,6 +454,8 @@ mod tests {
         let report = Report {
             name: name.clone(),
             pid: 1,
+            release: String::new(),
+            wire_version: 0,
             home: None,
             events: vec![],
             db: None,

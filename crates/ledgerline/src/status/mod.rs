@@ -52,6 +52,9 @@ pub struct Event {
 pub struct Report {
     pub name: String,
     pub pid: u32,
+    pub release: String,
+    /// The newest that it reads.
+    pub wire_version: u16,
     #[serde(default)]
     pub home: Option<Home>,
     pub events: Vec<Event>,
@@ -301,6 +304,7 @@ pub struct NodeView {
     pub zone: Option<String>,
     pub up: bool,
     pub pid: Option<u32>,
+    pub release: Option<String>,
     pub trouble: Option<Trouble>,
     pub summary: String,
     pub address: Address,

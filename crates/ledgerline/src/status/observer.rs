@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::control::{ControlClient, ControlReply, ControlRequest};
 use super::observation::{KnownNode, Observation, Records};
 use super::{Report, Status, assemble};
-use crate::config::{Address, Cluster, metadata};
+use crate::config::{Address, Cluster, Role, metadata};
 use crate::process::Process;
 
 /// There are at most two rounds, and `status` promises an answer within two seconds.
@@ -68,6 +68,18 @@ impl Observer {
             self.cluster.password().ok(),
         )
         .await
+    }
+
+    /// False if any node does not answer, or the list of nodes cannot be read.
+    pub async fn do_all_nodes_read(&self, wire_version: u16) -> bool {
+        let Ok(records) = self.read_records().await else { return false };
+        // A node that was removed may still be in the file, which is read only at the start.
+        let store =
+            self.cluster.with_role(Role::Meta).map(|it| KnownNode::listed(it, &self.cluster));
+        let nodes = records.known_nodes().into_iter().chain(store).collect();
+        let seen =
+            self.poll(nodes, &ControlRequest::Report { history: false, overview: false }).await;
+        seen.iter().all(|it| it.report.as_ref().is_some_and(|it| it.wire_version >= wire_version))
     }
 
     /// Returns a recent status for the console, whose token must not lead to the superuser's

@@ -11,7 +11,7 @@ fn every_planted_bug_still_applies() {
     let bugs: Vec<_> =
         files.filter(|path| path.extension().is_some_and(|it| it == "patch")).collect();
     assert!(!bugs.is_empty());
-    for bug in bugs {
+    for bug in bugs.into_iter().chain([here.join("../../checks/upgrade/next-release.patch")]) {
         let mut patch = Command::new("patch");
         patch.args(["--dry-run", "--forward", "--fuzz=0", "-p1"]).current_dir(here.join("../.."));
         let output = patch.stdin(File::open(&bug).unwrap()).output().unwrap();

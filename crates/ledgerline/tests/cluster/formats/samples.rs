@@ -26,7 +26,7 @@ const GENERATED_VALUES: usize = 2000;
 const WIRE_FILE: &str = "wire.txt";
 
 fn wire() -> Format {
-    let mut format = Format::open(WIRE_FILE, "WIRE_VERSION", ledgerline_host::real::WIRE_VERSION);
+    let mut format = Format::open(WIRE_FILE, "WIRE_VERSION", ledgerline_host::WIRE_VERSION);
     format.message::<message::Request>("Request");
     format.message::<message::Reply>("Reply");
     format.message::<feed::Call>("Call");

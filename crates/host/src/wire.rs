@@ -1,0 +1,31 @@
+//! The versions of the messages between nodes (`docs/formats.md`).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+/// The newest that this build reads. Raise it with any change to a message that the last release would
+/// misread, or could not safely ignore.
+pub const WIRE_VERSION: u16 = 11;
+/// The oldest that this build reads and can send, which is the last release's newest.
+const OLDEST_WIRE_VERSION: u16 = 11;
+
+/// The version that a node sends. Every node of its cluster reads it, and it only rises.
+#[derive(Clone)]
+pub struct Wire(Arc<AtomicU16>);
+
+impl Default for Wire {
+    fn default() -> Self {
+        Self(Arc::new(OLDEST_WIRE_VERSION.into()))
+    }
+}
+
+impl Wire {
+    #[inline]
+    pub fn in_force(&self) -> u16 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn raise_to(&self, agreed: u16) {
+        self.0.fetch_max(agreed.min(WIRE_VERSION), Relaxed);
+    }
+}
