@@ -13,7 +13,7 @@ if [[ ${1:-run} == test ]]; then
     # What checks/ cuts links and makes disks with.
     packages+=(nftables iproute2 e2fsprogs)
     # Stock clients, and what examples/ runs on.
-    packages+=(sysbench libpostgresql-jdbc-java ruby ruby-activerecord ruby-pg haproxy)
+    packages+=(sysbench libpostgresql-jdbc-java libhikaricp-java ruby ruby-activerecord ruby-pg haproxy)
     command -v mvn >/dev/null || packages+=(maven)
     command -v javac >/dev/null || packages+=(default-jdk-headless)
     command -v go >/dev/null || packages+=(golang-go)
@@ -87,7 +87,7 @@ fi
 wanted=$root/crates/ledgerline/tests/tools/requirements.txt
 if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requirements.txt"; then
     echo "Installing with pip, into target/python: $(paste -sd' ' "$wanted")"
-    python3 -m venv "$root/target/python"
+    [[ -x $root/target/python/bin/pip ]] || python3 -m venv "$root/target/python"
     "$root/target/python/bin/pip" install --quiet --requirement "$wanted"
     cp "$wanted" "$root/target/python/requirements.txt"
 fi

@@ -47,7 +47,8 @@ async fn agreed_version(observer: &Observer, is_writer: bool) -> anyhow::Result<
     let agreed = recorded.as_ref().map_or(0, |it| it.value);
     if is_writer && agreed < WIRE_VERSION && observer.do_all_nodes_read(WIRE_VERSION).await {
         let expected = recorded.map(|it| it.version);
-        meta::write_if(&*observer.meta, WIRE_VERSION_KEY, expected, &WIRE_VERSION).await?;
+        // The next look finds the outcome.
+        _ = meta::write_if(&*observer.meta, WIRE_VERSION_KEY, expected, &WIRE_VERSION).await?;
     }
     Ok(agreed)
 }

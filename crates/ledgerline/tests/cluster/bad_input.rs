@@ -31,8 +31,7 @@ async fn a_malformed_or_oversized_frame_closes_only_its_connection() {
     let cluster = Cluster::up("--no-tls").await;
     let load = cluster.pay("").await;
     let before = cluster.status().await;
-    let greeting =
-        [&b"LDGRL"[..], &ledgerline_host::WIRE_VERSION.to_le_bytes(), &[0]].concat();
+    let greeting = [&b"LDGRL"[..], &ledgerline_host::WIRE_VERSION.to_le_bytes(), &[0]].concat();
     let noise: Vec<u8> =
         (0..4096_u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
     let attacks = [

@@ -2,6 +2,7 @@
 //! One binary, because each one is slow to link.
 
 mod access;
+mod applications;
 mod audit;
 mod backups;
 mod bad_disks;

@@ -29,12 +29,12 @@ impl Pair {
     }
 }
 
-fn assert_same(expected: &str, actual: &str) {
+pub fn assert_same(expected: &str, actual: &str) {
     let changes = similar::TextDiff::from_lines(expected, actual);
     assert!(expected == actual, "\n{}", changes.unified_diff().header("PostgreSQL", "Ledgerline"));
 }
 
-fn file(name: &str) -> PathBuf {
+pub fn file(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/tools").join(name)
 }
 
@@ -46,13 +46,13 @@ fn transcript(dsn: &str, script: &Path) -> Command {
     shell
 }
 
-fn strict_psql(dsn: &str, script: &Path) -> Command {
+pub fn strict_psql(dsn: &str, script: &Path) -> Command {
     let mut psql = Command::new("psql");
     psql.args(["-Xq", "-v", "ON_ERROR_STOP=1", dsn, "-f"]).arg(script);
     psql
 }
 
-fn python(script: &str, dsn: &str) -> Command {
+pub fn python(script: &str, dsn: &str) -> Command {
     let venv = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/python");
     assert!(venv.exists(), "Python's packages are not installed; run scripts/setup.sh test");
     let mut python = Command::new(venv.join("bin/python"));
@@ -152,7 +152,7 @@ async fn a_replica_has_the_writers_information_schema() {
 }
 
 /// Java, with the JDBC driver and the jars in `more`.
-fn java(more: &str) -> Command {
+pub fn java(more: &str) -> Command {
     let mut java = Command::new("java");
     java.args(["-cp", &format!("/usr/share/java/postgresql.jar:{more}")]);
     java
