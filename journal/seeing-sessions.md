@@ -46,3 +46,20 @@ so errors are limited to 100 a second.
 ## postgres_exporter
 It drops all of `pg_stat_database` if one column that it reads is null, which is why hits and temporary files are counted. Its `wal` collector fails on an empty
 `pg_ls_waldir()`, since the sum of no sizes is null. Only an invented file would satisfy it, so the function stays refused and that collector must be turned off.
+
+## What it costs
+These are `quick` builds on a 32-core machine whose load average was 80 to 200, so every figure is several times what a quiet machine gives. Clusters of both builds ran side by side,
+each with 64 clients, for 25 s. "Without" is the same tree, built the same way, with the counting taken out of the request's path.
+
+| Load | The writer's CPU for a payment without, µs | With, µs | Change |
+|---|---|---|---|
+| 8,000 a second, which all kept up with; the mean of two clusters each | 140.5; 99.3; 66.6; 64.7 | 140.0; 100.8; 66.9; 63.6 | −0.3%; +1.5%; +0.5%; −1.8% |
+| 25,000 a second, which they did not always keep up with; one cluster each | 57.5; 61.3; 46.5; 49.7 | 60.6; 52.3; 52.2; 48.0 | +5%; −15%; +12%; −3% |
+
+In a profile, the counting functions have 0.6% of the writer's samples, not including what is inlined. So the cost is probably about 1%, but two clusters of one build differed by up to 10%,
+and **a bound of 3% has not been shown on a quiet machine.**
+
+A first series ran against a binary from before the change, and gave −3% to +9% in nine runs, with a median of +3.5%. That binary had been built by another command, and perhaps with other features,
+which is why the series above was made. Its profile differed by about 1% of the samples. The gap was not otherwise explained.
+
+Under a load of 500 payments a second, `status` named an idle transaction 3.2 s after it took a city's account.
