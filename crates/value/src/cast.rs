@@ -200,7 +200,7 @@ fn convert(context: &Context, value: &Value, from: &Type, to: &Type) -> Result<V
         (Value::TimestampTz(utc), _) => from_timestamp(zone.to_local(*utc)?, to),
         (Value::Time(micros), _) => Value::Interval(Interval::from_micros(*micros)),
         (Value::Interval(interval), _) => Value::Time(interval.micros.rem_euclid(MICROS_PER_DAY)),
-        (Value::Jsonb(json), _) => match (&**json, to) {
+        (Value::Jsonb(json), _) => match (&***json, to) {
             (Jsonb::Bool(value), Type::Bool) => Value::Bool(*value),
             (Jsonb::Number(number), _) if *to != Type::Bool => from_numeric(context, number, to)?,
             _ => bail!(INVALID_PARAMETER_VALUE, "cannot cast jsonb {} to type {to}", json.kind()),

@@ -39,7 +39,7 @@ pub use datetime::Interval;
 pub use error::{ErrorFields, Reason, Result, SqlError, SqlState};
 pub use holdings::{Holdings, LARGE_BYTES};
 pub use inet::Inet;
-pub use json::Jsonb;
+pub use json::{Document, Jsonb};
 pub use lsn::PgLsn;
 pub use numeric::Numeric;
 pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_operator};

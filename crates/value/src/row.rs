@@ -93,6 +93,26 @@ pub fn decode(input: &mut &[u8], ty: &Type) -> Result<Value> {
     }
 }
 
+/// As [`decode`], for a query. It leaves `jsonb` to be parsed when that is needed, and so does not check it.
+#[inline]
+pub fn decode_lazily(input: &mut &[u8], ty: &Type) -> Result<Value> {
+    match (take(input)?, ty) {
+        (Column::Null, _) => Ok(Value::Null),
+        (Column::Int(value), _) => from_int(value, ty),
+        (Column::Bytes(bytes), Type::Jsonb) => crate::Document::from_printed(utf8(bytes)?),
+        (Column::Bytes(bytes), Type::Numeric) => take_numeric(bytes).map(Value::Numeric),
+        (Column::Bytes(bytes), _) => from_bytes(bytes, ty),
+    }
+}
+
+#[inline]
+fn take_numeric(mut bytes: &[u8]) -> Result<Numeric> {
+    match *bytes.split_off_first().ok_or_else(damaged)? {
+        NUMERIC_TEXT => Numeric::parse(utf8(bytes)?),
+        scale => Ok(Numeric::scaled(take_int(&mut bytes)?, scale)),
+    }
+}
+
 /// Passes over one column of any type, and returns its bytes, to copy into a changed row.
 #[inline]
 pub fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
@@ -201,10 +221,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
         Bytea => Value::Bytea(bytes.into()),
         Inet => Value::Inet(crate::Inet::from_bytes(bytes).ok_or_else(damaged)?),
         Uuid => Value::Uuid(bytes.try_into().map_err(|_| damaged())?),
-        Numeric => Value::Numeric(match *input.split_off_first().ok_or_else(damaged)? {
-            NUMERIC_TEXT => self::Numeric::parse(utf8(input)?)?,
-            scale => self::Numeric::scaled(take_int(input)?, scale),
-        }),
+        Numeric => Value::Numeric(take_numeric(bytes)?),
         Interval => Value::Interval(self::Interval {
             months: take_int(input)?,
             days: take_int(input)?,

@@ -50,7 +50,7 @@ pub enum Value {
     Interval(Interval),
     /// Checked text, kept as it was written.
     Json(Arc<str>),
-    Jsonb(Arc<Jsonb>),
+    Jsonb(Arc<crate::Document>),
     Enum(Arc<EnumLabel>),
     /// A value of `regclass` or one of its kin: an OID with the name that it is shown by. It is
     /// equal to the `Int` of that OID.
@@ -136,7 +136,19 @@ impl Value {
     }
 
     /// Returns about how much memory this holds beyond its own three words, for memory budgets.
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
+        match self {
+            Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
+            Value::BpChar(text) | Value::Json(text) => 16 + text.len(),
+            Value::Bytea(bytes) => 16 + bytes.len(),
+            Value::Numeric(number) => number.heap_bytes(),
+            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => self.nested_heap_bytes(),
+            _ => 0,
+        }
+    }
+
+    fn nested_heap_bytes(&self) -> usize {
         let all = |values: &[Value]| -> usize {
             let some = |values: &[Value]| -> usize {
                 crate::interrupt::checkpoint();
@@ -145,10 +157,6 @@ impl Value {
             64 + size_of_val(values) + values.chunks(ITEMS_PER_CHECKPOINT).map(some).sum::<usize>()
         };
         match self {
-            Value::Text(text) if text.is_heap_allocated() => 16 + text.len(),
-            Value::BpChar(text) | Value::Json(text) => 16 + text.len(),
-            Value::Bytea(bytes) => 16 + bytes.len(),
-            Value::Numeric(number) => number.heap_bytes(),
             Value::Jsonb(json) => json.heap_bytes(),
             Value::Array(array) => all(array.items()),
             Value::Record(record) => all(&record.values),
@@ -246,7 +254,7 @@ impl Value {
 }
 
 pub(crate) fn unpadded(text: &str) -> &str {
-    text.trim_end_matches(' ')
+    &text[..text.bytes().rposition(|byte| byte != b' ').map_or(0, |last| last + 1)]
 }
 
 /// Bits that order as SQL orders floats: one zero, and one NaN above infinity.
@@ -273,6 +281,7 @@ impl Ord for Value {
     fn cmp(&self, other: &Value) -> Ordering {
         match (self, other) {
             (Value::Int(a), Value::Int(b)) => a.cmp(b),
+            (Value::Date(a), Value::Date(b)) => a.cmp(b),
             _ => self.cmp_other(other),
         }
     }
@@ -347,7 +356,7 @@ conversions! {
     String => Value::text,
     Text => Value::Text,
     Interval => Value::Interval,
-    Jsonb => |json| Value::Jsonb(Arc::new(json)),
+    Jsonb => |json: Jsonb| Value::Jsonb(Arc::new(json.into())),
     Array => |array| Value::Array(Arc::new(array)),
 }
 

@@ -16,6 +16,7 @@ use super::Rows;
 use super::long_key::encode_key_part;
 use crate::{Column, ColumnId, ColumnMap, Relation};
 
+#[derive(Clone)]
 pub struct Layout {
     pub tree: TreeId,
     pub width: usize,
@@ -265,7 +266,7 @@ impl Decoder {
                 Some(_) if value.is_empty() => {
                     out.push_value(self.missing.get(at).cloned().unwrap_or_default())
                 }
-                Some(ty) => out.push_value(row::decode(&mut value, ty)?),
+                Some(ty) => out.push_value(row::decode_lazily(&mut value, ty)?),
                 None if value.is_empty() => {}
                 None => drop(row::skip(&mut value)?),
             }

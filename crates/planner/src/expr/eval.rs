@@ -146,6 +146,22 @@ impl Expr {
                 value_of!(array = args[1], scope);
                 quantified(operator, *all, left, array, scope.env)
             }
+            Kind::Element if args.len() == 2 => {
+                value_of!(array = args[0], scope);
+                value_of!(subscript = args[1], scope);
+                let found = array.as_array().zip(subscript.as_int());
+                scope.env.holdings.admit(found.map_or(Value::Null, |(array, at)| array.get(&[at])))
+            }
+            Kind::Call(function) if args.len() == 2 => {
+                value_of!(left = args[0], scope);
+                value_of!(right = args[1], scope);
+                if let (Value::Numeric(a), Value::Numeric(b)) = (left, right)
+                    && let Some(result) = a.small_arithmetic(function.name, b)
+                {
+                    return Ok(Value::Numeric(result));
+                }
+                self.apply(&[left.clone(), right.clone()], scope.env)
+            }
             _ if args.len() == 1 => {
                 value_of!(only = args[0], scope);
                 self.apply(std::slice::from_ref(only), scope.env)
@@ -288,7 +304,7 @@ impl Expr {
 
 /// Performs the assignment `json[a][b] = value`, and returns the new document.
 pub fn set_json_path(json: &Value, path: &[Value], value: &Value) -> Result<Value> {
-    let json = if let Value::Jsonb(json) = json { Some(&**json) } else { None };
+    let json = if let Value::Jsonb(json) = json { Some(&***json) } else { None };
     let value = if let Value::Jsonb(value) = value { Jsonb::clone(value) } else { Jsonb::Null };
     Jsonb::with_subscript(json, path, value).map(Value::from)
 }

@@ -22,6 +22,9 @@ pub(crate) fn folded(env: PlanEnv<'_>, mut expr: Expr) -> Expr {
     if let Some(search) = as_search(&expr) {
         expr = search;
     }
+    if let Some(of_dates) = as_dates(&expr) {
+        expr = of_dates;
+    }
     if is_null_without_calls(&expr) {
         return expr.with_kind(Kind::Const(Value::Null), Vec::new());
     }
@@ -81,6 +84,22 @@ fn decided_without_calls(expr: &Expr) -> Option<&Expr> {
     };
     let decides = |arg: &&Expr| arg.as_constant().and_then(Value::as_bool) == Some(decisive);
     expr.args.iter().find(decides).filter(|_| expr.waits && expr.is_volatile())
+}
+
+/// A comparison of a date with a constant midnight, such as `day < date '2024-01-01' + interval '1 year'`,
+/// as one that converts nothing for each row.
+fn as_dates(expr: &Expr) -> Option<Expr> {
+    const MICROS_PER_DAY: i64 = 86_400_000_000;
+    let (Kind::Compare(_), [left, right]) = (&expr.kind, &expr.args[..]) else { return None };
+    let (Kind::Cast(_), [date], &Value::Timestamp(at)) =
+        (&left.kind, &left.args[..], right.as_constant()?)
+    else {
+        return None;
+    };
+    (date.ty == Type::Date && at % MICROS_PER_DAY == 0).then(|| {
+        let day = Expr::constant(Value::Date((at / MICROS_PER_DAY) as i32), Type::Date);
+        expr.with_kind(expr.kind.clone(), vec![date.clone(), day])
+    })
 }
 
 /// `IN` or `NOT IN` a long list of constants, as a binary search.

@@ -164,6 +164,10 @@ impl<'a> Frame<'a> {
             }
             return assigned;
         }
+        if matches!(value, Value::Int(_)) && *from == variable.ty {
+            self.values[target.slot] = value;
+            return Ok(());
+        }
         let tag = self.tag_for(target.slot, &value, from);
         let mut value = match (shape_of(&variable.ty), fields_of(&value)) {
             _ if matches!(tag, Some((_, Some(Type::Composite(_))))) => without_column_ids(value),

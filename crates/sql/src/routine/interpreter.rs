@@ -142,7 +142,11 @@ impl<'a> Frame<'a> {
         loop {
             ran.add(at);
             let step = &routine.program.steps[at];
-            at = match self.step(cx, &step.op).await {
+            let flow = match self.step_now(cx, &step.op) {
+                Some(flow) => flow,
+                None => self.step(cx, &step.op).await,
+            };
+            at = match flow {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
                 // A jump backwards is a loop, which must let other sessions run and notice a
@@ -171,6 +175,37 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// Runs a step that only computes, with no future, since making one would take most of its time.
+    /// Returns `None`, having done nothing, for any other.
+    #[inline]
+    fn step_now(&mut self, cx: &mut Context, op: &'a Op) -> Option<Result<Flow>> {
+        let scalar = |fragment: &'a Fragment| match fragment.compiled(cx, &self.values)? {
+            Form::Scalar(scalar) if cx.session.has_queried => Some(scalar),
+            _ => None,
+        };
+        let unless = |holds: bool, to: &StepIndex| if holds { Flow::Next } else { Flow::Jump(*to) };
+        Some(match op {
+            Op::Jump(to) => Ok(Flow::Jump(*to)),
+            Op::JumpUnless(condition, to) => {
+                let condition = scalar(condition).filter(|it| matches!(it.ty, Type::Bool))?;
+                condition.eval_now(cx, &self.values)?.map(|it| unless(it.is_true(), to))
+            }
+            Op::Assign(target, Some(value)) if target.subscripts.is_empty() => {
+                let scalar = scalar(value)?;
+                scalar.eval_now(cx, &self.values)?.and_then(|value| {
+                    self.check_width(cx, target, &value)?;
+                    self.assign(cx, target, value, &scalar.ty).map(|()| Flow::Next)
+                })
+            }
+            Op::Next { iteration, targets, done } => {
+                let (number, found) = self.iterations[*iteration].as_mut()?.next_number()?;
+                self.values[targets[0].slot] = Value::Int(number);
+                Ok(unless(found, done))
+            }
+            _ => return None,
+        })
+    }
+
     /// Runs one step. Only those that a short transaction uses are handled here. The rest are in
     /// [`Frame::rarer_step`], which is boxed to keep every call's future small.
     async fn step(&mut self, cx: &mut Context, op: &'a Op) -> Result<Flow> {
@@ -195,7 +230,6 @@ impl<'a> Frame<'a> {
             Op::AssignFields { targets, row, may_lack_row } => {
                 Box::pin(self.assign_fields(cx, targets, row, *may_lack_row)).await?
             }
-            Op::Jump(to) => return Ok(Flow::Jump(*to)),
             Op::JumpUnless(condition, to) => {
                 if !self.evaluate_as(cx, condition, &Type::Bool).await?.is_true() {
                     return Ok(Flow::Jump(*to));

@@ -64,6 +64,18 @@ enum Pending {
 const FIRST_PREFETCH: usize = 10;
 const LATER_PREFETCH: usize = 50;
 
+impl Iterating {
+    /// For a loop over integers, gives the next one, and whether it is still within the range.
+    #[inline]
+    pub fn next_number(&mut self) -> Option<(i64, bool)> {
+        let Items::Range { next, last, step } = &mut self.items else { return None };
+        let found = if *step > 0 { next <= last } else { next >= last };
+        self.is_loop = true;
+        self.passed += i64::from(found);
+        Some((std::mem::replace(next, *next + *step), found))
+    }
+}
+
 impl Frame<'_> {
     pub async fn start_iteration(
         &mut self,
@@ -247,12 +259,7 @@ impl Frame<'_> {
             iterating.items = started?;
         }
         let found = match &mut iterating.items {
-            Items::Range { next, last, step } => {
-                let found = if *step > 0 { next <= last } else { next >= last };
-                self.values[targets[0].slot] = Value::Int(*next);
-                *next += *step;
-                found
-            }
+            Items::Range { .. } => unreachable!("`next_number` gives these"),
             Items::Array { array, element, next } => {
                 let item = array.items().get(*next);
                 *next += 1;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use super::{Args, Registry, Rows, rows};
-use crate::json::{Quoted, Raw};
+use crate::json::{Printed, Quoted, Raw};
 use crate::{Context, Field, Jsonb, Result, SqlError, Text, Type, Value, apply_typmod, bail, wire};
 
 /// One value within a document of either type.
@@ -86,6 +86,10 @@ impl<'a> Node<'a> {
     }
 }
 
+fn printed(value: &Value) -> Option<Printed<'_>> {
+    if let Value::Jsonb(json) = value { json.printed() } else { None }
+}
+
 /// Returns a node as a value of its own type, or as text.
 fn output<const AS_TEXT: bool>(node: Option<Node>) -> Result<Value> {
     Ok(match node {
@@ -145,7 +149,10 @@ pub(super) fn register(r: &mut Registry) {
             ))
         });
     }
-    r.scalar("@>(jsonb, jsonb) bool", |_, a| Ok(a.jsonb(0)?.contains(a.jsonb(1)?).into()));
+    r.scalar("@>(jsonb, jsonb) bool", |_, a| match (printed(&a[0]), a.jsonb(1)?) {
+        (Some(json), wanted @ Jsonb::Object(_)) => json.covers(wanted).map(Value::from),
+        (_, wanted) => Ok(a.jsonb(0)?.contains(wanted).into()),
+    });
     r.scalar("<@(jsonb, jsonb) bool", |_, a| Ok(a.jsonb(1)?.contains(a.jsonb(0)?).into()));
     r.scalar("?,jsonb_exists(jsonb, text) bool", |_, a| Ok(a.jsonb(0)?.has(a.str(1)?).into()));
     r.scalar("?|,jsonb_exists_any(jsonb, text[]) bool", |_, a| {
@@ -166,7 +173,12 @@ fn register_extraction<const AS_TEXT: bool>(r: &mut Registry, ty: &str) {
     let (arrow, suffix, result) = if AS_TEXT { (">>", "_text", "text") } else { (">", "", ty) };
     for selector in ["text", "int4"] {
         r.scalar(format!("-{arrow}({ty}, {selector}) {result}"), |_, a| {
-            output::<AS_TEXT>(Node::root(a)?.child(&a[1])?)
+            match (printed(&a[0]), a[1].as_str()) {
+                (Some(json), Some(key)) => {
+                    json.field(key)?.map_or(Ok(Value::Null), |it| it.to_value(AS_TEXT))
+                }
+                _ => output::<AS_TEXT>(Node::root(a)?.child(&a[1])?),
+            }
         });
     }
     r.scalar(format!("#{arrow}({ty}, text[]) {result}"), |_, a| {

@@ -146,6 +146,18 @@ impl Comparison {
         }
     }
 
+    /// Returns the comparison that gives the opposite answer.
+    pub fn negated(self) -> Comparison {
+        match self {
+            Comparison::Eq => Comparison::Ne,
+            Comparison::Ne => Comparison::Eq,
+            Comparison::Lt => Comparison::Ge,
+            Comparison::Le => Comparison::Gt,
+            Comparison::Gt => Comparison::Le,
+            Comparison::Ge => Comparison::Lt,
+        }
+    }
+
     /// Returns the comparison that gives the same answer when the operands are exchanged.
     pub fn commuted(self) -> Comparison {
         match self {

@@ -100,11 +100,24 @@ fn like(args: &[Value], ignore_case: bool) -> Result<bool> {
         if !matched {
             let Some((from, after_percent)) = &mut retry else { return Ok(false) };
             from.next();
+            *from = skip_to_candidate(from.as_str(), after_percent.as_str(), ignore_case).chars();
             text = from.clone();
             pattern = after_percent.clone();
         }
     }
     bail!(PROGRAM_LIMIT_EXCEEDED, "this LIKE pattern takes too long to match")
+}
+
+/// Drops the start of `text` up to where the first character of `pattern` might match.
+fn skip_to_candidate<'t>(text: &'t str, pattern: &str, ignore_case: bool) -> &'t str {
+    let found = match pattern.bytes().next() {
+        None | Some(b'%' | b'_' | b'\\') => return text,
+        Some(first) if ignore_case => {
+            memchr::memchr2(first.to_ascii_lowercase(), first.to_ascii_uppercase(), text.as_bytes())
+        }
+        Some(first) => memchr::memchr(first, text.as_bytes()),
+    };
+    &text[found.unwrap_or(text.len())..]
 }
 
 fn escape_char(text: &str) -> Result<Option<char>> {

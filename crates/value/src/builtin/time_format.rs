@@ -42,13 +42,13 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
         _ => Civil::split(args.micros(0)?),
     };
     // Copy the template's literal text, and replace each pattern with its field.
-    let mut out = String::new();
-    for token in tokens(template) {
+    let mut out = String::with_capacity(template.len() + 8);
+    for token in tokens(template).iter() {
         checkpoint();
         let pattern = match token {
             Token::Pattern(pattern) => pattern,
             Token::Separator(c) | Token::Literal(c) => {
-                out.push(c);
+                out.push(*c);
                 continue;
             }
         };
@@ -61,7 +61,8 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
                 .unwrap_or_else(|| zone_field(key, value, &context.time_zone, fill_mode)),
         };
         // Apply the pattern's padding, case and ordinal suffix.
-        let digits = match shown {
+        let start = out.len();
+        match shown {
             Shown::Word(word, width) => {
                 let is_padded = !fill_mode && (!pattern.translated || key == "RM");
                 let width = if is_padded { width } else { 0 };
@@ -69,16 +70,29 @@ fn to_char(context: &Context, args: &[Value]) -> Result<Value> {
                 out.push_str(&format!("{word:width$}"));
                 continue;
             }
-            Shown::Number(number, _) if fill_mode => number.to_string(),
             Shown::Number(number, width) => {
-                format!("{number:0width$}", width = width + usize::from(number < 0))
+                push_number(&mut out, number, if fill_mode { 0 } else { width })
             }
-            Shown::Digits(digits) => digits,
-        };
-        out.push_str(&digits);
-        out.extend(pattern.ordinal.map(|written| in_case_of(written, ordinal_suffix(&digits))));
+            Shown::Digits(digits) => out.push_str(&digits),
+        }
+        out.extend(
+            pattern.ordinal.map(|written| in_case_of(written, ordinal_suffix(&out[start..]))),
+        );
     }
     Ok(out.into())
+}
+
+/// Appends a number with at least `width` digits. `format!` would take most of `to_char`'s time.
+fn push_number(out: &mut String, number: i64, width: usize) {
+    let (mut digits, mut count, mut rest) = ([b'0'; 20], 0, number.unsigned_abs());
+    while rest > 0 || count == 0 {
+        digits[count] += (rest % 10) as u8;
+        (rest, count) = (rest / 10, count + 1);
+    }
+    out.extend((number < 0).then_some('-'));
+    for digit in digits[..count.max(width)].iter().rev() {
+        out.push(char::from(*digit));
+    }
 }
 
 fn in_case_of(pattern: &str, word: &str) -> String {
@@ -148,16 +162,16 @@ fn interval_field(key: &str, parts: Civil, fill_mode: bool) -> Result<Shown> {
 }
 
 fn date_field(key: &str, date: Civil) -> Option<Shown> {
-    let ((year, is_bc), (iso_year, week)) = (date.era_year(), date.iso_week());
+    let (year, is_bc) = date.era_year();
     let last_digits = |year: i64| match key.len() {
         4 => Shown::Number(year, 4),
         count => Shown::Number(year % 10i64.pow(count as u32), count),
     };
     let month = date.month as usize - 1;
-    let weekday = WEEKDAYS[date.weekday() as usize];
+    let weekday = || WEEKDAYS[date.weekday() as usize];
     Some(match key {
         "YYYY" | "YYY" | "YY" | "Y" => last_digits(year),
-        "IYYY" | "IYY" | "IY" | "I" => last_digits(Civil::new_year(iso_year).era_year().0),
+        "IYYY" | "IYY" | "IY" | "I" => last_digits(Civil::new_year(date.iso_week().0).era_year().0),
         "Y,YYY" => Shown::Digits(format!("{},{:03}", year / 1000, year % 1000)),
         "CC" => Shown::Number((year + 99) / 100 * if is_bc { -1 } else { 1 }, 2),
         "AD" | "BC" => Shown::Word(if is_bc { "BC" } else { "AD" }.into(), 0),
@@ -168,15 +182,15 @@ fn date_field(key: &str, date: Civil) -> Option<Shown> {
         "MON" => Shown::Word(MONTHS[month][..3].into(), 3),
         "RM" => Shown::Word(ROMAN_MONTHS[month].into(), 4),
         "WW" => Shown::Number((date.day_of_year() + 6) / 7, 2),
-        "IW" => Shown::Number(week, 2),
+        "IW" => Shown::Number(date.iso_week().1, 2),
         "W" => Shown::Number((date.day + 6) / 7, 1),
         "DDD" => Shown::Number(date.day_of_year(), 3),
-        "IDDD" => Shown::Number((week - 1) * 7 + date.iso_weekday(), 3),
+        "IDDD" => Shown::Number((date.iso_week().1 - 1) * 7 + date.iso_weekday(), 3),
         "DD" => Shown::Number(date.day, 2),
         "D" => Shown::Number(date.weekday() + 1, 1),
         "ID" => Shown::Number(date.iso_weekday(), 1),
-        "DAY" => Shown::Word(weekday.into(), 9),
-        "DY" => Shown::Word(weekday[..3].into(), 3),
+        "DAY" => Shown::Word(weekday().into(), 9),
+        "DY" => Shown::Word(weekday()[..3].into(), 3),
         "J" => Shown::Number(date.days() - FIRST_DAY, 0),
         _ => return None,
     })

@@ -1,5 +1,9 @@
 //! The templates of `to_char`, `to_date` and `to_timestamp`, divided into their parts.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::LazyLock;
+
 use crate::interrupt::checkpoint;
 use crate::wire;
 
@@ -11,26 +15,26 @@ const PATTERNS: &str = "A.D. A.M. AD AM B.C. BC CC DAY Day DDD DD DY Dy D FF1 FF
 pub(super) const ROMAN_MONTHS: [&str; 12] =
     ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
 
-pub(super) enum Token<'a> {
+pub(super) enum Token {
     /// A space or a punctuation mark outside quotes.
     Separator(char),
     /// Any other character that is not part of a pattern.
     Literal(char),
-    Pattern(Pattern<'a>),
+    Pattern(Pattern),
 }
 
-pub(super) struct Pattern<'a> {
+pub(super) struct Pattern {
     /// The pattern's name, in upper case.
     pub key: String,
     /// The pattern as the template spells it. A word that is shown follows its case.
-    pub written: &'a str,
+    pub written: &'static str,
     /// Whether the pattern has the prefix `FM`, which turns padding off.
     pub fill_mode: bool,
     /// Whether the pattern has the prefix `TM`. In the C locale that only takes the padding off
     /// names.
     pub translated: bool,
     /// The suffix `TH` or `th`.
-    pub ordinal: Option<&'a str>,
+    pub ordinal: Option<&'static str>,
 }
 
 /// Whether a character is a space or an ASCII punctuation mark.
@@ -38,7 +42,28 @@ pub(super) fn is_separator(c: char) -> bool {
     c.is_ascii_punctuation() || wire::is_space(c)
 }
 
-pub(super) fn tokens(mut template: &str) -> Vec<Token<'_>> {
+/// Divides a template. A query uses the same few for all its rows, so each thread keeps the latest.
+pub(super) fn tokens(template: &str) -> Rc<Vec<Token>> {
+    const KEPT_TEMPLATES: usize = 8;
+    const MAX_KEPT_BYTES: usize = 256;
+    thread_local! {
+        static KEPT: RefCell<Vec<(String, Rc<Vec<Token>>)>> = RefCell::default();
+    }
+    let known =
+        KEPT.with_borrow(|kept| kept.iter().find(|it| it.0 == template).map(|it| it.1.clone()));
+    known.unwrap_or_else(|| {
+        let tokens = Rc::new(divide(template));
+        if template.len() <= MAX_KEPT_BYTES {
+            KEPT.with_borrow_mut(|kept| {
+                kept.insert(0, (template.to_owned(), tokens.clone()));
+                kept.truncate(KEPT_TEMPLATES);
+            });
+        }
+        tokens
+    })
+}
+
+fn divide(mut template: &str) -> Vec<Token> {
     let mut tokens = Vec::new();
     loop {
         checkpoint();
@@ -82,12 +107,9 @@ fn take_one_of(text: &mut &str, choices: &[&'static str]) -> Option<&'static str
     Some(found)
 }
 
-fn take_pattern<'a>(text: &mut &'a str) -> Option<&'a str> {
-    let (written, rest) = PATTERNS.split(' ').find_map(|name| {
-        let (start, rest) = text.split_at_checked(name.len())?;
-        let lower_case = name.bytes().map(|byte| byte.to_ascii_lowercase());
-        (start == name || start.bytes().eq(lower_case)).then_some((start, rest))
-    })?;
-    *text = rest;
-    Some(written)
+fn take_pattern(text: &mut &str) -> Option<&'static str> {
+    static LOWER_CASE: LazyLock<String> = LazyLock::new(|| PATTERNS.to_ascii_lowercase());
+    static SPELLINGS: LazyLock<Vec<&str>> =
+        LazyLock::new(|| PATTERNS.split(' ').chain(LOWER_CASE.split(' ')).collect());
+    take_one_of(text, &SPELLINGS)
 }

@@ -4,6 +4,7 @@
 //! numbers exact, each with PostgreSQL's errors.
 
 mod convert;
+mod document;
 mod edit;
 mod reader;
 
@@ -11,6 +12,8 @@ use std::cmp::Ordering;
 use std::fmt::{self, Write};
 
 pub(crate) use convert::{from_value, key_text, write_value};
+pub use document::Document;
+pub(crate) use document::Printed;
 pub(crate) use edit::Edit;
 pub(crate) use reader::{Raw, validate};
 

@@ -56,6 +56,7 @@ impl Numeric {
     }
 
     /// Makes the number `units` × 10^-`scale`.
+    #[inline]
     pub fn scaled(units: i128, scale: u8) -> Numeric {
         match i64::try_from(units) {
             Ok(units) if scale <= MAX_SMALL_SCALE => Numeric::small(units, scale),
@@ -114,6 +115,7 @@ impl Numeric {
         scales.fold(SIGNIFICANT_DIGITS - power, i32::max).clamp(0, MAX_CHOSEN_SCALE)
     }
 
+    #[inline]
     pub(crate) fn as_small(&self) -> Option<(i64, u8)> {
         if let Repr::Small { units, scale } = self.0 { Some((units, scale)) } else { None }
     }
@@ -134,8 +136,12 @@ impl Numeric {
     }
 
     /// Brings two small numbers to the larger of their scales.
+    #[inline]
     fn aligned(&self, other: &Numeric) -> Option<(i128, i128, u8)> {
         let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);
+        if a_scale == b_scale {
+            return Some((a.into(), b.into(), a_scale));
+        }
         let scale = a_scale.max(b_scale);
         let widen =
             |units, from: u8| i128::from(units) * i128::from(10i64.pow((scale - from).into()));
@@ -170,6 +176,7 @@ impl Numeric {
     }
 
     /// The zeros after the point count, as they take room once the number is written out.
+    #[inline]
     pub(crate) fn heap_bytes(&self) -> usize {
         let Repr::Large(number) = &self.0 else { return 0 };
         56 + number.units.bits() as usize / 8 + number.scale as usize
@@ -213,9 +220,26 @@ impl Numeric {
         if self.signum() < 0 { self.negate() } else { self.clone() }
     }
 
+    /// Applies `+`, `-` or `*` if both numbers are small. That cannot fail or take long, so it needs
+    /// none of the care with which other functions are called.
+    #[inline]
+    pub fn small_arithmetic(&self, operator: &str, other: &Numeric) -> Option<Numeric> {
+        let (units, scale) = match operator {
+            "+" => self.aligned(other).map(|(a, b, scale)| (a + b, scale))?,
+            "-" => self.aligned(other).map(|(a, b, scale)| (a - b, scale))?,
+            "*" => {
+                let ((a, a_scale), (b, b_scale)) = (self.as_small()?, other.as_small()?);
+                (i128::from(a) * i128::from(b), a_scale + b_scale)
+            }
+            _ => return None,
+        };
+        Some(Numeric::scaled(units, scale))
+    }
+
+    #[inline]
     pub fn add(&self, other: &Numeric) -> Result<Numeric> {
-        if let Some((a, b, scale)) = self.aligned(other) {
-            Ok(Numeric::scaled(a + b, scale))
+        if let Some(sum) = self.small_arithmetic("+", other) {
+            Ok(sum)
         } else if self.is_finite() && other.is_finite() {
             self.to_large().add(&other.to_large()).bounded()
         } else {
@@ -228,8 +252,8 @@ impl Numeric {
     }
 
     pub fn mul(&self, other: &Numeric) -> Result<Numeric> {
-        if let (Some((a, a_scale)), Some((b, b_scale))) = (self.as_small(), other.as_small()) {
-            Ok(Numeric::scaled(i128::from(a) * i128::from(b), a_scale + b_scale))
+        if let Some(product) = self.small_arithmetic("*", other) {
+            Ok(product)
         } else if self.is_finite() && other.is_finite() {
             let product = self.to_large().mul(&other.to_large());
             product.round(product.scale.min(MAX_SCALE)).bounded()
@@ -413,6 +437,7 @@ impl fmt::Display for Numeric {
 }
 
 impl Ord for Numeric {
+    #[inline]
     fn cmp(&self, other: &Numeric) -> Ordering {
         match self.aligned(other) {
             Some((a, b, _)) => a.cmp(&b),
