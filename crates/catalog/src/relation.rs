@@ -377,6 +377,12 @@ impl Table {
             .chain(self.foreign_keys.iter().map(|key| key.name.as_str()))
     }
 
+    pub(crate) fn constraint_oids(&self) -> impl Iterator<Item = Oid> {
+        (self.all_indexes().filter_map(|index| index.constraint))
+            .chain(self.checks.iter().map(|check| check.oid))
+            .chain(self.foreign_keys.iter().map(|key| key.oid))
+    }
+
     /// Returns the primary key, then the other indexes.
     pub fn all_indexes(&self) -> impl Iterator<Item = &Index> {
         self.primary_key.iter().chain(&self.indexes)

@@ -94,6 +94,7 @@ pub struct Catalog {
     publications: OrdMap<String, Arc<Publication>>,
     names: SharedMap<Oid, Arc<Names>>,
     index_tables: SharedMap<Oid, Oid>,
+    constraint_tables: SharedMap<Oid, Oid>,
     /// For each parent table, the child of each foreign key that refers to it.
     children: SharedMap<Oid, Vec<Oid>>,
     /// By the oid of their partitioned table.
@@ -213,6 +214,11 @@ impl Catalog {
     pub fn index(&self, oid: Oid) -> Option<(&Arc<Relation>, &Index)> {
         let table = self.relation(*self.index_tables.get(&oid)?)?;
         Some((table, table.indexes().find(|index| index.oid == oid)?))
+    }
+
+    /// Finds the table that has the key or the check with this oid.
+    pub fn table_of_constraint(&self, oid: Oid) -> Option<&Arc<Relation>> {
+        self.relation(*self.constraint_tables.get(&oid)?)
     }
 
     /// Returns the foreign keys whose parent is this table.
@@ -426,6 +432,9 @@ impl Catalog {
                     self.names_mut(relation.schema).relations.insert(index.name.clone(), index.oid);
                     self.index_tables.insert(index.oid, oid);
                 }
+                for constraint in relation.table().iter().flat_map(|it| it.constraint_oids()) {
+                    self.constraint_tables.insert(constraint, oid);
+                }
                 for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
                     self.children.entry(key.parent).or_default().push(oid);
                 }
@@ -452,6 +461,9 @@ impl Catalog {
                 for index in relation.indexes() {
                     self.names_mut(relation.schema).relations.remove(&index.name);
                     self.index_tables.remove(&index.oid);
+                }
+                for constraint in relation.table().iter().flat_map(|it| it.constraint_oids()) {
+                    self.constraint_tables.remove(&constraint);
                 }
                 for key in relation.table().iter().flat_map(|table| &table.foreign_keys) {
                     remove_from(&mut self.children, &key.parent, oid);

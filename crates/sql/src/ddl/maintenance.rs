@@ -30,12 +30,12 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
         RowExclusive => strongest.with(Privileges::INSERT),
         _ => strongest,
     };
-    let wait = if statement.nowait { Wait::No } else { Wait::Block };
-    for name in each!(statement.relations, RangeVar) {
-        // The name may come to mean another table during the wait.
-        let mut locked = None;
-        loop {
-            cx.peek_at_catalog().await?;
+    // A name may come to mean another table before that is locked, so there are passes until one finds
+    // nothing new. Looking at the catalog may take a round trip, so a pass does that only after a wait.
+    let (mut locked, mut is_settled) = (vec![None; statement.relations.len()], false);
+    while !std::mem::replace(&mut is_settled, true) {
+        cx.peek_at_catalog().await?;
+        for (name, locked) in each!(statement.relations, RangeVar).zip(&mut locked) {
             let relation = cx.find_relation(Name::of(cx, name)?)?;
             if !is_lockable(&relation) {
                 bail!(WRONG_OBJECT_TYPE, "cannot lock relation \"{}\"", relation.name);
@@ -50,10 +50,16 @@ pub(super) async fn lock(cx: &mut Context, statement: &LockStmt) -> Result<()> {
                 );
             }
             if locked.replace(relation.oid) == Some(relation.oid) {
-                break;
+                continue;
             }
+            is_settled = false;
             for oid in oids {
-                match cx.txn.lock(LockName::Object(oid.into()), mode, wait).await {
+                let name = LockName::Object(oid.into());
+                match cx.txn.lock(name, mode, Wait::No).await {
+                    Err(Error::LockNotAvailable) if !statement.nowait => {
+                        cx.txn.lock(name, mode, Wait::Block).await.sql()?;
+                        cx.peek_at_catalog().await?;
+                    }
                     Err(Error::LockNotAvailable) => {
                         bail!(
                             LOCK_NOT_AVAILABLE,

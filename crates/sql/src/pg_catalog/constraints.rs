@@ -60,9 +60,12 @@ pub(super) enum Kind<'a> {
 }
 
 pub(super) fn all(catalog: &Catalog) -> Vec<Constraint<'_>> {
+    catalog.user_relations().flat_map(|table| of(table)).collect()
+}
+
+pub(super) fn of(table: &Relation) -> Vec<Constraint<'_>> {
     let mut all = Vec::new();
-    for table in catalog.user_relations() {
-        let Some(parts) = table.table() else { continue };
+    if let Some(parts) = table.table() {
         let mut add = |oid, name, kind| all.push(Constraint { table, oid, name, kind });
         for index in parts.all_indexes() {
             let kind =

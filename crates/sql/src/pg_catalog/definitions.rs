@@ -183,7 +183,8 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
 }
 
 fn constraint_with_oid(cx: &Context, oid: Oid, pretty: bool) -> Option<String> {
-    if let Some(found) = constraints::all(&cx.catalog).iter().find(|it| it.oid == oid) {
+    let of_table = cx.catalog.table_of_constraint(oid).map(|table| constraints::of(table));
+    if let Some(found) = of_table.iter().flatten().find(|it| it.oid == oid) {
         return Some(constraint(cx, found, pretty));
     }
     let mut triggers = constraints::triggers(&cx.catalog).filter_map(|(_, it)| it.constraint);
