@@ -40,7 +40,7 @@ pub use transaction::{
 };
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,
-    Stride, TreeId, TreeSize,
+    Stride, TreeId, TreeSize, spread,
 };
 pub use view::Snapshot;
 

@@ -9,11 +9,15 @@ pub mod moment;
 pub mod partitions;
 pub mod plan;
 mod statement;
+mod statistics;
 mod variables;
 pub mod write_rules;
 mod writing_calls;
 
 pub use command::Command;
 pub use env::{PlanEnv, SystemFunction};
-pub use statement::{Body, PlannedStatement, ResultColumn, plan_statement};
+pub use statement::{
+    Body, BoundStatement, Operators, PlannedStatement, ResultColumn, plan_statement,
+};
+pub use statistics::{ColumnStatistics, TableStatistics};
 pub use variables::{Variable, Variables};

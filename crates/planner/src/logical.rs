@@ -203,6 +203,11 @@ pub struct Cte {
 }
 
 impl Cte {
+    /// Whether its rows are stored for all its mentions, rather than computed in the place of each.
+    pub fn is_stored(&self) -> bool {
+        self.materialized.unwrap_or(self.mentions.load(Ordering::Relaxed) > 1)
+    }
+
     /// Its body, if that is run in the place of its only mention. Then its own columns can be read there.
     pub fn sole_use_in_place(&self) -> Option<&Branch> {
         let once = self.mentions.load(Ordering::Relaxed) <= 1;
@@ -594,6 +599,7 @@ impl Logical {
 }
 
 /// An `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+#[derive(Clone)]
 pub struct Write {
     pub table: Arc<Table>,
     pub target: crate::write_rules::Target,
@@ -604,6 +610,7 @@ pub struct Write {
     pub xmax: Option<ColId>,
 }
 
+#[derive(Clone)]
 pub enum Action {
     /// Inserts rows. Each row has one expression for each of the table's columns, over a row of
     /// `source`.
@@ -626,6 +633,7 @@ pub enum Action {
 }
 
 /// A `MERGE` statement. `Source` lets the one type serve both as it is bound and as it is planned.
+#[derive(Clone)]
 pub struct Merge<Source> {
     /// The rows of `USING`, each joined to the table's rows that match it, if any do.
     pub source: Source,
@@ -635,6 +643,7 @@ pub struct Merge<Source> {
     pub targets: Vec<crate::write_rules::Target>,
 }
 
+#[derive(Clone)]
 pub struct MergeClause {
     pub matched: bool,
     /// Whether the clause was written without a condition. `AND true` counts as a condition.
@@ -643,6 +652,7 @@ pub struct MergeClause {
     pub step: MergeStep,
 }
 
+#[derive(Clone)]
 pub enum MergeStep {
     /// Inserts a row, which has one expression for each of the table's columns.
     Insert(Vec<Expr>),
@@ -675,6 +685,7 @@ impl MergeStep {
 
 pub type Assignments = Vec<(ledgerline_catalog::ColumnId, Expr)>;
 
+#[derive(Clone)]
 pub struct OnConflict {
     /// The trees of the unique indexes whose conflicts it takes.
     pub arbiters: Vec<TreeId>,
@@ -683,6 +694,7 @@ pub struct OnConflict {
     pub update: Option<ConflictUpdate>,
 }
 
+#[derive(Clone)]
 pub struct ConflictUpdate {
     pub target: crate::write_rules::Target,
     /// The columns of the proposed row.

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::Oid;
-use ledgerline_value::{Result, Type};
+use ledgerline_value::{Result, Type, Value};
 use pg_query::NodeEnum;
 
-use crate::Command;
 use crate::bind::{Binder, Found};
 use crate::expr::Expr;
-use crate::logical::{Branch, Write};
+use crate::logical::{Branch, Table, Write};
 use crate::plan::{Company, PlanNode, Planner, Subject, WritePlan};
+use crate::{Command, PlanEnv, TableStatistics};
 
 pub struct PlannedStatement {
     pub command: Command,
@@ -25,6 +25,8 @@ pub struct PlannedStatement {
     /// Whether it names one table, and never looks at that. The session's DDL may then change it.
     pub spares_its_table: bool,
     pub found: Found,
+    /// Set if statistics might lead to a better plan.
+    pub bound: Option<BoundStatement>,
 }
 
 /// The main part of a statement, which gives its result.
@@ -34,6 +36,14 @@ pub enum Body {
 }
 
 impl Body {
+    /// Returns its query, or the one that finds the rows to write.
+    pub fn source(&self) -> Option<&PlanNode> {
+        match self {
+            Body::Query(node) => Some(node),
+            Body::Write(write) => write.source(),
+        }
+    }
+
     pub fn subject(&self) -> Subject<'_> {
         match self {
             Body::Query(node) => Subject::Query(node),
@@ -43,9 +53,65 @@ impl Body {
 }
 
 /// The main part before it is planned.
+#[derive(Clone)]
 enum BoundBody {
-    Query(Box<Branch>),
+    Query(Arc<Branch>),
     Write(Box<Write>),
+}
+
+/// A statement whose names, types and privileges are settled. All its plans mean the same.
+#[derive(Clone)]
+pub struct BoundStatement {
+    writes: Vec<(usize, Write)>,
+    body: BoundBody,
+    /// Each mention of a table.
+    pub tables: Vec<Arc<Table>>,
+    calls_routines: bool,
+    next_id: usize,
+}
+
+/// The part of a [`PlannedStatement`] that differs between its plans.
+pub struct Operators {
+    pub writes: Vec<(usize, Arc<WritePlan>)>,
+    pub body: Body,
+    /// Whether the parameters' values might lead to a better plan.
+    pub wants_values: bool,
+}
+
+impl BoundStatement {
+    /// Plans it with the statistics of each of its `tables`. Unless `values` is empty, the plan is
+    /// right only for those values of the parameters.
+    pub fn plan(
+        &self,
+        env: PlanEnv<'_>,
+        statistics: &[Arc<TableStatistics>],
+        values: &[Value],
+    ) -> Result<Operators> {
+        let tables: Vec<_> = self.tables.iter().cloned().zip(statistics.iter().cloned()).collect();
+        self.clone().plan_with(&mut Planner::new(env, self.next_id).informed(&tables, values))
+    }
+
+    /// Plans the writes in `WITH`, and then the main part.
+    fn plan_with(self, planner: &mut Planner<'_>) -> Result<Operators> {
+        let (other_writes, routines) = (!self.writes.is_empty(), self.calls_routines);
+        let plan_write = |planner: &mut Planner<'_>, write: Write| {
+            let mentions =
+                self.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
+            let other_mentions = mentions.count() > 1;
+            let other_reads = self.tables.len() > 1;
+            planner
+                .plan_write(write, Company { other_writes, routines, other_reads, other_mentions })
+        };
+        let mut writes = Vec::new();
+        for (id, write) in self.writes {
+            writes.push((id, Arc::new(plan_write(planner, write)?)));
+        }
+        let body = match self.body {
+            BoundBody::Query(query) => Body::Query(Box::new(planner.plan_branch(&query)?)),
+            BoundBody::Write(write) => Body::Write(Box::new(plan_write(planner, *write)?)),
+        };
+        Ok(Operators { writes, body, wants_values: planner.wants_values() })
+    }
 }
 
 /// A column of a result, as it is described to a client.
@@ -62,11 +128,11 @@ pub struct ResultColumn {
 /// privileges count and what the parameters and variables are.
 pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<PlannedStatement> {
     // Bind all of it first, because how one write is planned depends on what the other parts do.
-    let (bound, outputs) = match node {
+    let (body, outputs) = match node {
         NodeEnum::SelectStmt(select) => {
             let query = binder.select(select)?;
             let (branch, outputs) = binder.branch(query)?;
-            (BoundBody::Query(Box::new(branch)), Some(outputs))
+            (BoundBody::Query(Arc::new(branch)), Some(outputs))
         }
         statement => {
             let (write, outputs) = binder.write(statement)?;
@@ -79,31 +145,25 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
     let columns =
         outputs.map(|all| all.into_iter().map(|output| describe(&found, output)).collect());
 
-    // Plan the writes in `WITH`, and then the main part.
-    let side_writes = std::mem::take(&mut found.writes);
-    let other_writes = !side_writes.is_empty();
-    let routines = found.calls_routines;
-    let plan_write = |planner: &mut Planner<'_>, write: Write| {
-        let mentions =
-            found.tables.iter().filter(|table| table.relation.oid == write.table.relation.oid);
-        let other_mentions = mentions.count() > 1;
-        let other_reads = found.tables.len() > 1;
-        planner.plan_write(write, Company { other_writes, routines, other_reads, other_mentions })
+    let (command, is_by_key) = match &body {
+        BoundBody::Query(_) => (Command::Select, false),
+        BoundBody::Write(write) => (write.target.event, write.is_by_key()),
     };
-    let mut writes = Vec::new();
-    for (id, write) in side_writes {
-        writes.push((id, Arc::new(plan_write(&mut planner, write)?)));
-    }
-    let mut spares_its_table = false;
-    let (command, body) = match bound {
-        BoundBody::Query(query) => {
-            let mut node = Box::new(planner.plan_branch(&query)?);
-            spares_its_table = found.tables.len() == 1 && !other_writes && node.drop_futile_scan();
-            (Command::Select, Body::Query(node))
+    let bound = BoundStatement {
+        writes: std::mem::take(&mut found.writes),
+        body,
+        tables: found.tables.clone(),
+        calls_routines: found.calls_routines,
+        next_id: found.names.len(),
+    };
+    // Planning consumes a write, and the commonest ones leave no choice that is worth a copy.
+    let copy = (found.tables.len() > usize::from(is_by_key)).then(|| bound.clone());
+    let Operators { writes, mut body, .. } = bound.plan_with(&mut planner)?;
+    let spares_its_table = match &mut body {
+        Body::Query(node) => {
+            found.tables.len() == 1 && writes.is_empty() && node.drop_futile_scan()
         }
-        BoundBody::Write(write) => {
-            (write.target.event, Body::Write(Box::new(plan_write(&mut planner, *write)?)))
-        }
+        Body::Write(_) => false,
     };
 
     let main_write = match &body {
@@ -111,7 +171,7 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         Body::Query(_) => None,
     };
     let mut all_writes = writes.iter().map(|(_, write)| &**write).chain(main_write);
-    let runs_routines = routines || all_writes.any(WritePlan::may_fire_triggers);
+    let runs_routines = found.calls_routines || all_writes.any(WritePlan::may_fire_triggers);
     Ok(PlannedStatement {
         command,
         param_types,
@@ -121,6 +181,7 @@ pub fn plan_statement(mut binder: Binder<'_>, node: &NodeEnum) -> Result<Planned
         runs_routines,
         spares_its_table,
         found,
+        bound: copy.filter(|_| planner.wants_statistics()),
     })
 }
 

@@ -22,6 +22,7 @@ pub const PARTITION_CHECK: &str = "";
 /// The rules that one write to a table must obey. It holds only what that write can affect: an
 /// update of one column skips the checks, indexes and foreign keys of the others. Expressions are
 /// over the table's row.
+#[derive(Clone)]
 pub struct Target {
     pub relation: Arc<Relation>,
     pub layout: Layout,
@@ -58,6 +59,7 @@ pub struct Target {
 }
 
 /// How a table's changes are recorded for replication slots.
+#[derive(Clone)]
 pub struct Capture {
     pub description: Description,
     /// The columns of the replica identity, if the table has one.
@@ -66,6 +68,7 @@ pub struct Capture {
     pub is_full: bool,
 }
 
+#[derive(Clone)]
 pub struct Routes {
     pub partitions: Arc<Partitions>,
     /// The rules of each of [`Partitions::leaves`], over the partitioned table's row.
@@ -73,6 +76,7 @@ pub struct Routes {
 }
 
 /// How an update takes a row out of one leaf and into another.
+#[derive(Clone)]
 pub struct Moves {
     /// The leaf's `BEFORE UPDATE` triggers, which fire before it is known where the row belongs.
     pub before_row: Vec<Arc<TriggerRule>>,
@@ -85,6 +89,7 @@ pub struct Moves {
 }
 
 /// A secondary index.
+#[derive(Clone)]
 pub struct IndexRule {
     pub name: String,
     pub tree: TreeId,

@@ -12,6 +12,7 @@ mod scalar;
 mod sequence;
 pub mod session;
 mod statement;
+mod statistics;
 mod system_object;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -157,7 +157,7 @@ impl Base {
     }
 
     #[inline]
-    fn read_unchanged<R>(&self, id: PageId, read: &mut impl FnMut(&Page) -> R) -> Option<R> {
+    pub fn read_unchanged<R>(&self, id: PageId, read: &mut impl FnMut(&Page) -> R) -> Option<R> {
         if let Some(page) = self.top(id) {
             return Some(read(page));
         }

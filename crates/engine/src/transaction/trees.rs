@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
+use ledgerline_log::Page;
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
 use super::rows::MAX_WRITE_BYTES;
 use crate::commit::{Commit, CommitNumber, Need, RowKey, Task, Writes};
-use crate::tree::{Hint, check_stretch, estimate_size};
+use crate::tree::{Hint, check_stretch, estimate_size, sample_leaves};
 use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// A new tree's rows go to its pages once this much is buffered. It is small, so that one spill
@@ -93,6 +94,13 @@ pub(super) fn is_left_to_applier(trees: Option<&Trees>, tree: TreeId) -> bool {
     tree.is_built_in() || trees.is_some_and(|trees| trees.may_spill(tree))
 }
 
+fn empty_if_gone<T: Default>(size: Result<T>) -> Result<T> {
+    match size {
+        Err(Error::ConcurrentUpdate) => Ok(T::default()),
+        size => size,
+    }
+}
+
 impl Transaction {
     /// Creates an empty tree, which nobody else sees until the commit. TRUNCATE is `create_tree`
     /// and `drop_tree`.
@@ -155,10 +163,44 @@ impl Transaction {
     /// those lack. That counts as empty, since a guess must not fail a query.
     pub async fn tree_size(&mut self, tree: TreeId) -> Result<TreeSize> {
         self.refresh()?;
-        match estimate_size(&self.view.base, tree).await {
-            Err(Error::ConcurrentUpdate) => Ok(TreeSize::default()),
-            size => size,
+        empty_if_gone(estimate_size(&self.view.base, tree, true).await).map(|(size, _)| size)
+    }
+
+    /// As [`Transaction::tree_size`], but it waits for no leaf. Gives the pages, and the rows if it can.
+    pub async fn quick_tree_size(&mut self, tree: TreeId) -> Result<(u64, Option<u64>)> {
+        self.refresh_pages().await?;
+        let (size, has_rows) = empty_if_gone(estimate_size(&self.view.base, tree, false).await)?;
+        Ok((size.pages, has_rows.then_some(size.rows)))
+    }
+
+    /// A better estimate than [`Transaction::tree_size`], from at most `most` leaves, which `visit` sees
+    /// in order. It is no read of the transaction's, so it conflicts with nothing, and no reply waits
+    /// for those leaves to be durable.
+    pub async fn sample_leaves(
+        &mut self,
+        tree: TreeId,
+        most: usize,
+        visit: impl FnMut(&Page),
+    ) -> Result<TreeSize> {
+        self.refresh_pages().await?;
+        empty_if_gone(sample_leaves(&self.view.base, tree, most, visit).await)
+    }
+
+    /// Makes its replies wait for all that any sample on this node may hold (R2).
+    pub fn depend_on_samples(&mut self) {
+        if let Some(writer) = &self.writer {
+            self.seen.add_commit(writer.last_commit());
         }
+    }
+
+    /// Takes a view whose pages have every acknowledged commit. A batch can be durable a moment before
+    /// the applier publishes its pages.
+    async fn refresh_pages(&mut self) -> Result<()> {
+        self.refresh()?;
+        if let Some(writer) = &self.writer {
+            writer.progress.applied(writer.progress.durable_commit()).await?;
+        }
+        self.refresh()
     }
 
     /// Checks the order of the pages that hold about `entries` keys, from `from` on.

@@ -18,11 +18,16 @@ pub struct TreeSize {
 }
 
 /// Estimates a tree's size, by taking the middle page of each level as typical.
-pub(crate) async fn estimate_size(base: &Base, tree: TreeId) -> Result<TreeSize> {
+/// Unless it `waits_for_leaf`, it gives `false` and counts one row for each leaf if that is not cached.
+pub(crate) async fn estimate_size(
+    base: &Base,
+    tree: TreeId,
+    waits_for_leaf: bool,
+) -> Result<(TreeSize, bool)> {
     let mut size = TreeSize { rows: 1, pages: 0 };
     let mut next = Some((tree.root(), None));
     while let Some((id, above)) = next {
-        let step = |page: &Page| -> Result<_> {
+        let mut step = |page: &Page| -> Result<_> {
             tree.check(page, above)?;
             size.pages = size.pages.saturating_add(size.rows);
             size.rows = size.rows.saturating_mul(page.len() as u64);
@@ -31,9 +36,18 @@ pub(crate) async fn estimate_size(base: &Base, tree: TreeId) -> Result<TreeSize>
                 level => Some((child(page, page.len().saturating_sub(1) / 2)?, Some(level))),
             })
         };
-        next = base.read(id, step).await??;
+        next = match base.read_unchanged(id, &mut step) {
+            Some(next) => next?,
+            None if above == Some(1) && !waits_for_leaf => {
+                return Ok((
+                    TreeSize { pages: size.pages.saturating_add(size.rows), ..size },
+                    false,
+                ));
+            }
+            None => base.read(id, step).await??,
+        };
     }
-    Ok(size)
+    Ok((size, true))
 }
 
 /// Where an extent comes when a tree is freed. Lower ones go first, so that those which are left can

@@ -340,7 +340,8 @@ impl Binder<'_> {
         }
         query = self.stage_writing_inputs(query, &mut calls, copies.is_some());
         if let Some((numbers, masked)) = copies {
-            query = query.join(JoinKind::Inner, numbers, Vec::new()).compute(masked);
+            // A left join keeps its order, so it is the numbers that are held in memory.
+            query = query.join(JoinKind::Left, numbers, Vec::new()).compute(masked);
         }
 
         // An empty grouping set gives a row even if there is no input.

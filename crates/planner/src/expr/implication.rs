@@ -37,15 +37,7 @@ impl<'e> Test<'e> {
     }
 
     fn negated(self) -> Test<'e> {
-        use Comparison::*;
-        let comparison = match self.comparison {
-            Eq => Ne,
-            Ne => Eq,
-            Lt => Ge,
-            Le => Gt,
-            Gt => Le,
-            Ge => Lt,
-        };
+        let comparison = self.comparison.negated();
         Test { comparison, all: !self.all, ..self }.normalized()
     }
 

@@ -6,6 +6,7 @@ mod columns;
 mod eval;
 mod fold;
 mod implication;
+mod simplify;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use ledgerline_value::key::Order;
 use ledgerline_value::{
     Accumulator, Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
 };
+pub(crate) use simplify::{cannot_fail, demanded_of, simplified};
 
 use crate::logical::{Subquery, WindowCall};
 use crate::plan::Subplan;

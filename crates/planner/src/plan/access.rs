@@ -1,29 +1,25 @@
 //! Choosing an index, and the part of it to read.
 //!
-//! There are no statistics, so the estimates below are fixed guesses. Their sizes matter only against
-//! each other. A cost is counted in the time that it takes to scan one row.
+//! The guesses below serve a plan that is made without statistics. Their sizes matter only against
+//! each other.
 
 use std::sync::Arc;
 
 use ledgerline_catalog::Direction;
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_value::key::Order;
-use ledgerline_value::{Comparison, Result, Type, Volatility};
+use ledgerline_value::{Result, Type, Volatility};
 
+use super::cost::{SEEK_COST, SORT_COST};
+use super::estimate::{BOUND_SHARE, LEAST_ESTIMATED_ROWS, LEAST_GUESSED_ROWS, is_membership};
 use super::key_match::{End, Matcher};
-use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, SORT_COST, Scan};
+use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, Scan};
 use crate::expr::{ColId, ColumnSet, Expr, Kind, implies};
 use crate::logical::{BoundIndex, SortKey, Table};
 
 /// Every table is taken to be large, because its plans may still be in use when it is.
 const TABLE_ROWS: f64 = 1e6;
-/// An estimate of one row stands for a certainty, on which a join relies. A guess is never lower than this.
-const LEAST_GUESSED_ROWS: f64 = 2.0;
-/// How many values a list such as `= ANY ($1)` is taken to have.
-const LIST_LENGTH: f64 = 10.0;
 
-/// The cost of finding a key from the root of its tree.
-const SEEK_COST: f64 = 16.0;
 /// The cost of a row that a secondary index gives alone. The table's own tree wins a tie with it.
 const INDEX_ONLY_ROW_COST: f64 = 1.1;
 /// Breaks a tie in favour of a scan that gives an order which would help, though none is required.
@@ -37,24 +33,6 @@ const NARROWER_RANGE_SHARE: f64 = 0.5;
 const FIRST_EQUALITY_SHARE: f64 = 1e-4;
 /// The estimated share of the remaining rows that match each further equality.
 const FURTHER_EQUALITY_SHARE: f64 = 0.3;
-/// The estimated share of rows that pass each end of a range, or a partial index's predicate.
-const BOUND_SHARE: f64 = 0.04;
-
-// The shares of their rows that filters are taken to pass.
-const EQUALITY_FILTER_SHARE: f64 = 0.01;
-/// The estimated share of rows that pass an `IN` or an `IS NULL`.
-const LIST_FILTER_SHARE: f64 = 0.05;
-const OTHER_FILTER_SHARE: f64 = 0.4;
-
-/// Returns how many of so many rows are taken to pass these filters.
-pub(super) fn after_filters<'a>(rows: f64, terms: impl IntoIterator<Item = &'a Expr>) -> f64 {
-    let share = |term: &Expr| match term.kind {
-        Kind::Compare(Comparison::Eq) => EQUALITY_FILTER_SHARE,
-        Kind::Quantified { all: false, .. } | Kind::Is(None) => LIST_FILTER_SHARE,
-        _ => OTHER_FILTER_SHARE,
-    };
-    (rows * terms.into_iter().map(share).product::<f64>()).max(rows.min(LEAST_GUESSED_ROWS))
-}
 
 /// One way to read a table. Its expressions are not yet lowered.
 pub(super) struct Access<'t> {
@@ -67,6 +45,8 @@ pub(super) struct Access<'t> {
     direction: Option<Direction>,
     pub rows: f64,
     cost: f64,
+    /// The share of `cost` that is expected to come before the first row.
+    start_share: f64,
 }
 
 impl Access<'_> {
@@ -76,8 +56,25 @@ impl Access<'_> {
         match (self.direction, need.insists) {
             (None, true) if !need.order.is_empty() => self.cost + self.rows * SORT_COST,
             (None, _) if !need.order.is_empty() => self.cost * UNORDERED_PENALTY,
-            _ => self.cost * need.limit.map_or(1.0, |limit| (limit / self.rows).min(1.0)),
+            _ => {
+                self.cost
+                    * need
+                        .limit
+                        .map_or(1.0, |limit| (self.start_share + limit / self.rows).min(1.0))
+            }
         }
+    }
+
+    fn is_primary(&self) -> bool {
+        self.index.is_some_and(|index| index.primary)
+    }
+
+    /// Whether no statistics could show another access to be much better: it reads whole keys, or
+    /// only rows that are wanted, and those either from the table's own tree or up to a limit.
+    fn is_surely_good(&self, need: &Need) -> bool {
+        let is_in_order = self.direction.is_some();
+        let is_cheap = if need.limit.is_some() { is_in_order } else { self.is_primary() };
+        self.range.exact || self.rest.is_empty() && is_cheap
     }
 
     /// Whether this access seeks by every condition that `wider` seeks by, and by more. It then
@@ -85,8 +82,10 @@ impl Access<'_> {
     /// rows the other reads in vain, unless it has a whole unique key or stops at a limit.
     fn is_within(&self, wider: &Self, need: &Need) -> bool {
         let stops_early = |access: &Self| need.limit.is_some() && access.direction.is_some();
+        // Both lists are in the order of the table's filters.
+        let mut theirs = wider.rest.iter();
         self.rest.len() < wider.rest.len()
-            && self.rest.iter().all(|filter| wider.rest.contains(filter))
+            && self.rest.iter().all(|filter| theirs.any(|it| it == filter))
             && !wider.range.exact
             && (stops_early(self) || !stops_early(wider))
     }
@@ -96,14 +95,17 @@ impl Planner<'_> {
     /// Returns the cheapest way to read a table.
     pub(super) fn choose_access<'t>(&mut self, table: &'t Table, need: &Need) -> Access<'t> {
         let own: ColumnSet = table.columns.iter().copied().chain([table.key]).collect();
-        let rows = after_filters(TABLE_ROWS, &need.filters);
+        let size = self.estimator.table_rows(table);
+        let rows = self.estimator.after_filters(size.unwrap_or(TABLE_ROWS), &need.filters);
         let mut best = Access {
             index: None,
             range: KeyRange::default(),
             rest: need.filters.clone(),
             direction: None,
             rows,
-            cost: TABLE_ROWS,
+            cost: size
+                .map_or(TABLE_ROWS, |size| SEEK_COST + size * self.unpruned_share(table, need)),
+            start_share: self.start_share(table, need, &need.filters, Some(Direction::Forward)),
         };
         let mut accesses: Vec<_> = table
             .indexes
@@ -117,8 +119,17 @@ impl Planner<'_> {
         }
         // All ways give the same rows, so the most certain guess holds for each.
         best.rows = accesses.iter().map(|access| access.rows).fold(rows, f64::min);
+        let is_useful = |it: &&Access| {
+            let is_partial = it.index.is_some_and(|index| !index.predicate.is_empty());
+            it.range.narrows() || is_partial || it.direction.is_some() && !need.order.is_empty()
+        };
+        let useful: Vec<_> = accesses.iter().filter(is_useful).collect();
+        self.met_choice |= !useful.iter().any(|it| it.is_surely_good(need))
+            && (useful.len() > 1
+                || useful.iter().any(|it| !it.is_primary())
+                || need.filters.iter().any(has_variable_pattern));
         let cost_within_wider = |access: &Access| {
-            let wider = accesses.iter().filter(|other| access.is_within(other, need));
+            let wider = accesses.iter().filter(|it| size.is_none() && access.is_within(it, need));
             wider.map(|other| other.cost * NARROWER_RANGE_SHARE).fold(access.cost, f64::min)
         };
         let costs: Vec<_> = accesses.iter().map(cost_within_wider).collect();
@@ -140,15 +151,32 @@ impl Planner<'_> {
         own: &ColumnSet,
         need: &Need,
     ) -> Option<Access<'t>> {
-        if !index.predicate.iter().all(|term| implies(self.env, &need.filters, term)) {
+        // The filters have been simplified, unless one of them is volatile.
+        let follows = |terms: &[Expr]| terms.iter().all(|it| implies(self.env, &need.filters, it));
+        if !follows(&index.predicate) && !follows(&self.simplified(&index.predicate)) {
             return None;
         }
         let mut matcher = Matcher::new(&need.filters, own);
         let range = self.key_range(index, &mut matcher);
         let rest = matcher.remaining();
 
-        let seeks = if range.has_list() { LIST_LENGTH } else { 1.0 };
-        let entries = seeks * entries_in_range(index, &range);
+        let bounding = || matcher.bounding(&index.keys[range.equal.len()..]);
+        let is_list = |it: &&Expr| is_membership(it) || matches!(it.kind, Kind::Or);
+        let list = range.has_list().then(|| bounding().into_iter().find(is_list)).flatten();
+        let seeks = list.map_or(1.0, |list| self.estimator.list_length(list));
+        let (entries, rows) = match self.estimator.table_rows(table) {
+            Some(size) if !range.is_single_key() => {
+                let share =
+                    self.estimator.share_read(bounding().into_iter().chain(&index.predicate));
+                let entries = size * share.min(self.unpruned_share(table, need));
+                let entries = if range.exact { entries.min(seeks) } else { entries };
+                (entries, entries.max(LEAST_ESTIMATED_ROWS))
+            }
+            _ => {
+                let entries = seeks * entries_in_range(index, &range);
+                (entries, self.estimator.after_filters(entries, &rest))
+            }
+        };
         let row_cost = if index.primary {
             1.0
         } else if covers(table, index, own, &need.columns.and_read_by(&rest)) {
@@ -162,14 +190,46 @@ impl Planner<'_> {
         } else {
             direction_for(table, index, &matcher, &need.order)
         };
+        let is_whole_table = index.primary && !range.narrows();
         Some(Access {
             index: Some(index),
             range,
-            rows: after_filters(entries, &rest),
+            rows,
+            start_share: self.start_share(table, need, &rest, direction.filter(|_| is_whole_table)),
             cost: seeks * SEEK_COST + entries * row_cost,
             rest,
             direction,
         })
+    }
+
+    /// Returns the share of a scan with a limit that comes before the first row that passes `filters`.
+    /// `whole` is its direction, if it reads all of the table's own tree. The sample then shows, for
+    /// example, that a search for recent rows from the start is long.
+    fn start_share(
+        &self,
+        table: &Table,
+        need: &Need,
+        filters: &[Expr],
+        whole: Option<Direction>,
+    ) -> f64 {
+        /// The scan reads everything if no row passes, which is taken to happen this often.
+        const FUTILE_CHANCE: f64 = 0.01;
+        if need.limit.is_none() || filters.is_empty() || !self.estimator.has_statistics() {
+            return 0.0;
+        }
+        let before = |direction| {
+            self.estimator.share_before_first(table, filters, direction == Direction::Backward)
+        };
+        FUTILE_CHANCE + whole.map_or(0.0, before)
+    }
+
+    /// Returns the share of a table's rows that are in the partitions which will be read.
+    fn unpruned_share(&self, table: &Table, need: &Need) -> f64 {
+        let Some(partitions) = &table.partitions else { return 1.0 };
+        let keys: ColumnSet = partitions.columns.iter().map(|&it| table.columns[it]).collect();
+        let is_key = |it: &Expr| it.as_column().is_some_and(|id| keys.contains(id));
+        let on_keys = need.filters.iter().filter(|it| it.args.iter().any(is_key));
+        self.estimator.share_read(on_keys).max(1.0 / partitions.leaves.len().max(1) as f64)
     }
 
     fn key_range(&mut self, index: &BoundIndex, matcher: &mut Matcher<'_>) -> KeyRange {
@@ -227,7 +287,8 @@ impl Planner<'_> {
     }
 
     pub(super) fn plan_scan(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
-        let Access { index, range, rest, direction, rows, cost } = self.choose_access(table, need);
+        let Access { index, range, rest, direction, rows, cost, .. } =
+            self.choose_access(table, need);
 
         // Decode only the columns that the parent or a remaining filter reads.
         let mut wanted = need.columns.and_read_by(&rest);
@@ -276,9 +337,19 @@ impl Planner<'_> {
             partitions: None,
         };
         scan.partitions = self.scan_partitions(&scan, need, merged_by, &given, &layout)?;
-        let node = PlanNode::new(Op::Scan(Box::new(scan)), layout, rows, cost, direction.is_some());
+        let scanned = match self.estimator.has_statistics() && rows > 1.0 {
+            true => (rows / self.estimator.share(&waiting)).min(cost).max(rows),
+            false => rows,
+        };
+        let node =
+            PlanNode::new(Op::Scan(Box::new(scan)), layout, scanned, cost, direction.is_some());
         Ok(PlanNode { rows, ..self.filter(node, &waiting)? })
     }
+}
+
+/// Whether a filter is `LIKE` a parameter, whose value may have a prefix that an index can find.
+fn has_variable_pattern(filter: &Expr) -> bool {
+    matches!(filter.kind, Kind::Call(operator) if operator.name == "~~") && filter.has_params()
 }
 
 /// Returns how many entries a range is taken to hold, for each value of its list if it has one.

@@ -36,18 +36,18 @@ fn split(need: &Need, at: usize) -> Option<Vec<Need>> {
 }
 
 impl Planner<'_> {
-    pub(super) fn plan_table(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
+    /// Returns a need for each arm of an `OR`, if indexes serve those better than they serve the whole.
+    pub(super) fn split_by_or(&mut self, table: &Table, need: &Need) -> Option<Vec<Need>> {
         if self.effort >= MAX_EFFORT
             || need.filters.iter().map(Expr::size).sum::<usize>() > MAX_SPLIT_NODES
         {
-            return self.plan_scan(table, need);
+            return None;
         }
         let splits = (0..need.filters.len()).filter_map(|at| split(need, at));
         let mut splits = splits.take(MAX_SPLITS).peekable();
-        if splits.peek().is_none() {
-            return self.plan_scan(table, need);
-        }
+        splits.peek()?;
         let mut whole = self.choose_access(table, need);
+        self.met_choice |= !whole.range.exact;
         let mut best: Option<(f64, Vec<Need>)> = None;
         for parts in splits {
             self.effort += parts.len();
@@ -58,7 +58,11 @@ impl Planner<'_> {
                 best = best.filter(|best| best.0 <= score).or(Some((score, parts)));
             }
         }
-        let Some((_, parts)) = best.filter(|best| best.0 < whole.score(need)) else {
+        best.filter(|best| best.0 < whole.score(need)).map(|(_, parts)| parts)
+    }
+
+    pub(super) fn plan_table(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
+        let Some(parts) = self.split_by_or(table, need) else {
             return self.plan_scan(table, need);
         };
         let columns = table.columns.iter().chain([&table.key]).copied();

@@ -118,6 +118,7 @@ impl PlanNode {
             Op::Limit { bounds, .. } => of_bounds(bounds),
             Op::Aggregate(_) | Op::FirstOfRun(..) | Op::Append(_) | Op::Merge { .. } => Vec::new(),
             Op::System(_)
+            | Op::HashedScan(_)
             | Op::Cte(_)
             | Op::WorkTable(_)
             | Op::Expand { .. }

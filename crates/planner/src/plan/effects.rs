@@ -33,6 +33,7 @@ impl PlanNode {
             Op::Join(join) => join.bulk.iter().flat_map(|bulk| &bulk.residual).any(has_effects),
             // These evaluate nothing that waits, or do so once, before their first row.
             Op::Scan(_)
+            | Op::HashedScan(_)
             | Op::System(_)
             | Op::WorkTable(_)
             | Op::Aggregate(_)

@@ -34,6 +34,31 @@ pub(super) fn implied_values(terms: &[Expr], joined: &ColumnSet) -> Vec<Expr> {
     implied
 }
 
+/// Returns the equalities `a = c` that follow from `a = b` and `b = c`, and that `terms` lack. They let a
+/// join take two sides together without the one between them.
+pub(super) fn implied_links(terms: &[Expr]) -> Vec<Expr> {
+    /// More would slow the search for an order more than they could help it.
+    const MAX_LINKS: usize = 8;
+    const MAX_TERMS: usize = 64;
+    let terms = &terms[..terms.len().min(MAX_TERMS)];
+    let is_link = |(_, a, b): &(&Expr, &Expr, &Expr)| {
+        a.as_column().and(b.as_column()).is_some() && a.ty == b.ty && a.ty != Type::Unknown
+    };
+    let mut implied = Vec::new();
+    for (term, a, b) in equalities(terms).filter(is_link) {
+        for (_, _, c) in
+            equalities(terms).filter(is_link).filter(|it| it.1 == b && it.1.ty == b.ty && it.2 != a)
+        {
+            if implied.len() < MAX_LINKS
+                && !equalities(terms).chain(equalities(&implied)).any(|it| (it.1, it.2) == (a, c))
+            {
+                implied.push(term.with_kind(term.kind.clone(), vec![a.clone(), c.clone()]));
+            }
+        }
+    }
+    implied
+}
+
 /// Returns the columns whose values leave only one value of `key` that passes `terms`, if any do.
 pub(super) fn fixed_by(key: &[ColId], terms: &[Expr]) -> Option<ColumnSet> {
     let is_integer = |it: &Expr| matches!(it.ty, Type::Int2 | Type::Int4 | Type::Int8);

@@ -235,6 +235,11 @@ impl<'p> Explain<'p> {
                     self.detail("Pruned By", late, ", ");
                 }
             }
+            Op::HashedScan(scan) => {
+                let pairs = scan.keys.iter().zip(self.show_all(&scan.values, &[]));
+                let parts = pairs.map(|(&at, value)| format!("({} = {value})", row[at]));
+                self.detail("Hash Cond", parts.collect(), " AND ");
+            }
             Op::Filter(_, condition) => self.condition("Filter", Some(condition), &row),
             Op::Project(_, exprs) => {
                 let parts = self.show_all(exprs, &row);
@@ -380,6 +385,7 @@ fn title(node: &PlanNode) -> String {
         Op::Values(rows) if rows.len() > 1 => "Values Scan".into(),
         Op::Values(_) | Op::Project(..) | Op::Filter(..) => "Result".into(),
         Op::Cte(query) => format!("CTE Scan on {}", query.name),
+        Op::HashedScan(_) => "Hashed Scan".into(),
         Op::WorkTable(_) => "WorkTable Scan".into(),
         Op::Expand { .. } => "Function Scan".into(),
         Op::Join(join) => join_title(join),

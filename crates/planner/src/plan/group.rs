@@ -56,6 +56,10 @@ impl Planner<'_> {
             && let Some(extremes) = self.plan_extremes(input, exprs, &below.columns)?
         {
             extremes
+        } else if let Some(groups) =
+            need.limit.filter(|_| helps && !keys.is_empty() && self.may_try_both())
+        {
+            self.plan_first_groups(input, below, keys, groups)?
         } else {
             self.plan(input, below)?
         };
@@ -69,11 +73,26 @@ impl Planner<'_> {
         outputs.extend(inputs.into_iter().map(|input| (ColId(self.fresh_id()), input)));
         let input = self.project(node, outputs)?;
         let layout = order.iter().map(|key| key.0).chain(exprs.iter().map(|call| call.0)).collect();
-        let rows = if keys.is_empty() { 1.0 } else { (input.rows / 10.0).max(2.0) };
+        let rows = if keys.is_empty() { 1.0 } else { self.estimator.groups(input.rows, keys) };
         let cost = input.cost + input.rows;
         let aggregate =
             Aggregate { input, keys: order.len(), calls, always: always.to_vec(), strategy };
         Ok(PlanNode::new(Op::Aggregate(Box::new(aggregate)), layout, rows, cost, ordered))
+    }
+
+    /// Plans the input of a grouping of which only so many `groups` will be read. If it comes in their
+    /// order, most of it need not be read either.
+    fn plan_first_groups(
+        &mut self,
+        input: &Logical,
+        need: Need,
+        keys: &[ColId],
+        groups: f64,
+    ) -> Result<PlanNode> {
+        let whole = self.plan(input, need.clone())?;
+        let rows = groups * whole.rows / self.estimator.groups(whole.rows, keys);
+        let first = self.plan(input, Need { insists: true, limit: Some(rows), ..need })?;
+        Ok(if first.ordered && first.cost_of_first(rows) < whole.cost { first } else { whole })
     }
 
     /// Plans to read just the rows that hold the extremes, if every call is the `min` or `max` of

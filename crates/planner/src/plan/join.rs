@@ -1,15 +1,15 @@
-//! Ordering joins, and preparing the ways in which each may run.
+//! Ordering joins. With statistics `join_search.rs` finds the order, and without them it is found greedily.
 
-use ledgerline_catalog::TreeId;
 use ledgerline_value::key::Order;
 use ledgerline_value::{Comparison, Result};
 
 use super::call_order::Item;
-use super::equalities::implied_values;
-use super::{
-    Bulk, Join, Lookup, MAX_EFFORT, Need, Op, PlanNode, Planner, SORT_COST, gate, late, passed_on,
-};
-use crate::expr::{ColId, ColumnSet, Expr, Kind, rejects_null};
+use super::equalities::{implied_links, implied_values};
+use super::join_method::Keep;
+use super::join_search::JoinOrder;
+use super::left_joins::is_needless;
+use super::{MAX_EFFORT, Need, PlanNode, Planner, SORT_COST, gate, late};
+use crate::expr::{ColumnSet, Expr, Kind, demanded_of, rejects_null};
 use crate::logical::{JoinKind, Logical, SortKey};
 
 /// How far ahead in `FROM` the next side is looked for. Planning would otherwise take time that grows
@@ -23,27 +23,21 @@ const LATE_SORT_PENALTY: f64 = 1.5;
 const IMPLIED_RANGE_PENALTY: f64 = 1.01;
 /// The score of a list of keys as the first side. Only a row that is certainly alone does better.
 const KEY_LIST_SCORE: f64 = 1.5;
-/// A look-up is prepared if it is this many times cheaper than reading the whole right side.
-const LEAST_LOOKUP_GAIN: f64 = 4.0;
-/// How many partners a row is taken to have in a join by keys that no index serves.
-const PARTNERS_BY_KEY: f64 = 1.5;
-/// The cost of hashing or merging a row of either side, in rows scanned.
-const BULK_ROW_COST: f64 = 2.0;
 
 /// One side of a join.
-struct Side<'q> {
-    query: &'q Logical,
+pub(super) struct Side<'q> {
+    pub query: &'q Logical,
     /// The columns that this side gives.
-    made: ColumnSet,
+    pub made: ColumnSet,
     /// The columns that it reads from its neighbours, or from further out.
-    free: ColumnSet,
+    pub free: ColumnSet,
     /// The conditions on this side alone.
-    filters: Vec<Expr>,
+    pub filters: Vec<Expr>,
     /// Whether it reads a neighbour in a write, and may give other rows each time that it is run.
-    is_lateral_batch: bool,
+    pub is_lateral_batch: bool,
     /// Conditions that follow from the join's, and would narrow this side's scan if it came first.
     /// In any later place the join's own conditions do that.
-    implied: Vec<Expr>,
+    pub implied: Vec<Expr>,
     /// Whether it is a list of values by which another side can be looked up.
     is_key_list: bool,
 }
@@ -56,8 +50,15 @@ impl<'q> Side<'q> {
         Side { query, made, free, is_key_list: false, is_lateral_batch: false, filters, implied }
     }
 
-    fn need(&self, columns: &ColumnSet) -> Need {
+    pub(super) fn need(&self, columns: &ColumnSet) -> Need {
         Need { filters: self.filters.clone(), ..Need::columns(columns.clone()) }
+    }
+
+    pub(super) fn need_as_first(&self, columns: &ColumnSet) -> Need {
+        Need {
+            filters: [&self.filters[..], &self.implied].concat(),
+            ..Need::columns(columns.clone())
+        }
     }
 
     /// Asks for all its columns, in the rows that pass `more` as well as its own conditions.
@@ -69,10 +70,10 @@ impl<'q> Side<'q> {
 }
 
 /// A side to join to all that came before it.
-struct Step<'q> {
-    kind: JoinKind,
-    right: Side<'q>,
-    on: Vec<Expr>,
+pub(super) struct Step<'q> {
+    pub kind: JoinKind,
+    pub right: Side<'q>,
+    pub on: Vec<Expr>,
 }
 
 /// A side whose every row would pick a new batch, so that a write would go far beyond the limit.
@@ -90,7 +91,7 @@ fn take_if(terms: &mut Vec<Expr>, test: impl Fn(&ColumnSet) -> bool) -> Vec<Expr
 }
 
 /// Reads a term as an equality of an expression of each side.
-fn as_keys<'e>(
+pub(super) fn as_keys<'e>(
     term: &'e Expr,
     left: &ColumnSet,
     right: &ColumnSet,
@@ -108,7 +109,7 @@ fn as_keys<'e>(
 }
 
 /// Returns the order that a merge on these keys needs; none unless they are plain columns.
-fn merge_order<'e>(keys: impl Iterator<Item = &'e Expr>) -> Vec<SortKey> {
+pub(super) fn merge_order<'e>(keys: impl Iterator<Item = &'e Expr>) -> Vec<SortKey> {
     keys.map(|key| Some((key.as_column()?, Order::ASC))).collect::<Option<_>>().unwrap_or_default()
 }
 
@@ -152,36 +153,6 @@ fn is_list(mut query: &Logical) -> bool {
     }
 }
 
-/// Whether finding one row's partners is much less work than reading the `whole` side. Estimates hardly
-/// tell two ranges of composite keys apart, so one that fixes more of its key counts as such.
-fn is_worth_looking_up(part: &PlanNode, whole: &PlanNode) -> bool {
-    let fixed_keys = |mut node: &PlanNode| loop {
-        node = match &node.op {
-            Op::Scan(scan) => return Some(scan.range.equal.len()),
-            Op::Filter(input, _) | Op::Project(input, _) => input,
-            _ => return None,
-        }
-    };
-    let fixes_more =
-        fixed_keys(part).zip(fixed_keys(whole)).is_some_and(|(part, whole)| part > whole);
-    part.cost * if fixes_more { 1.0 } else { LEAST_LOOKUP_GAIN } < whole.cost
-}
-
-/// Adds the trees of the tables that an operator reads.
-fn add_trees(node: &PlanNode, trees: &mut Vec<TreeId>) {
-    let mut pending = vec![node];
-    while let Some(node) = pending.pop() {
-        if let Op::Scan(scan) = &node.op
-            && !trees.contains(&scan.decoder.table)
-        {
-            trees.push(scan.decoder.table);
-            let leaves = scan.partitions.iter().flat_map(|it| it.scans.iter().flatten());
-            trees.extend(leaves.map(|leaf| leaf.decoder.table));
-        }
-        pending.extend(node.inputs());
-    }
-}
-
 impl Planner<'_> {
     pub(super) fn plan_join(
         &mut self,
@@ -191,12 +162,15 @@ impl Planner<'_> {
         on: &[Expr],
         mut need: Need,
     ) -> Result<PlanNode> {
+        if kind == JoinKind::Left && is_needless(right, on, &need) {
+            return self.plan(left, need);
+        }
         let (wanted, mut late) =
             (need.columns.clone(), late::of_join(kind, [left, right], &need.columns));
         need.columns = wanted.without(&late.iter().map(|(id, _)| *id).collect());
         need.columns = need.columns.and_read_by(late.iter().map(|(_, value)| value));
         let mut above = std::mem::take(&mut need.filters);
-        let mut on = on.to_vec();
+        let mut on = self.simplified(on);
         let mut first = Side::new(left);
         let mut second = Side::new(right);
         // An outer join is an inner one if a filter above it drops the rows that it pads with nulls.
@@ -205,11 +179,12 @@ impl Planner<'_> {
             kind = JoinKind::Inner;
         }
         let mut once = Vec::new();
-        let (first, steps) = if kind == JoinKind::Inner {
+        let (first, steps, found) = if kind == JoinKind::Inner {
             let mut sides = Vec::new();
             let mut terms = Vec::new();
             flatten(left, &mut sides, &mut terms);
             flatten(right, &mut sides, &mut terms);
+            terms = self.simplified(&terms);
             terms.extend(take_if(&mut on, |_| true));
             // A filter from above may be the condition of a look-up, which only a match must meet.
             once = gate::take(&mut terms, &[left, right]);
@@ -228,10 +203,10 @@ impl Planner<'_> {
             for term in &mut above {
                 *term = late::after_join(term, kind, [left, right]);
             }
-            (first, vec![Step { kind, right: second, on }])
+            (first, vec![Step { kind, right: second, on }], None)
         };
         need.columns = need.columns.and_read_by(&above);
-        let node = self.chain(first, steps, &need)?;
+        let node = self.chain(first, steps, &need, found)?;
         let node = self.gated(node, &once)?;
         let node = self.filter(node, &above)?;
         // A condition may have needed some of them sooner.
@@ -239,13 +214,14 @@ impl Planner<'_> {
         if late.is_empty() { Ok(node) } else { self.reshape(node, &wanted, late) }
     }
 
-    /// Starts from the side with the fewest rows, and always adds the one that multiplies them least.
+    /// Without statistics it starts from the side with the fewest rows, and always adds the one that
+    /// multiplies them least.
     fn order_joins<'q>(
         &mut self,
         mut sides: Vec<Side<'q>>,
         mut terms: Vec<Expr>,
         need: &Need,
-    ) -> Result<(Side<'q>, Vec<Step<'q>>)> {
+    ) -> Result<(Side<'q>, Vec<Step<'q>>, Option<JoinOrder>)> {
         // Give each side the conditions that read no other.
         let all = sides.iter().fold(ColumnSet::default(), |all, side| all.union(&side.made));
         let implied = implied_values(&terms, &all);
@@ -254,15 +230,34 @@ impl Planner<'_> {
             side.filters = take_if(&mut terms, |read| {
                 read.intersects(&side.made) && !read.intersects(&others)
             });
+            side.filters.extend(
+                terms
+                    .iter()
+                    .filter_map(|it| demanded_of(self.env, it, &side.made))
+                    .filter(|_| side.query.is_repeatable()),
+            );
             side.is_lateral_batch = self.written.is_some()
                 && side.free.intersects(&others)
                 && (side.query.claims_rows() || side.query.has_volatile_columns());
+            self.shuns_statistics |= side.query.has_volatile_columns();
         }
         for side in &sides {
             terms.iter_mut().for_each(|it| late::within_condition(it, side.query, &side.made));
         }
         let mut repeats = self.repeated_batches(&sides, &terms)?;
         self.find_starts(&mut sides, &terms, implied)?;
+        let (mut links, mut found) = (Vec::new(), None);
+        if self.may_search(&sides) {
+            links = implied_links(&terms);
+            links.retain(|it| {
+                sides.iter().filter(|side| side.made.intersects(&it.columns())).count() == 2
+            });
+            found = self.search_joins(&sides, &[&terms[..], &links].concat(), need)?;
+        }
+        if let Some(found) = &found {
+            let mut unplaced: Vec<_> = sides.into_iter().map(Some).collect();
+            sides = found.order.iter().filter_map(|&at| unplaced[at].take()).collect();
+        }
         // The columns of the sides that have not been placed yet.
         let mut later = all;
         let mut steps = Vec::new();
@@ -279,7 +274,7 @@ impl Planner<'_> {
             };
 
             // A lateral side must wait for what it reads, and a cross join is the last resort.
-            let candidates = 0..sides.len().min(MAX_CANDIDATES);
+            let candidates = 0..sides.len().min(if found.is_some() { 1 } else { MAX_CANDIDATES });
             let mut ready: Vec<_> =
                 candidates.filter(|&at| !sides[at].free.intersects(&later)).collect();
             let waits = |&at: &usize| {
@@ -302,7 +297,17 @@ impl Planner<'_> {
                 }
             }
             let right = sides.remove(best.0);
-            let on = take_if(&mut terms, joins(&right));
+            let mut on = take_if(&mut terms, joins(&right));
+            for link in take_if(&mut links, joins(&right)) {
+                let own = link.args.iter().find(|it| it.columns().intersects(&right.made));
+                let has_key = |it: &Expr| {
+                    matches!(it.kind, Kind::Compare(Comparison::Eq))
+                        && own.is_some_and(|own| it.args.contains(own))
+                };
+                if !on.iter().any(has_key) {
+                    on.push(link);
+                }
+            }
             later = later.without(&right.made);
             for repeat in repeats.extract_if(.., |it| it.batch.intersects(&right.made)) {
                 self.repeats_batch |= !repeat.side.intersects(&later);
@@ -312,7 +317,7 @@ impl Planner<'_> {
         let Step { right: mut first, on, .. } = steps.remove(0);
         first.filters.extend(on);
         first.filters.append(&mut first.implied);
-        Ok((first, steps))
+        Ok((first, steps, found))
     }
 
     /// The pairs of a lateral batch and a side that would make it run again, if it were joined first.
@@ -376,7 +381,7 @@ impl Planner<'_> {
         }
         let whole = self.plan(side.query, side.need(&side.made))?;
         let part = self.plan(side.query, side.need_with(terms.iter().cloned()))?;
-        Ok(is_worth_looking_up(&part, &whole))
+        Ok(self.is_worth_looking_up(&part, &whole))
     }
 
     /// Scores a side as the next one to join. `start` is what the whole join is needed for, if this
@@ -409,7 +414,13 @@ impl Planner<'_> {
     }
 
     /// Joins the sides in the order given, each to the result of those before it.
-    fn chain(&mut self, first: Side<'_>, steps: Vec<Step<'_>>, need: &Need) -> Result<PlanNode> {
+    fn chain(
+        &mut self,
+        first: Side<'_>,
+        steps: Vec<Step<'_>>,
+        need: &Need,
+        found: Option<JoinOrder>,
+    ) -> Result<PlanNode> {
         // What must come out of each step, the last first.
         let mut needed = vec![need.columns.clone()];
         for step in steps.iter().rev() {
@@ -422,11 +433,13 @@ impl Planner<'_> {
             && steps[0].kind != JoinKind::Full
             && need.order.iter().all(|(id, _)| first.made.contains(*id));
         let mut left_need = first.need(&needed.pop().unwrap_or_default());
+        let leads = found.as_ref().is_none_or(|it| it.leads);
+        let limit = found.as_ref().map_or(need.limit, |it| it.limit);
         if can_lead {
             left_need = Need {
                 order: need.order.clone(),
-                insists: need.insists,
-                limit: need.limit,
+                insists: need.insists && leads,
+                limit,
                 ..left_need
             };
         } else {
@@ -437,13 +450,22 @@ impl Planner<'_> {
             left_need.order = merge_order(keys.map(|keys| keys.0));
         }
         let order = left_need.order.clone();
-        let mut node = self.plan(first.query, left_need)?;
+        // Sorting the first side alone lets the joins stop at the limit.
+        let sorts_first = left_need.insists
+            && self.estimator.has_statistics()
+            && (found.is_some() || limit.is_some());
+        let mut node = match sorts_first {
+            true => self.plan_sorted(first.query, left_need, &order)?,
+            false => self.plan(first.query, left_need)?,
+        };
         let mut made = first.made;
         for step in &steps {
             let order = if node.ordered { &order[..] } else { &[] };
-            let keep_order = can_lead && need.insists && node.ordered;
-            node =
-                self.join(node, &made, order, keep_order, step, &needed.pop().unwrap_or_default())?;
+            let keep = Keep {
+                order: can_lead && need.insists && node.ordered && leads,
+                streaming: limit.is_some() && (need.order.is_empty() || can_lead && node.ordered),
+            };
+            node = self.join(node, &made, order, keep, step, &needed.pop().unwrap_or_default())?;
             made = made.union(&step.right.made);
         }
         node.ordered &= can_lead;
@@ -461,138 +483,7 @@ impl Planner<'_> {
     ) -> Result<PlanNode> {
         let (mut right, mut on) = (Side::new(&item.query), item.on.clone());
         right.filters = take_if(&mut on, |read| !read.intersects(left_made));
-        self.join(left, left_made, &[], keep_order, &Step { kind: item.kind, right, on }, needed)
-    }
-
-    /// Plans a join of `left` with one more side. `order` is the one that `left` is in; the result
-    /// is `ordered` if it still is.
-    fn join(
-        &mut self,
-        mut left: PlanNode,
-        left_made: &ColumnSet,
-        order: &[SortKey],
-        keep_order: bool,
-        Step { kind, right, on }: &Step<'_>,
-        needed: &ColumnSet,
-    ) -> Result<PlanNode> {
-        let (keys, residual): (Vec<_>, Vec<_>) =
-            on.iter().partition(|term| as_keys(term, left_made, &right.made).is_some());
-        let keys: Vec<_> =
-            keys.iter().filter_map(|term| as_keys(term, left_made, &right.made)).collect();
-        let must_look_up =
-            right.free.intersects(left_made) || (left.rows <= 1.0 && *kind != JoinKind::Full);
-        let right_order = merge_order(keys.iter().map(|keys| keys.1));
-        let left_order = merge_order(keys.iter().map(|keys| keys.0));
-        let left_sorted = !left_order.is_empty() && order.starts_with(&left_order);
-
-        // Plan the right side to be read whole, unless it reads the left or the left is one row.
-        let mut whole = None;
-        let mut columns = needed.clone();
-        if !must_look_up {
-            columns = columns.and_read_by(on);
-            let order = if left_sorted { right_order.clone() } else { Vec::new() };
-            whole = Some(self.plan(right.query, Need { order, ..right.need(&columns) })?);
-        }
-        let right_sorted = left_sorted
-            && !right_order.is_empty()
-            && whole.as_ref().is_some_and(|node| node.ordered);
-
-        // Plan it again to give the partners of one left row, and keep that if it is much cheaper.
-        let mut part = None;
-        let may_look_up = *kind != JoinKind::Full && !on.is_empty() && self.effort < MAX_EFFORT;
-        // Each look-up runs the right side again, and must find the same row as the last one did.
-        let claims = self.written.is_some() && right.query.claims_rows();
-        if must_look_up || may_look_up && !claims && !right.query.has_volatile_columns() {
-            let mut need = right.need(&columns);
-            need.filters.extend(on.iter().cloned());
-            self.depth += usize::from(must_look_up);
-            let stores_batches = self.stores_batches;
-            if right.free.intersects(left_made) {
-                let meets_outer_row =
-                    right.filters.iter().any(|it| !it.columns().without(&right.made).is_empty());
-                self.repeats_batch |=
-                    stores_batches && (claims || right.is_lateral_batch && meets_outer_row);
-                self.stores_batches |= claims;
-            }
-            part = Some(self.plan(right.query, need)?);
-            self.stores_batches = stores_batches;
-            self.depth -= usize::from(must_look_up);
-            part = part
-                .filter(|part| whole.as_ref().is_none_or(|whole| is_worth_looking_up(part, whole)));
-        }
-        // A change to hashing could lose the order that the parent relies on.
-        if keep_order && part.is_some() && !right_sorted {
-            whole = None;
-        }
-
-        // The join changes its method as it runs, so it costs about as much as the cheaper one.
-        let each = part.as_ref().map(|part| part.rows);
-        let each = each.or(whole.as_ref().filter(|_| keys.is_empty()).map(|whole| whole.rows));
-        let rows = left.rows * each.unwrap_or(PARTNERS_BY_KEY).max(1.0);
-        let looking_up = part.as_ref().map_or(f64::MAX, |part| left.rows * part.cost);
-        let in_bulk = whole
-            .as_ref()
-            .map_or(f64::MAX, |whole| whole.cost + BULK_ROW_COST * (whole.rows + left.rows));
-        let cost = left.cost + looking_up.min(in_bulk);
-        let ordered = left.ordered && *kind != JoinKind::Full && (whole.is_none() || right_sorted);
-
-        // Hashing and merging need their keys as columns, and both methods must give the same layout.
-        let mut bulk = None;
-        if let Some(whole) = whole {
-            let (left_keys, added) = self.as_columns(keys.iter().map(|keys| keys.0));
-            if !added.is_empty() {
-                let all = left.layout.iter().copied().collect();
-                left = self.reshape(left, &all, added)?;
-            }
-            let (right_keys, added) = self.as_columns(keys.iter().map(|keys| keys.1));
-            let kept = whole.layout.iter().copied().filter(|id| columns.contains(*id));
-            let outputs: Vec<_> = kept.map(passed_on).chain(added).collect();
-            part = part.map(|part| self.project(part, outputs.clone())).transpose()?;
-            let right = self.project(whole, outputs)?;
-            let mut trees = Vec::new();
-            add_trees(&right, &mut trees);
-            let residual: Vec<_> = residual.into_iter().cloned().collect();
-            bulk = Some(Bulk {
-                left_keys: left.slots(&left_keys),
-                right_keys: right.slots(&right_keys),
-                left_sorted,
-                right_sorted,
-                residual: self
-                    .lower_condition(&residual, &[&left.layout[..], &right.layout].concat())?,
-                right,
-                trees,
-            });
-        }
-        let lookup = part.map(|node| {
-            let read = right.free.and_read_by(on);
-            let params =
-                left.layout.iter().copied().enumerate().filter(|(_, id)| read.contains(*id));
-            Lookup { right: node, params: params.collect() }
-        });
-        let rights =
-            bulk.iter().map(|bulk| &bulk.right).chain(lookup.iter().map(|lookup| &lookup.right));
-        let right_layout = rights.map(|right| right.layout.clone()).next().unwrap_or_default();
-        let mut layout = left.layout.clone();
-        if !matches!(kind, JoinKind::Semi | JoinKind::Anti) {
-            layout.extend(&right_layout);
-        }
-        let join = Join { kind: *kind, left, right_width: right_layout.len(), lookup, bulk };
-        Ok(PlanNode::new(Op::Join(Box::new(join)), layout, rows, cost, ordered))
-    }
-
-    /// Returns a column for each expression, and those that must be computed.
-    fn as_columns<'e>(
-        &mut self,
-        exprs: impl Iterator<Item = &'e Expr>,
-    ) -> (Vec<ColId>, Vec<(ColId, Expr)>) {
-        let mut added = Vec::new();
-        let ids = exprs.map(|expr| {
-            expr.as_column().unwrap_or_else(|| {
-                let id = ColId(self.fresh_id());
-                added.push((id, expr.clone()));
-                id
-            })
-        });
-        (ids.collect(), added)
+        let keep = Keep { order: keep_order, streaming: true };
+        self.join(left, left_made, &[], keep, &Step { kind: item.kind, right, on }, needed)
     }
 }

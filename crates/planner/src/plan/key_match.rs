@@ -47,8 +47,26 @@ impl<'a> Matcher<'a> {
     /// Returns the filters that the range has not taken, and that each row must therefore still
     /// pass.
     pub fn remaining(&self) -> Vec<Expr> {
-        let untaken = self.filters.iter().zip(&self.taken).filter(|(_, taken)| !**taken);
+        // Of `(a, b) IN (subquery)` a range takes only the first column.
+        let compares_rows =
+            |it: &Expr| matches!(&it.kind, Kind::Subquery(query) if query.body.columns.len() > 1);
+        let untaken = self
+            .filters
+            .iter()
+            .zip(&self.taken)
+            .filter(|(it, taken)| !**taken || compares_rows(it));
         untaken.map(|(filter, _)| filter.clone()).collect()
+    }
+
+    /// Returns the filters that bear on a range: those that it has taken, and those that only narrow it
+    /// by its `next` key.
+    pub fn bounding(&self, next: &[(Expr, Order)]) -> Vec<&'a Expr> {
+        let narrows = |filter: &Expr| {
+            let alone = || Matcher::new(std::slice::from_ref(filter), self.own);
+            [End::Low, End::High].into_iter().any(|end| alone().bound(next, end).is_some())
+        };
+        let all = self.filters.iter().zip(&self.taken);
+        all.filter(|(filter, taken)| **taken || narrows(filter)).map(|it| it.0).collect()
     }
 
     /// Takes a filter that gives the key one value.
@@ -125,19 +143,20 @@ impl<'a> Matcher<'a> {
                 });
                 Some(Expr::new(Kind::Array, values.collect::<Option<_>>()?, ty))
             }
-            (Kind::Subquery(query), [left, outer @ ..]) => {
+            (Kind::Subquery(query), [left, rest @ ..]) => {
+                let (others, outer) = rest.split_at(rest.len().saturating_sub(query.params.len()));
                 let SubqueryTest::Quantified { operator, all: false } = query.test else {
                     return None;
                 };
                 let usable = is_equality(operator)
-                    && query.body.columns.len() == 1
+                    && (others.is_empty() || outer.is_empty())
                     && left == key
                     && outer.iter().all(|value| self.is_known(value));
                 usable.then(|| {
                     let body = query.body.clone();
                     let params = query.params.clone();
                     // A volatile one must give every copy of the filter the same answer.
-                    let (id, test) = match query.volatile {
+                    let (id, test) = match query.volatile || !others.is_empty() {
                         true => (query.id, SubqueryTest::Members),
                         false => (id, SubqueryTest::Array),
                     };

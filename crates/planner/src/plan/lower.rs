@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Comparison, Result, Value};
+use ledgerline_value::{Comparison, Result, Value, Volatility};
 
 use super::{Planner, Subplan};
 use crate::expr::{ColId, ColumnSet, Expr, Kind, folded};
@@ -123,6 +123,11 @@ fn drop_unread(query: &mut Logical, read: ColumnSet) {
 impl Planner<'_> {
     pub(super) fn lower(&mut self, expr: &Expr, layout: &[ColId]) -> Result<Expr> {
         self.count_nodes(1)?;
+        self.shuns_statistics |= match &expr.kind {
+            Kind::Routine(function) => function.volatility == Volatility::Volatile,
+            Kind::Subquery(query) => query.volatile,
+            _ => false,
+        };
         if let Some((query, args)) = uncorrelated(expr).or_else(|| self.within_subquery(expr)) {
             let args = with_stack(|| self.lower_all(&args, layout))?;
             return Ok(expr.with_kind(Kind::Subplan(self.subplan(&query)?), args));
@@ -157,7 +162,7 @@ impl Planner<'_> {
         Ok(Expr::all_of(terms))
     }
 
-    fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
+    pub(super) fn subplan(&mut self, query: &Subquery) -> Result<Arc<Subplan>> {
         // One that reads no outer column runs once, wherever it stands.
         let runs_again = !query.params.is_empty();
         let is_fenced = self.fences_calls || !runs_again;
@@ -180,11 +185,22 @@ impl Planner<'_> {
         })?;
         self.stores_batches = stores_batches;
         self.depth -= 1;
+        // A correlated CTE may be volatile, and is computed anew for each outer row.
+        let is_repeatable = !query.volatile
+            && !self.is_in_recursion
+            && self.ctes.values().all(|it| it.params.is_empty());
         let id = query.id;
         let test = query.test.clone();
         let params = query.params.clone();
-        let subplan =
-            Subplan { id, first_id: query.first_id, node, test, params, volatile: query.volatile };
+        let subplan = Subplan {
+            id,
+            first_id: query.first_id,
+            node,
+            test,
+            params,
+            volatile: query.volatile,
+            is_repeatable,
+        };
         Ok(self.subplans.entry(key).or_insert(Arc::new(subplan)).clone())
     }
 }

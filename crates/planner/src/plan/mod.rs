@@ -4,29 +4,38 @@
 //! the columns to give, and the order that would help. An index look-up for a join is no special case:
 //! it is the right side, planned with the join's conditions among its own.
 //!
-//! There are no statistics. Every table is taken to be large, so a plan that was made while it was
-//! empty is still good when it is not; where size matters, the operator finds out as it runs.
+//! A statement is first planned without statistics. Every table is then taken to be large, so that plan
+//! is fair at any size. If it met a choice, it may be planned again with them (`estimate.rs`).
 
 mod access;
 mod alternatives;
 mod barrier;
 mod call_order;
+mod cost;
 mod divisible;
 mod effects;
 mod equalities;
+mod estimate;
 mod explain;
 mod fence;
 mod gate;
 mod group;
+mod hashed_scan;
 mod increments;
 mod join;
+mod join_method;
+mod join_search;
 mod key_match;
 mod late;
+mod left_joins;
 mod lower;
 mod node;
+mod outline;
 mod partitions;
 mod recheck;
 mod row_identity;
+mod semi_join;
+mod system;
 mod write;
 
 use std::sync::Arc;
@@ -34,26 +43,27 @@ use std::sync::atomic::Ordering;
 
 use ledgerline_catalog::parse::too_deep;
 use ledgerline_catalog::row_format::Layout;
-use ledgerline_catalog::{ColumnMap, Relation, RowLock};
+use ledgerline_catalog::{ColumnMap, RowLock};
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Result, Value, bail};
 use rustc_hash::FxHashMap;
 
-use crate::PlanEnv;
+use self::cost::{RESTART_COST, SORT_COST};
+use self::estimate::Estimator;
 use crate::bind::{is_subquery, varies};
-use crate::expr::{ColId, ColumnSet, Expr, Kind};
-use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, simplified};
+use crate::logical::{Branch, Cte, LockTarget, Logical, SetCall, SortKey, Table};
+use crate::{PlanEnv, TableStatistics};
 
 pub use explain::{Actual, Explain, Step, Subject};
 pub(crate) use fence::is_limited;
 pub use increments::{Bound, Increments, Sum};
 pub use node::*;
+pub use outline::outline;
 pub use partitions::{PartitionScans, Pruning};
 pub use recheck::Recheck;
 pub use write::{Change, Company, Found, Insert, Victims, WriteAction, WritePlan};
 
-/// The cost of sorting a row, in rows scanned.
-const SORT_COST: f64 = 8.0;
 /// Joins plan their right sides twice, and inner joins more often, so nesting multiplies the work.
 /// Past this many steps they take the first way that works, and past ten times that we give up.
 const MAX_EFFORT: usize = 20_000;
@@ -65,12 +75,22 @@ const MAX_COPIED_NODES: usize = 100;
 
 pub(crate) struct Planner<'c> {
     env: PlanEnv<'c>,
+    estimator: Estimator<'c>,
+    /// The parameters' values if the plan is for one run, and otherwise empty.
+    values: &'c [Value],
+    /// Whether statistics or the parameters' values might lead to another plan.
+    met_choice: bool,
+    /// Whether another plan might lock other rows or make a volatile call for other rows, or its
+    /// estimates might tell of rows that a `security_barrier` view hides.
+    shuns_statistics: bool,
     next_id: usize,
     effort: usize,
     /// The expression nodes that have been copied so far, for plans kept or not.
     nodes: usize,
     /// How many subqueries, which may be run many times, enclose what is being planned.
     depth: usize,
+    /// Whether what is being planned runs in each round of a recursion.
+    is_in_recursion: bool,
     /// Whether what is being planned runs again for each outer row, where PostgreSQL would join it:
     /// an `EXISTS`, or a lateral subquery in a write.
     stores_batches: bool,
@@ -145,6 +165,12 @@ impl PlanNode {
         PlanNode::new(op, layout.to_vec(), rows, rows, false)
     }
 
+    /// Returns an operator with no rows, in the place of one that makes these columns.
+    fn empty(made: &ColumnSet, need: &Need) -> PlanNode {
+        let layout = need.columns.iter().filter(|id| made.contains(*id)).collect();
+        PlanNode::new(Op::Values(Vec::new()), layout, 1.0, 0.0, true)
+    }
+
     fn slot(&self, id: ColId) -> usize {
         self.layout.iter().position(|other| *other == id).expect("a column that was asked for")
     }
@@ -169,10 +195,15 @@ impl<'c> Planner<'c> {
         let (subplans, inlined, ctes, system) = Default::default();
         Planner {
             env,
+            estimator: Estimator::new(env, &[]),
+            values: &[],
+            met_choice: false,
+            shuns_statistics: false,
             next_id,
             effort: 0,
             nodes: 0,
             depth: 0,
+            is_in_recursion: false,
             stores_batches: false,
             written: None,
             repeats_batch: false,
@@ -184,6 +215,29 @@ impl<'c> Planner<'c> {
             ctes,
             system,
         }
+    }
+
+    /// Makes a planner that knows the statistics of all the statement's tables.
+    pub fn informed(
+        self,
+        tables: &'c [(Arc<Table>, Arc<TableStatistics>)],
+        values: &'c [Value],
+    ) -> Planner<'c> {
+        Planner { estimator: Estimator::new(self.env, tables), values, ..self }
+    }
+
+    /// Whether what it has planned should be planned again with statistics.
+    pub fn wants_statistics(&self) -> bool {
+        self.met_choice && !self.shuns_statistics
+    }
+
+    /// Whether what it has planned might be planned better for the parameters' values.
+    pub fn wants_values(&self) -> bool {
+        self.estimator.misses_values.get()
+    }
+
+    fn simplified(&self, terms: &[Expr]) -> Vec<Expr> {
+        simplified(self.env, terms, self.values)
     }
 
     fn count_nodes(&mut self, count: usize) -> Result<()> {
@@ -208,8 +262,20 @@ impl<'c> Planner<'c> {
 
     fn filter(&mut self, input: PlanNode, terms: &[Expr]) -> Result<PlanNode> {
         let Some(condition) = self.lower_condition(terms, &input.layout)? else { return Ok(input) };
-        let rows = access::after_filters(input.rows, terms);
-        Ok(PlanNode { rows, ..input.wrap(|input| Op::Filter(input, condition)) })
+        let rows = self.estimator.after_filters(input.rows, terms);
+        let subqueries = input.rows * self.cost_of_subqueries(&condition);
+        let node = input.wrap(|input| Op::Filter(input, condition));
+        Ok(PlanNode { rows, cost: node.cost + subqueries, ..node })
+    }
+
+    /// Returns what an expression's correlated subqueries cost for each row, if that is known.
+    fn cost_of_subqueries(&self, expr: &Expr) -> f64 {
+        let own = match &expr.kind {
+            _ if !expr.waits || !self.estimator.has_statistics() => return 0.0,
+            Kind::Subplan(it) if !it.params.is_empty() => RESTART_COST + it.node.cost,
+            _ => 0.0,
+        };
+        own + with_stack(|| expr.args.iter().map(|it| self.cost_of_subqueries(it)).sum::<f64>())
     }
 
     fn project(&mut self, mut input: PlanNode, outputs: Vec<(ColId, Expr)>) -> Result<PlanNode> {
@@ -286,6 +352,11 @@ impl<'c> Planner<'c> {
     }
 
     fn plan_operator(&mut self, query: &Logical, mut need: Need) -> Result<PlanNode> {
+        if self.depth > 0
+            && let Some(node) = self.plan_hashed_scan(query, &need)?
+        {
+            return Ok(node);
+        }
         let may_guard = self.is_fenced && !need.filters.is_empty() && query.has_calls();
         let whole_need = may_guard.then(|| need.clone());
         let (node, filters) = match query {
@@ -294,19 +365,23 @@ impl<'c> Planner<'c> {
                 (self.plan_batch(query, need.columns)?, above)
             }
             Logical::Scan(table) => return self.plan_table(table, &need),
-            Logical::Join { kind, left, right, on, .. } => {
-                return self.with_fence(false, |it| it.plan_join(*kind, left, right, on, need));
+            Logical::Join { .. } => {
+                return self.with_fence(false, |it| it.plan_any_join(query, need));
             }
             Logical::Filter { input, terms } => {
                 let above = need.hold_back(|_| true);
-                let mut rest = terms.clone();
+                let mut rest = self.simplified(terms);
                 let once = gate::take(&mut rest, &[input]);
-                need.filters.splice(0..0, rest);
-                let node = self.plan(input, need)?;
+                let node = match &rest[..] {
+                    [only] if only.is_false() => PlanNode::empty(&input.made(), &need),
+                    _ => self.plan_filtered(input, rest, need)?,
+                };
                 (self.gated(node, &once)?, above)
             }
             Logical::Compute { input, exprs } => return self.plan_compute(input, exprs, need),
-            Logical::System { relation, columns } => (self.system(relation, columns), need.filters),
+            Logical::System { relation, columns } => {
+                return self.plan_system(relation, columns, need);
+            }
             Logical::Values { rows, columns } => {
                 let lowered = rows.iter().map(|row| self.lower_once(row, &[]));
                 let op = Op::Values(lowered.collect::<Result<_>>()?);
@@ -317,8 +392,11 @@ impl<'c> Planner<'c> {
             }
             Logical::Cte { cte, columns } => {
                 let once = cte.mentions.load(Ordering::Relaxed) <= 1;
+                for (name, id) in columns.iter().zip(cte.body.iter().flat_map(|it| &it.columns)) {
+                    self.estimator.note_copy(*name, *id);
+                }
                 match &cte.body {
-                    Some(body) if !cte.materialized.unwrap_or(!once) => {
+                    Some(body) if !cte.is_stored() => {
                         // All mentions are planned with the same column ids, so one must not run
                         // inside another, where it would overwrite the values of its look-ups.
                         let is_subquery = |expr: &Expr| matches!(expr.kind, Kind::Subquery(_));
@@ -383,6 +461,7 @@ impl<'c> Planner<'c> {
                 (self.plan_limit(input, [count, offset], ties, need.columns)?, above)
             }
             Logical::Barrier { input } => {
+                self.shuns_statistics = true;
                 let above = need.hold_back(barrier::is_leakproof);
                 (self.plan(input, need)?, above)
             }
@@ -402,9 +481,11 @@ impl<'c> Planner<'c> {
                 self.depth += 1;
                 // Each round has other rows to choose from, though it reads no outer column.
                 let stores_batches = std::mem::take(&mut self.stores_batches);
+                let was_in_recursion = std::mem::replace(&mut self.is_in_recursion, true);
                 let repeated =
                     self.with_runs(self.is_fenced, true, |it| it.plan_branch(&branches[1]));
                 let repeated = Box::new(repeated?);
+                self.is_in_recursion = was_in_recursion;
                 self.stores_batches = stores_batches;
                 self.depth -= 1;
                 let op = Op::Recursive { id: *id, first, repeated, distinct: *distinct };
@@ -425,7 +506,7 @@ impl<'c> Planner<'c> {
     /// PostgreSQL joins or hashes an `EXISTS`, and so picks a batch of rows inside it once. A new
     /// batch for each outer row would let a write go far beyond the batch's limit.
     fn plan_batch(&mut self, query: &Logical, columns: ColumnSet) -> Result<PlanNode> {
-        self.stores_batches = false;
+        (self.stores_batches, self.shuns_statistics) = (false, true);
         let need = Need::columns(columns);
         let node = self.with_runs(self.is_fenced, false, |planner| planner.plan(query, need))?;
         self.stores_batches = true;
@@ -433,21 +514,6 @@ impl<'c> Planner<'c> {
         let (layout, rows) = (node.layout.clone(), node.rows);
         let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };
         Ok(PlanNode::leaf(Op::Cte(Arc::new(query)), &layout, rows))
-    }
-
-    /// Plans the read of a system relation. Inside a subquery, its rows are computed only once for
-    /// the statement.
-    fn system(&mut self, relation: &Arc<Relation>, columns: &[ColId]) -> PlanNode {
-        const ROWS: f64 = 1000.0;
-        let node = PlanNode::leaf(Op::System(relation.clone()), columns, ROWS);
-        if self.depth == 0 {
-            return node;
-        }
-        let id = self.fresh_id();
-        let name = relation.name.clone();
-        let query = StoredQuery { id, name, node: Some(node), params: Vec::new() };
-        let query = self.system.entry(relation.oid).or_insert(Arc::new(query));
-        PlanNode::leaf(Op::Cte(query.clone()), columns, ROWS)
     }
 
     fn stored(&mut self, cte: &Cte, columns: &[ColId]) -> Result<PlanNode> {
@@ -581,7 +647,9 @@ impl<'c> Planner<'c> {
         };
         let (bounds, for_sort) = (bounds()?, bounds()?);
         let guess = |expr: &Expr| {
-            expr.as_constant()
+            self.estimator.note_guess(expr);
+            crate::expr::lower_over_table(self.env, &expr.with_values(self.values))
+                .as_constant()
                 .and_then(Value::as_int)
                 .map_or(UNKNOWN_ROWS, |rows| rows.max(1) as f64)
         };
@@ -599,11 +667,9 @@ impl<'c> Planner<'c> {
         }
         let ties = node.slots(ties);
         let rows = node.rows.min(limit.unwrap_or(f64::MAX).max(2.0));
-        Ok(PlanNode {
-            rows,
-            ordered: false,
-            ..node.wrap(|input| Op::Limit { input, bounds, ties })
-        })
+        let cost = self.estimator.has_statistics().then(|| node.cost_of_first(rows));
+        let node = node.wrap(|input| Op::Limit { input, bounds, ties });
+        Ok(PlanNode { rows, cost: cost.unwrap_or(node.cost), ordered: false, ..node })
     }
 
     fn plan_lock(
@@ -613,6 +679,7 @@ impl<'c> Planner<'c> {
         sort_keys: &[(ColId, Expr)],
         mut need: Need,
     ) -> Result<PlanNode> {
+        self.shuns_statistics = true;
         let mut changing = targets.iter().flat_map(|it| &it.table.columns).copied().collect();
         let mut recheck = self.rechecks(input, &mut changing);
         recheck.extend(recheck::tests(&need.filters, &changing));

@@ -9,7 +9,7 @@ use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Type, Value};
 
 use super::Recheck;
-use crate::expr::{AggregateCall, ColId, Expr, Kind};
+use crate::expr::{AggregateCall, ColId, Expr};
 use crate::logical::{JoinKind, SetCall, SubqueryTest, Table, WhenBusy, WindowCall};
 
 /// A position in the input row, and its order.
@@ -42,14 +42,14 @@ impl PlanNode {
         std::ptr::from_ref(self).addr()
     }
 
-    /// If its rows come straight from a scan whose filter is `false`, takes that scan out, and says so.
+    /// Whether a condition that is `false` leaves it nothing to read. A scan with that filter is taken out.
     pub fn drop_futile_scan(&mut self) -> bool {
-        let is_false = |filter: &Expr| matches!(filter.kind, Kind::Const(Value::Bool(false)));
         match &mut self.op {
             Op::Project(input, _) | Op::Sort { input, .. } | Op::Limit { input, .. } => {
                 with_stack(|| input.drop_futile_scan())
             }
-            Op::Scan(scan) if scan.filter.as_ref().is_some_and(is_false) => {
+            Op::Values(rows) => rows.is_empty(),
+            Op::Scan(scan) if scan.filter.as_ref().is_some_and(Expr::is_false) => {
                 self.op = Op::Values(Vec::new());
                 true
             }
@@ -78,6 +78,7 @@ impl PlanNode {
                 Callee::Rows { node, .. } => vec![&call.input, node],
             },
             Op::Aggregate(aggregate) => vec![&aggregate.input],
+            Op::HashedScan(scan) => vec![&scan.input],
             Op::Window(window) => vec![&window.input],
             Op::Append(branches) | Op::Merge { branches, .. } => branches.iter().collect(),
             Op::Recursive { first, repeated, .. } => vec![first, repeated],
@@ -87,6 +88,7 @@ impl PlanNode {
 
 pub enum Op {
     Scan(Box<Scan>),
+    HashedScan(Box<HashedScan>),
     System(Arc<Relation>),
     Values(Vec<Vec<Expr>>),
     Cte(Arc<StoredQuery>),
@@ -156,6 +158,16 @@ impl Scan {
     }
 }
 
+/// Gives the rows of `input` whose `keys` equal `values`, in their order. `input` reads no outer column,
+/// so the statement may keep its rows in a hash table, under `id`.
+pub struct HashedScan {
+    pub id: usize,
+    pub input: PlanNode,
+    pub keys: Vec<usize>,
+    /// These read only outer columns, and never wait.
+    pub values: Vec<Expr>,
+}
+
 /// The part of a tree that a scan reads: equalities on its leading columns, and then bounds.
 #[derive(Clone, Default)]
 pub struct KeyRange {
@@ -208,8 +220,8 @@ pub struct Bounds {
 }
 
 /// A join, which has a `lookup` plan, a `bulk` plan or both. With both it starts by looking rows
-/// up, and changes over once it has seen that the left side is large. So it needs no statistics to
-/// avoid the worst case of either.
+/// up, and changes over once it has seen that the left side is large. So a wrong estimate does not
+/// lead to the worst case of either.
 pub struct Join {
     pub kind: JoinKind,
     pub left: PlanNode,
@@ -237,6 +249,8 @@ pub struct Bulk {
     pub residual: Option<Expr>,
     /// The tables that the right side reads.
     pub trees: Vec<TreeId>,
+    /// How many look-ups come first. Without statistics it is `None`, and the sizes of `trees` decide.
+    pub after_lookups: Option<u64>,
 }
 
 /// Adds a volatile value or a lateral item's columns to each row.
@@ -324,4 +338,6 @@ pub struct Subplan {
     pub test: SubqueryTest,
     pub params: Vec<ColId>,
     pub volatile: bool,
+    /// Whether the same outer values always give the same rows.
+    pub is_repeatable: bool,
 }

@@ -162,6 +162,25 @@ pub struct Company {
     pub other_mentions: bool,
 }
 
+impl Write {
+    /// Whether it inserts a list of values, or changes a row that it names by its primary key.
+    pub(crate) fn is_by_key(&self) -> bool {
+        match &self.action {
+            Action::Insert { source, .. } => source.is_unit(),
+            Action::Change { source: Logical::Filter { input, terms }, .. }
+                if matches!(**input, Logical::Scan(_)) =>
+            {
+                let primary = self.table.indexes.first().filter(|index| index.primary);
+                primary.is_some_and(|index| {
+                    let key: Vec<_> = index.keys.iter().filter_map(|it| it.0.as_column()).collect();
+                    super::equalities::fixed_by(&key, terms).is_some()
+                })
+            }
+            _ => false,
+        }
+    }
+}
+
 impl Planner<'_> {
     /// Whether a check, an index, a generated column, a trigger or its condition calls a function that
     /// would read with the statement's snapshot. A volatile one takes its own.
@@ -323,7 +342,7 @@ impl Planner<'_> {
         if table.relation.is_partitioned() && table.partitions.is_none() {
             return Ok(None);
         }
-        let mut filters = terms.clone();
+        let mut filters = self.simplified(terms);
         if !super::gate::take(&mut filters, &[input]).is_empty() {
             return Ok(None);
         }

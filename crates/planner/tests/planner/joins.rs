@@ -61,7 +61,7 @@ fn a_join_that_no_index_serves_is_hashed() {
 
 #[test]
 fn an_outer_join_keeps_its_order_unless_a_filter_rejects_its_nulls() {
-    let join = "SELECT a.email FROM accounts a LEFT JOIN payments p ON p.payer = a.id";
+    let join = "SELECT a.email, p.id FROM accounts a LEFT JOIN payments p ON p.payer = a.id";
     assert_eq!(join_order(&format!("{join} AND p.id = $1")), ["accounts", "payments"]);
     assert_eq!(join_order(&format!("{join} WHERE p.id IS NULL")), ["accounts", "payments"]);
     assert_eq!(join_order(&format!("{join} WHERE p.id = $1")), ["payments", "accounts"]);

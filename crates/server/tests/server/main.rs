@@ -46,6 +46,7 @@ mod spills;
 mod stable_deferred_triggers;
 mod stale_catalogs;
 mod starved;
+mod statistics;
 mod temporary;
 mod unlike_types;
 mod verify;

@@ -106,13 +106,23 @@ fn relations_to_lock(
     Ok(reached.into_iter().map(|(oid, _)| oid).collect())
 }
 
-/// Pages hold no dead rows and the planner keeps no statistics, so only the names are checked.
+/// Pages hold no dead rows, so `VACUUM` only checks the names. `ANALYZE` samples the tables on this node.
 pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<()> {
     cx.refresh_catalog().await?;
+    let catalog = cx.catalog.clone();
+    let role = cx.path.role;
+    let owns = |it: &Relation| {
+        catalog.acts_as(role, it.owner) || catalog.acts_as(role, catalog.database().owner)
+    };
+    let mut tables = Vec::new();
+    if statement.rels.is_empty() {
+        let is_visible =
+            |it: &Relation| !catalog.is_foreign_temporary(it.schema, cx.path.temporary);
+        tables.extend(catalog.relations().filter(|it| owns(it) && is_visible(it)));
+    }
     for target in each!(statement.rels, VacuumRelation) {
         let relation = cx.find_relation(Name::of(cx, required(&target.relation)?)?)?;
-        let owns = |object| cx.catalog.acts_as(cx.path.role, object);
-        if !owns(relation.owner) && !owns(cx.catalog.database().owner) {
+        if !owns(&relation) {
             let verb = if statement.is_vacuumcmd { "vacuum" } else { "analyze" };
             let name = &relation.name;
             cx.warn(format!("skipping \"{name}\" --- only table or database owner can {verb} it"));
@@ -121,6 +131,13 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
         for column in strings(&target.va_cols) {
             column_of(&relation, column)?;
         }
+        tables.extend(catalog.partition_tree(relation.oid));
+    }
+    let analyzes =
+        each!(statement.options, DefElem).any(|it| it.defname == "analyze" && flag_option(it));
+    tables.retain(|it| it.table().is_some() && (analyzes || !statement.is_vacuumcmd));
+    for table in tables {
+        cx.analyze(table).await?;
     }
     let is_full =
         options(&statement.options)?.iter().any(|it| it.defname == "full" && flag_option(it));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use ledgerline_catalog::Function;
 use ledgerline_catalog::row_format::{Rows, row_bytes};
-use ledgerline_planner::expr::{ColId, Expr, Kind, Scope, call_scalar, compare_rows};
+use ledgerline_planner::expr::{ColId, Expr, Kind, Scope, call_scalar, compare_rows, identical};
 use ledgerline_planner::logical::SubqueryTest;
 use ledgerline_planner::plan::Subplan;
 use ledgerline_value::{Array, Builtin, Comparison, Result, Value, bail};
@@ -61,8 +61,51 @@ impl Run<'_> {
     pub async fn passes(&mut self, filter: Option<&Expr>, row: &[Value]) -> Result<bool> {
         match filter {
             Some(filter) if !filter.waits => filter.holds(&self.scope(row)),
+            Some(filter) if self.is_answered(filter) => {
+                Ok(self.eval_answered(filter, row)?.is_true())
+            }
             Some(filter) => self.holds_waiting(filter, row).await,
             None => Ok(true),
+        }
+    }
+
+    fn answer(&self, subplan: &Subplan) -> Option<&Answer> {
+        self.state.answers.iter().find(|(id, _)| *id == subplan.id).map(|(_, answer)| answer)
+    }
+
+    /// Whether a condition only compares values with subqueries that have been run already. It then
+    /// needs no future, and making those would take most of its time.
+    fn is_answered(&self, expr: &Expr) -> bool {
+        let is_ready = match &expr.kind {
+            _ if !expr.waits => return true,
+            Kind::Not | Kind::Compare(_) => true,
+            Kind::Subplan(subplan) => match (self.answer(subplan), &subplan.test) {
+                (Some(Answer::Value(_)), _) => true,
+                (Some(Answer::Set(_)), SubqueryTest::Quantified { operator, all }) => {
+                    expr.args.len() == 1 && is_membership(operator, *all)
+                }
+                _ => false,
+            },
+            _ => false,
+        };
+        is_ready && expr.args.iter().all(|arg| self.is_answered(arg))
+    }
+
+    fn eval_answered(&self, expr: &Expr, row: &[Value]) -> Result<Value> {
+        if !expr.waits {
+            return expr.eval(&self.scope(row));
+        }
+        let mut args = [Value::Null, Value::Null];
+        for (value, arg) in args.iter_mut().zip(&expr.args) {
+            *value = self.eval_answered(arg, row)?;
+        }
+        let Kind::Subplan(subplan) = &expr.kind else { return expr.apply(&args, &self.cx.env) };
+        match (self.answer(subplan), &subplan.test) {
+            (Some(Answer::Value(value)), _) => Ok(value.clone()),
+            (Some(Answer::Set(set)), SubqueryTest::Quantified { operator, all }) => {
+                Ok(set.test(operator, *all, &args[..1], &self.cx.env)?.0.into())
+            }
+            _ => unreachable!("it is answered"),
         }
     }
 
@@ -221,15 +264,28 @@ impl Run<'_> {
     }
 
     /// Evaluates a subquery. `args` has the left operands of `ANY` or `ALL`, and then the outer
-    /// columns that it reads. A correlated subquery is run each time, and any other only once.
+    /// columns that it reads. A correlated subquery is run whenever those change, and any other only once.
     async fn eval_subplan(&mut self, subplan: &Subplan, args: &[Value]) -> Result<Value> {
         let (left, outer) = args.split_at(args.len() - subplan.params.len());
         if !outer.is_empty() {
+            // A join gives one outer row to many rows in turn.
+            let is_same = |last: &[Value]| last.iter().zip(args).all(|(a, b)| identical(a, b));
+            if let Some((_, result)) =
+                self.state.last_runs.get(&subplan.id).filter(|it| is_same(&it.0))
+            {
+                return Ok(result.clone());
+            }
             for (id, value) in subplan.params.iter().zip(outer) {
                 self.set_outer(*id, value.clone());
                 self.state.restart_ctes_over(*id, subplan.first_id);
             }
-            return self.run_subplan(subplan, left).await;
+            let result = self.run_subplan(subplan, left).await?;
+            if subplan.is_repeatable && !subplan.node.has_effects() {
+                let last = self.state.last_runs.entry(subplan.id).or_default();
+                args.clone_into(&mut last.0);
+                last.1 = result.clone();
+            }
+            return Ok(result);
         }
         let at = self.answer_once(subplan).await?;
         match (&self.state.answers[at].1, &subplan.test) {
@@ -334,6 +390,11 @@ impl Run<'_> {
     }
 }
 
+/// Whether it is `= ANY` or `<> ALL`.
+fn is_membership(operator: &Builtin, all: bool) -> bool {
+    operator.comparison == Some(if all { Comparison::Ne } else { Comparison::Eq })
+}
+
 fn test_row(
     operator: &Builtin,
     left: &[Value],
@@ -362,10 +423,9 @@ impl RowSet {
     ) -> Result<(Option<bool>, usize)> {
         // `= ANY` and `<> ALL` are answered from the hash table. Only rows with nulls, on either
         // side, are then left to compare one by one.
-        let membership = if all { Comparison::Ne } else { Comparison::Eq };
         let mut unhashed = &self.whole.keys;
         let none = Rows::default();
-        if operator.comparison == Some(membership) {
+        if is_membership(operator, all) {
             if !left.iter().any(Value::is_null) {
                 if self.whole.find(left.iter()).is_some() {
                     return Ok((Some(!all), 1));

@@ -246,7 +246,7 @@ impl LookingUp<'_> {
         if self.of_all_pieces.is_some() {
             return Ok(true);
         }
-        if self.done == LEAST_LOOKUPS {
+        if self.done == bulk.after_lookups.map_or(LEAST_LOOKUPS, |_| 1) {
             self.allowed = allowed_lookups(run, bulk).await?;
         }
         Ok(self.done <= self.allowed)
@@ -255,6 +255,9 @@ impl LookingUp<'_> {
 
 /// How many look-ups cost as much as reading all of the right side.
 pub(super) async fn allowed_lookups(run: &mut Run<'_>, bulk: &Bulk) -> Result<u64> {
+    if let Some(allowed) = bulk.after_lookups {
+        return Ok(allowed);
+    }
     let mut allowed = LEAST_LOOKUPS;
     for tree in &bulk.trees {
         allowed += run.cx.txn.tree_size(*tree).await.sql()?.rows / ROWS_PER_LOOKUP;

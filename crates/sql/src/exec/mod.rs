@@ -23,6 +23,7 @@ mod evaluate;
 mod expand;
 mod foresight;
 mod gather;
+mod hashed_scan;
 mod increment;
 mod join;
 mod join_table;
@@ -102,6 +103,10 @@ pub struct RunState {
     /// The last round of each recursion, by its id.
     stored: Vec<(usize, Arc<Spool>)>,
     ctes: Vec<cte::Started>,
+    /// By [`ledgerline_planner::plan::HashedScan::id`].
+    hashed_scans: FxHashMap<usize, hashed_scan::Kept>,
+    /// By the id of each correlated subquery, the arguments of its last run and its result.
+    last_runs: FxHashMap<usize, (Vec<Value>, Value)>,
     /// By [`ledgerline_planner::plan::Call::lasting`].
     calls: Vec<(usize, Box<call::Kept>)>,
     /// Set while a key's new value is computed to choose a lock. The update then computes it again.
@@ -216,6 +221,7 @@ impl<'p> Source<'p> {
                 Some(plan) => Source::of(partitions::ScanningPartitions::new(scan, plan, feed)),
                 None => Source::of(scan::Scanning::new(scan, feed)),
             },
+            Op::HashedScan(plan) => Source::of(hashed_scan::Searching::new(plan)),
             Op::System(relation) => Source::of(pipe::SystemRows::new(relation)),
             Op::Values(rows) => Source::of(pipe::Values(rows.iter())),
             Op::Cte(query) => Source::of(cte::CteRows::new(query)),

@@ -50,6 +50,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         crate::progress::relations(),
         crate::session::relations(),
         crate::session::replication::relations(),
+        crate::statistics::relations(),
         routines::relations(),
         summaries::relations(),
         types::relations(),
@@ -71,6 +72,7 @@ static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {
         crate::session::functions(),
         #[cfg(feature = "testing")]
         crate::testing::functions(),
+        crate::statistics::functions(),
         crate::verify::functions(),
     ];
     for function in all.into_iter().flatten() {

@@ -3,6 +3,7 @@
 pub(crate) mod explain;
 mod prefetch;
 mod run;
+mod tuning;
 
 use std::sync::Arc;
 
@@ -60,6 +61,8 @@ pub struct Plan {
     /// The writes in `WITH`, each with its CTE's id, and each after those that it reads.
     writes: Vec<(usize, Arc<WritePlan>)>,
     body: Body,
+    /// Set if statistics might lead to better operators than those in `writes` and `body`.
+    tuning: Option<Box<tuning::Tuning>>,
     key_templates: Vec<prefetch::KeyTemplate>,
     explain: Option<explain::Request>,
 }
@@ -98,12 +101,15 @@ impl Plan {
 
     /// Finds an operator by its address, for a worker that cannot borrow it.
     pub(crate) fn find_node(&self, address: usize) -> Option<&ledgerline_planner::plan::PlanNode> {
-        let main = match &self.body {
-            Body::Query(node) => Some(&**node),
-            Body::Write(write) => write.source(),
-        };
-        let others = self.writes.iter().filter_map(|(_, write)| write.source());
-        main.into_iter().chain(others).find_map(|node| node.find(address))
+        self.sources().find_map(|node| node.find(address))
+    }
+
+    /// Lists its query, and those that find the rows for its writes.
+    fn sources(&self) -> impl Iterator<Item = &ledgerline_planner::plan::PlanNode> {
+        self.body
+            .source()
+            .into_iter()
+            .chain(self.writes.iter().filter_map(|(_, write)| write.source()))
     }
 
     pub(crate) fn has_objects_of(&self, other: &Plan) -> bool {
@@ -112,6 +118,34 @@ impl Plan {
 
     pub(crate) fn hold_tables(&self, cx: &mut Context) -> InUse {
         cx.exec.tables_in_use.hold(if self.spares_its_table { &[] } else { &self.tables })
+    }
+
+    /// Returns a plan that runs this one's statement in another way, once this one has been admitted.
+    fn with_operators(
+        &self,
+        writes: Vec<(usize, Arc<WritePlan>)>,
+        body: Body,
+        footprint: Footprint,
+    ) -> Plan {
+        Plan {
+            writes,
+            body,
+            footprint,
+            tables: self.tables.clone(),
+            path: self.path.clone(),
+            param_types: Vec::new(),
+            columns: None,
+            uses: Vec::new(),
+            resolved: Vec::new(),
+            references: None,
+            choices: None,
+            locks: Vec::new(),
+            failure: None,
+            tuning: None,
+            key_templates: Vec::new(),
+            explain: None,
+            ..*self
+        }
     }
 
     /// Whether it was compiled for this catalog, role and search path.
@@ -223,6 +257,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         runs_routines,
         spares_its_table,
         mut found,
+        bound,
     } = plan_statement(binder, node)?;
     let plan = Plan {
         tables: found.tables.iter().map(|table| table.relation.oid).collect(),
@@ -246,6 +281,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         key_templates: prefetch::key_templates(&writes, &body),
         writes,
         body,
+        tuning: bound.map(tuning::Tuning::new),
         explain: None,
     };
     Ok((plan, found))

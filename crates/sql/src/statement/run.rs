@@ -50,9 +50,14 @@ pub async fn execute(
         expected.add(cx, plan, params);
         expected.announce(cx);
     }
+    let tuned = match &plan.tuning {
+        Some(tuning) => Box::pin(tuning.choose(cx, plan, params)).await?,
+        None => None,
+    };
+    let chosen = tuned.as_ref().unwrap_or(plan);
     if plan.writes.is_empty() && plan.explain.is_none() {
         let run = &mut Run::new(cx, params, &mut state);
-        match &plan.body {
+        match &chosen.body {
             Body::Write(write)
                 if write.returning.is_none() || max_rows > 0 && write.is_single() =>
             {
@@ -64,7 +69,7 @@ pub async fn execute(
             _ => {}
         }
     }
-    open_portal(cx, plan, params, state, out, max_rows).await
+    open_portal(cx, [plan, chosen], params, state, out, max_rows).await
 }
 
 /// As [`execute`] for one row, but a write that fails first gives the rows that it had returned. The
@@ -81,7 +86,7 @@ pub(crate) async fn execute_failing_late(
         return Ok(Outcome::Stale);
     }
     state.fails_late = true;
-    open_portal(cx, plan, params, state, out, 1).await
+    open_portal(cx, [plan, plan], params, state, out, 1).await
 }
 
 /// Runs a statement that enforces a foreign key, on the newest committed rows. `None` if it is stale.
@@ -334,9 +339,10 @@ async fn read_in_place(run: &mut Run<'_>, node: &PlanNode, out: &mut Rows) -> Re
 
 /// Runs a statement in the general way, and gives its first rows. A plain query is computed as it
 /// is fetched. One that writes, or an `EXPLAIN`, runs to its end now, and its rows are spooled.
+/// `plan` has the operators that were chosen for this run of `statement`.
 fn open_portal<'a>(
     cx: &'a mut Context,
-    plan: &'a Arc<Plan>,
+    [statement, plan]: [&'a Arc<Plan>; 2],
     params: &'a [Value],
     mut state: RunState,
     out: &'a mut Rows,
@@ -347,7 +353,7 @@ fn open_portal<'a>(
         state.role = Role::Leader(plan.clone());
         // Rows are counted as they are fetched, so those of a write that returns none are counted here.
         let (mut count, mut failure) = (0, None);
-        let rows = if plan.is_lazy() {
+        let rows = if statement.is_lazy() {
             let operators = Operators::new(plan.clone(), |plan| match &plan.body {
                 Body::Query(node) => Source::open(node),
                 Body::Write(_) => unreachable!("it is a query"),
@@ -357,7 +363,7 @@ fn open_portal<'a>(
         } else {
             let mut result = Spool::new(cx);
             let run = &mut Run::new(cx, params, &mut state);
-            match &plan.explain {
+            match &statement.explain {
                 Some(request) => Box::pin(request.answer(plan, run, &mut result)).await?,
                 None => match Box::pin(plan.run_to_end(run, Some(&mut result))).await {
                     Ok(written) => {

@@ -9,7 +9,7 @@ use super::client::{Format, connect_in, run};
 use super::expression::Expressions;
 use super::query::Queries;
 use super::statement::SCHEMA;
-use super::{Servers, pattern, template};
+use super::{Servers, pattern, plans, template};
 
 /// Each has its own seed, connections and schema.
 const STREAMS: u64 = 4;
@@ -17,6 +17,7 @@ const STREAMS: u64 = 4;
 const PARALLEL_STREAMS: u64 = 2;
 const EXPRESSIONS_PER_STREAM: usize = 25_000;
 const QUERIES_PER_STREAM: usize = 8000;
+const REWRITES_PER_STREAM: usize = 1000;
 const PATTERNS: usize = 5000;
 const SHUFFLED_DATES: usize = 10_000;
 const TEMPLATES_PER_STREAM: usize = 10_000;
@@ -53,6 +54,10 @@ async fn queries_and_writes_give_what_postgresql_gives() {
         if stream >= STREAMS {
             pair.ours.batch_execute("SET min_parallel_table_scan_size = 0").await.unwrap();
         }
+        // Tables this small are planned by statistics only once they have been analysed.
+        if stream % 2 == 1 {
+            pair.set_up("ANALYZE t0, t1, t2").await;
+        }
         let mut queries = Queries::new(rng);
         // After a difference the tables may differ, and then every answer would.
         while pair.sent < QUERIES_PER_STREAM && pair.differences.is_empty() {
@@ -71,6 +76,32 @@ async fn queries_and_writes_give_what_postgresql_gives() {
                 pair.compare("ROLLBACK", false).await;
             }
         }
+        pair
+    });
+    conclude(join_all(streams).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_plan_or_rewrite_changes_an_answer() {
+    let servers = Servers::start().await;
+    let streams = (0..STREAMS).map(async |stream| {
+        let (mut pair, rng) = Pair::open(&servers, stream).await;
+        for step in [SCHEMA, &plans::contents(stream), "ANALYZE t0, t1, t2"] {
+            pair.set_up(step).await;
+        }
+        if stream == 0 {
+            pair.ours.batch_execute("SET min_parallel_table_scan_size = 0").await.unwrap();
+        }
+        let mut queries = Queries::new(rng);
+        while pair.sent < REWRITES_PER_STREAM && pair.differences.is_empty() {
+            for sql in queries.rewritten() {
+                let is_ordered = sql
+                    .trim_end_matches(|it: char| !it.is_alphabetic() && it != ')')
+                    .ends_with("LIMIT");
+                pair.compare(&sql, is_ordered).await;
+            }
+        }
+        assert!(pair.failed * 20 < pair.sent, "{} statements failed on both servers", pair.failed);
         pair
     });
     conclude(join_all(streams).await);

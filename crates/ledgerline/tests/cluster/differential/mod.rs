@@ -10,6 +10,7 @@ mod literal;
 mod migration;
 mod migrations;
 mod pattern;
+mod plans;
 mod query;
 mod schedules;
 mod scripts;

@@ -46,8 +46,8 @@ const TABLES: &str = "relid oid, schemaname name, relname name, seq_scan int8, s
     idx_scan int8, idx_tup_fetch int8, n_tup_ins int8, n_tup_upd int8, n_tup_del int8, \
     n_tup_hot_upd int8=0, n_live_tup int8, n_dead_tup int8=0, n_mod_since_analyze int8=null, \
     n_ins_since_vacuum int8=null, last_vacuum timestamptz=null, last_autovacuum timestamptz=null, \
-    last_analyze timestamptz=null, last_autoanalyze timestamptz=null, vacuum_count int8=0, \
-    autovacuum_count int8=0, analyze_count int8=null, autoanalyze_count int8=null";
+    last_analyze timestamptz, last_autoanalyze timestamptz, vacuum_count int8=0, \
+    autovacuum_count int8=0, analyze_count int8, autoanalyze_count int8";
 const INDEXES: &str = "relid oid, indexrelid oid, schemaname name, relname name, \
     indexrelname name, idx_scan int8, idx_tup_read int8, idx_tup_fetch int8";
 const TABLE_PAGES: &str = "relid oid, schemaname name, relname name, heap_blks_read int8=null, \
@@ -266,6 +266,10 @@ async fn tables(cx: &mut Context) -> Result<Vec<Row>> {
             sum(trees_of(relation).filter_map(|tree| trees.get(&(cx.catalog.database_id(), tree))));
         let events = [SeqScan, SeqRow, IndexScan, IndexRow, Insert, Update, Delete];
         let counts = events.map(|event| counts[event]).into_iter().chain([live]).map(int8);
+        let history = cx.kept_sample(relation).map(|it| it.history).unwrap_or_default();
+        let samplings = [history.by_command, history.automatic];
+        let times = samplings.map(|(time, _)| Value::from(time.map(Value::TimestampTz)));
+        let counts = counts.chain(times).chain(samplings.map(|(_, count)| Value::Int(count)));
         rows.push(table_name(cx, relation).into_iter().chain(counts).collect());
     }
     Ok(rows)
