@@ -1,7 +1,8 @@
 # Plans without statistics, and one way to spill
 
 **Decision.** The planner keeps no statistics. It takes every table to be large, and a join changes its method while
-it runs. Whatever outgrows memory spills through one external sort.
+it runs. Whatever outgrows memory spills through one external sort. That is still how a first plan is made, and
+[statistics](statistics.md) have since been added over it.
 
 **Problem.** A payment has about 12 µs for the SQL layer, so plans are compiled once and shared by all
 sessions. `pay_ride` and its like are first run on empty tables, and their plans are then kept while the
