@@ -3,6 +3,8 @@
 **Decision.** `ledgerline verify` looks each row up in each index, and each index entry up in the table. It does so
 in steps of about 20,000, and each step has a snapshot of its own.
 
+*Large tables are now [compared by sums of hashes first](key-ranges.md), and few entries are looked up.*
+
 **Problem.** A bug in the SQL layer left a unique index with a duplicate, and rows that the index lacked.
 Every checksum was right, and nothing could have found the damage but a query that happened on it. The
 check has to run on a live volume of terabytes, so it can hold neither one snapshot for hours, which
