@@ -37,6 +37,7 @@ enum Name<'a> {
     Database(&'a str),
     Extension(&'a str),
     Publication(&'a str),
+    Subscription(&'a str),
     /// The name of a relation, an index or a type in a schema.
     Class(Oid, &'a str),
     /// The name that all the overloads of a function share in a schema.
@@ -145,6 +146,7 @@ impl Catalog {
         }
         match object {
             Object::Publication(publication) => references.extend(publication.members.keys()),
+            Object::Subscription(it) => references.extend(it.tables.keys()),
             Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
             Object::Database(database) => {
                 references.extend(database.role_settings.keys());
@@ -184,6 +186,7 @@ fn names(object: &Object) -> Vec<Name<'_>> {
         Object::Database(database) => vec![Name::Database(&database.name)],
         Object::Schema(schema) => vec![Name::Schema(&schema.name)],
         Object::Publication(it) => vec![Name::Publication(&it.name)],
+        Object::Subscription(it) => vec![Name::Subscription(&it.name)],
         Object::Role(role) => vec![Name::Role(&role.name)],
         Object::Enum(ty) => vec![Name::Class(ty.schema, &ty.name)],
         Object::Function(function) => {
@@ -207,7 +210,13 @@ fn joins_a_role(old: Option<&Object>, new: Option<&Object>) -> bool {
 fn is_amendment(old: &Object, new: &Object) -> bool {
     match (old, new) {
         // Roles are referred to by their oids alone, and nothing refers to the others.
-        (Object::Role(_) | Object::Database(_) | Object::Publication(_), _) => return true,
+        (
+            Object::Role(_)
+            | Object::Database(_)
+            | Object::Publication(_)
+            | Object::Subscription(_),
+            _,
+        ) => return true,
         (Object::Schema(old), Object::Schema(new)) => return old.name == new.name,
         _ => {}
     }

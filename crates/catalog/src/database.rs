@@ -55,6 +55,9 @@ pub struct Database {
     /// `None` until the database has had a replication slot.
     #[serde(default, skip_serializing_if = "is_default")]
     pub captured: Option<Captured>,
+    /// Whether it has ever had a subscription. The writer need not read the other databases' catalogs.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_subscribed: bool,
 }
 
 impl DatabaseId {
@@ -114,6 +117,7 @@ impl Database {
             connection_limit: None,
             decoy_key: None,
             captured: None,
+            has_subscribed: false,
         }
     }
 

@@ -30,6 +30,7 @@ mod size;
 mod slot;
 mod snapshot;
 mod store;
+mod subscription;
 mod system_sources;
 mod types;
 
@@ -64,6 +65,7 @@ pub use snapshot::{Catalog, SearchPath};
 #[cfg(feature = "testing")]
 pub use store::set_oid_counter;
 pub use store::{adopt_superuser, altered_concurrently, bootstrap};
+pub use subscription::{Secret, SourcePosition, SubscribedTable, Subscription};
 
 // A plan names trees, locks and directions, but the planner has no other business with the engine.
 pub use ledgerline_engine::{Description, Direction, LockMode, RowFormat, RowLock, TreeId};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acl, DATABASE_OWNER, Database, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
-    Publication, Relation, Role, Secured,
+    Publication, Relation, Role, Secured, Subscription,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +69,7 @@ pub enum Object {
     Enum(Arc<EnumType>),
     Role(Arc<Role>),
     Publication(Arc<Publication>),
+    Subscription(Arc<Subscription>),
 }
 
 impl Object {
@@ -86,6 +87,7 @@ impl Object {
             Object::Function(it) => Some(&**it),
             Object::Enum(it) => Some(&**it),
             Object::Publication(it) => Some(&**it),
+            Object::Subscription(it) => Some(&**it),
             Object::Role(_) => None,
         }
     }
@@ -104,6 +106,7 @@ impl Object {
             Object::Function(it) => fields!(it),
             Object::Enum(it) => fields!(it),
             Object::Publication(it) => fields!(it),
+            Object::Subscription(it) => fields!(it),
             Object::Role(_) => None,
         }
     }
@@ -127,6 +130,7 @@ impl Object {
             Object::Enum(ty) => ty.oid,
             Object::Role(role) => role.oid,
             Object::Publication(publication) => publication.oid,
+            Object::Subscription(subscription) => subscription.oid,
         }
     }
 }
@@ -143,5 +147,5 @@ macro_rules! into_object {
 
 into_object!(
     Database => Database, Schema => Schema, Relation => Relation, Function => Function,
-    EnumType => Enum, Role => Role, Publication => Publication
+    EnumType => Enum, Role => Role, Publication => Publication, Subscription => Subscription
 );

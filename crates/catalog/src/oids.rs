@@ -119,7 +119,7 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
             }
         }
         Object::Publication(publication) => oids.extend(publication.members.values()),
-        Object::Schema(_) | Object::Function(_) | Object::Role(_) => {}
+        Object::Schema(_) | Object::Function(_) | Object::Role(_) | Object::Subscription(_) => {}
     }
 }
 

@@ -15,7 +15,7 @@ use crate::partition::Siblings;
 use crate::store::{Header, Origin};
 use crate::{
     Database, DatabaseId, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG,
-    Privileges, Publication, Relation, Role, Schema, denied,
+    Privileges, Publication, Relation, Role, Schema, Subscription, denied,
 };
 
 /// Copies share all that they have in common, so a change costs the same however large the catalog.
@@ -92,6 +92,7 @@ pub struct Catalog {
     roles: SharedMap<String, Oid>,
     pub(crate) databases: OrdMap<String, Arc<Database>>,
     publications: OrdMap<String, Arc<Publication>>,
+    subscriptions: OrdMap<String, Arc<Subscription>>,
     names: SharedMap<Oid, Arc<Names>>,
     index_tables: SharedMap<Oid, Oid>,
     constraint_tables: SharedMap<Oid, Oid>,
@@ -200,6 +201,20 @@ impl Catalog {
     /// In the order of their names.
     pub fn publications(&self) -> impl Iterator<Item = &Arc<Publication>> {
         self.publications.values()
+    }
+
+    pub fn subscription(&self, oid: Oid) -> Option<&Arc<Subscription>> {
+        if let Object::Subscription(it) = self.objects.get(&oid)? { Some(it) } else { None }
+    }
+
+    pub fn find_subscription(&self, name: &str) -> Result<&Arc<Subscription>> {
+        let missing = || error!(UNDEFINED_OBJECT, "subscription \"{name}\" does not exist");
+        self.subscriptions.get(name).ok_or_else(missing)
+    }
+
+    /// In the order of their names.
+    pub fn subscriptions(&self) -> impl Iterator<Item = &Arc<Subscription>> {
+        self.subscriptions.values()
     }
 
     pub fn schema_name(&self, oid: Oid) -> &str {
@@ -418,6 +433,9 @@ impl Catalog {
             Object::Database(it) => drop(self.databases.insert(it.name.clone(), it.clone())),
             Object::Schema(schema) => drop(self.schemas.insert(schema.name.clone(), oid)),
             Object::Publication(it) => drop(self.publications.insert(it.name.clone(), it.clone())),
+            Object::Subscription(it) => {
+                drop(self.subscriptions.insert(it.name.clone(), it.clone()))
+            }
             Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
             Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
             Object::Function(function) => {
@@ -450,6 +468,7 @@ impl Catalog {
             Some(Object::Database(it)) => drop(self.databases.remove(&it.name)),
             Some(Object::Schema(schema)) => drop(self.schemas.remove(&schema.name)),
             Some(Object::Publication(it)) => drop(self.publications.remove(&it.name)),
+            Some(Object::Subscription(it)) => drop(self.subscriptions.remove(&it.name)),
             Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
             Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
             Some(Object::Function(function)) => {

@@ -146,6 +146,17 @@ impl Target {
         other.leaf.map_or(self, |leaf| &self.leaves()[leaf])
     }
 
+    /// For rows that come from another server. Its triggers and foreign keys have acted already, and
+    /// what they wrote comes too.
+    pub fn drop_triggers_and_foreign_keys(&mut self) {
+        (self.parents, self.children) = Default::default();
+        (self.before_row, self.after_row, self.per_statement) = Default::default();
+        self.has_statement_triggers = false;
+        for leaf in self.routes.iter_mut().flat_map(|routes| &mut routes.leaves) {
+            leaf.drop_triggers_and_foreign_keys();
+        }
+    }
+
     /// Whether writing a row involves more than the table's own tree.
     #[inline]
     pub fn has_dependents(&self) -> bool {

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::session::{Interrupt, Session, SharedState, SlotUpkeep};
+use ledgerline_sql::session::{Interrupt, Launcher, Session, SharedState, SlotUpkeep};
 use tokio::task::JoinHandle;
 
 pub use config::{Config, Superuser, Tls};
@@ -111,6 +111,7 @@ impl Server {
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());
         chores.spawn(keep_up_slots(SlotUpkeep::new(shared.node.clone())));
+        chores.spawn(run_subscriptions(shared.node.clone(), shared.loops.slow_pool.clone()));
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
     }
@@ -178,6 +179,20 @@ async fn keep_up_slots(upkeep: SlotUpkeep) {
         tokio::time::sleep(INTERVAL).await;
         if let Err(error) = upkeep.run(report).await {
             tracing::debug!(%error, "replication slots could not be kept up this time");
+        }
+    }
+}
+
+async fn run_subscriptions(node: Arc<SharedState>, lane: loops::Lane) {
+    const INTERVAL: Duration = Duration::from_millis(100);
+    let report = |subscription: &str, error: &str| {
+        tracing::warn!(subscription, error, "an error has stopped a subscription");
+    };
+    let launcher = Launcher::new(node, move |worker| lane.emptiest().spawn(worker), report);
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if let Err(error) = launcher.run().await {
+            tracing::debug!(%error, "subscriptions could not be started this time");
         }
     }
 }

@@ -14,7 +14,7 @@ async fn bad_sql_gets_its_sqlstate_and_a_position() {
         ("SELECT * FROM nowhere", "42P01", Some(15)),
         ("SELECT nothing_here", "42703", Some(8)),
         ("SELECT 1 / 0", "22012", None),
-        ("CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p", "0A000", None),
+        ("CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (two_phase)", "0A000", None),
     ] {
         let error = query(&client, sql).await.unwrap_err();
         let error = error.as_db_error().unwrap();

@@ -47,6 +47,7 @@ mod stable_deferred_triggers;
 mod stale_catalogs;
 mod starved;
 mod statistics;
+mod subscriptions;
 mod temporary;
 mod unlike_types;
 mod verify;

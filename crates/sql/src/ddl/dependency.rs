@@ -13,6 +13,7 @@ pub(crate) enum Item {
     Database(DatabaseId),
     Role(Oid),
     Publication(Oid),
+    Subscription(Oid),
     Schema(Oid),
     Enum(Oid),
     Function(Oid),
@@ -71,6 +72,7 @@ impl Item {
             }
             Item::Role(oid) => format!("role {}", catalog.role(oid)?.name),
             Item::Publication(oid) => format!("publication {}", catalog.publication(oid)?.name),
+            Item::Subscription(oid) => format!("subscription {}", catalog.subscription(oid)?.name),
             Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),
             Item::Enum(oid) => format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1)),
             Item::Function(oid) => {

@@ -311,10 +311,12 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             cx.erase(oid).await
         }
         Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => cx.erase(oid).await,
+        Item::Subscription(oid) => super::subscription::remove_if_slotless(cx, oid).await,
         Item::Relation(oid) => {
             // A statement may name a relation twice.
             let Some(relation) = cx.catalog.relation(oid).cloned() else { return Ok(()) };
             publication::forget_member(cx, oid).await?;
+            super::subscription::forget_table(cx, oid).await?;
             free_storage(cx, &relation).await?;
             if let Some(place) = relation.partition_of() {
                 partition::note_new_members(cx, place.parent).await?;
@@ -428,6 +430,9 @@ fn refuse_new_children(cx: &Context, tables: &[Oid]) -> Result<()> {
 }
 
 async fn fire_truncate_triggers(cx: &mut Context, tables: &[Oid], before: bool) -> Result<()> {
+    if cx.session.is_subscriber {
+        return Ok(());
+    }
     for &oid in tables {
         let table = cx.draft(oid)?;
         let triggers = table_of(&table)?.triggers.iter();

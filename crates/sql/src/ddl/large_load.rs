@@ -63,7 +63,7 @@ pub(crate) async fn prepare(
     // Under a snapshot that could read them, even the transaction's own trees take no spills.
     let spills_already = cx.txn.owns(definition.tree) && !has_snapshot;
     if table.is_partitioned()
-        || queues_work
+        || queues_work && !cx.session.is_subscriber
         || needs_old_trees
         || may_fail
         || is_read

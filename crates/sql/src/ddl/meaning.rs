@@ -80,6 +80,7 @@ fn name(object: &Object) -> (Option<Oid>, &str) {
         Object::Database(it) => (None, &it.name),
         Object::Schema(it) => (None, &it.name),
         Object::Publication(it) => (None, &it.name),
+        Object::Subscription(it) => (None, &it.name),
         Object::Role(it) => (None, &it.name),
         Object::Relation(it) => (Some(it.schema), &it.name),
         Object::Function(it) => (Some(it.schema), &it.name),

@@ -38,6 +38,7 @@ mod role;
 mod schema;
 mod sequence;
 mod stored_sql;
+pub(crate) mod subscription;
 mod syntax;
 mod table;
 mod target;
@@ -62,7 +63,7 @@ use crate::statement::Arguments;
 
 /// Returns what to call a statement in "… cannot run inside a transaction block", if it is one of
 /// those.
-pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
+pub fn needs_own_transaction(cx: &Context, statement: &NodeEnum) -> Option<&'static str> {
     match statement {
         NodeEnum::VacuumStmt(vacuum) if vacuum.is_vacuumcmd => Some("VACUUM"),
         NodeEnum::CreatedbStmt(_) => Some("CREATE DATABASE"),
@@ -75,7 +76,7 @@ pub fn needs_own_transaction(statement: &NodeEnum) -> Option<&'static str> {
         {
             Some("ALTER TABLE ... DETACH CONCURRENTLY")
         }
-        _ => None,
+        other => subscription::needs_own_transaction(cx, other),
     }
 }
 
@@ -197,6 +198,9 @@ async fn change(
         AlterDatabaseSetStmt(it) => Box::pin(database::alter_settings(cx, it)),
         CreatePublicationStmt(it) => Box::pin(publication::create(cx, it)),
         AlterPublicationStmt(it) => Box::pin(publication::alter(cx, it)),
+        CreateSubscriptionStmt(it) => Box::pin(subscription::create(cx, it)),
+        AlterSubscriptionStmt(it) => Box::pin(subscription::alter(cx, it)),
+        DropSubscriptionStmt(it) => Box::pin(subscription::drop(cx, it)),
         CreateExtensionStmt(it) => Box::pin(extension::create(cx, it)),
         _ => return Err(SqlError::unsupported(tag)),
     };

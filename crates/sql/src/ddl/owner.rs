@@ -69,7 +69,8 @@ pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
         | Item::Enum(oid)
         | Item::Function(oid)
         | Item::Relation(oid)
-        | Item::Publication(oid) => oid,
+        | Item::Publication(oid)
+        | Item::Subscription(oid) => oid,
         _ => bail!(WRONG_OBJECT_TYPE, "an index has no owner or privileges of its own"),
     };
     Ok(Object::clone(required(&catalog.object(oid))?))
@@ -83,11 +84,15 @@ pub(super) fn item_of(object: &Object) -> Item {
         Object::Function(function) => Item::Function(function.oid),
         Object::Enum(ty) => Item::Enum(ty.oid),
         Object::Publication(publication) => Item::Publication(publication.oid),
+        Object::Subscription(subscription) => Item::Subscription(subscription.oid),
         Object::Role(role) => Item::Role(role.oid),
     }
 }
 
 async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()> {
+    if matches!(object, Object::Subscription(_)) && !cx.catalog.is_superuser(role) {
+        bail!(INSUFFICIENT_PRIVILEGE, "the owner of a subscription must be a superuser");
+    }
     if let Some((owner, acl)) = object.owner_and_acl_mut() {
         give(owner, acl, role);
     }

@@ -2,6 +2,7 @@
 
 use ledgerline_catalog::{
     Database, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role, Schema,
+    Subscription,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
@@ -13,7 +14,10 @@ use super::access::{table_mut, table_of};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
-use super::{extension, function, partition, publication, role, schema, stored_sql, target, view};
+use super::{
+    extension, function, partition, publication, role, schema, stored_sql, subscription, target,
+    view,
+};
 use crate::Context;
 
 /// Finds the object that a statement names. The grammar puts a relation's name in one field, and
@@ -80,6 +84,10 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
         Item::Publication(oid) => {
             publication::check_new_name(cx, new)?;
             cx.save(Publication { name: new.clone(), ..publication::draft(cx, oid)? }).await?;
+        }
+        Item::Subscription(oid) => {
+            subscription::check_new_name(cx, new)?;
+            cx.save(Subscription { name: new.clone(), ..subscription::draft(cx, oid)? }).await?;
         }
         Item::Relation(_) | Item::Function(_) | Item::Enum(_) => {
             relocate(cx, item, None, Some(new)).await?;
@@ -256,6 +264,9 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
         }
         Item::Publication(oid) => {
             cx.save(Publication { comment, ..publication::draft(cx, oid)? }).await
+        }
+        Item::Subscription(oid) => {
+            cx.save(Subscription { comment, ..subscription::draft(cx, oid)? }).await
         }
         Item::Role(oid) => {
             cx.save(Role { comment, ..Role::clone(required(&catalog.role(oid))?) }).await

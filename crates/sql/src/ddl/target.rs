@@ -59,6 +59,9 @@ pub(super) fn find_or_miss(
         ObjectPublication => {
             Ok(Item::Publication(cx.catalog.find_publication(&parts.concat())?.oid))
         }
+        ObjectSubscription => {
+            Ok(Item::Subscription(cx.catalog.find_subscription(&parts.concat())?.oid))
+        }
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
@@ -186,6 +189,7 @@ pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Resul
         }
         Item::Function(oid) => cx.require_owner(&***required(&catalog.function(oid))?),
         Item::Publication(oid) => cx.require_owner(&***required(&catalog.publication(oid))?),
+        Item::Subscription(oid) => cx.require_owner(&***required(&catalog.subscription(oid))?),
         Item::Enum(oid) => cx.require_owner(&***required(&catalog.enum_type(oid))?),
         part => cx.claim(&cx.draft(*required(&part.relation())?)?, mode).await,
     }

@@ -52,10 +52,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
     (3381, "pg_statistic_ext", "oid oid, stxrelid oid, stxname name, stxnamespace oid, \
         stxowner oid, stxstattarget int4, stxkeys int2vector, stxkind _char, \
         stxexprs pg_node_tree"),
-    (6100, "pg_subscription", "oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, \
-        subenabled bool, subbinary bool, substream bool, subtwophasestate char, \
-        subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text, \
-        subpublications _text"),
     (3576, "pg_transform", "oid oid, trftype oid, trflang oid, trffromsql regproc, \
         trftosql regproc"),
     (3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, \

@@ -51,6 +51,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         crate::session::relations(),
         crate::session::replication::relations(),
         crate::statistics::relations(),
+        crate::session::subscriber::relations(),
         routines::relations(),
         summaries::relations(),
         types::relations(),

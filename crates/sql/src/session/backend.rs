@@ -36,6 +36,7 @@ pub struct SharedState {
     pub(crate) samples: crate::statistics::Samples,
     pub(super) exports: Exports,
     pub(super) slot_holders: super::replication::Holders,
+    pub(crate) subscribers: super::subscriber::Registry,
     pub(super) notifications: notify::Queue,
     pub(super) monitor: super::monitor::Monitor,
 }
@@ -139,6 +140,7 @@ impl SharedState {
             exports: Exports::default(),
             slot_holders: Default::default(),
             monitor: Default::default(),
+            subscribers: Default::default(),
         })
     }
 

@@ -417,7 +417,7 @@ pub(crate) fn run_utility<'a>(
         if let NodeEnum::DoStmt(block) = node {
             return routine::run_inline(cx, block, may_commit).await.map(|()| Tag::Plain("DO"));
         }
-        let exclusive = ddl::needs_own_transaction(node);
+        let exclusive = ddl::needs_own_transaction(cx, node);
         if let Some(name) = exclusive.filter(|_| !may_commit) {
             bail!(ACTIVE_SQL_TRANSACTION, "{name} cannot run inside a transaction block");
         }

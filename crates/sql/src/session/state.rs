@@ -53,6 +53,8 @@ pub struct State {
     pub(crate) has_queried: bool,
     /// Whether the client has a savepoint open.
     pub(crate) has_savepoint: bool,
+    /// Whether it writes a subscription's rows, for which no trigger or foreign key acts.
+    pub(crate) is_subscriber: bool,
     /// Whether the unnamed statement was parsed in this transaction.
     pub(super) has_fresh_unnamed: bool,
     /// What the next replies must wait for on behalf of transactions that have ended.
@@ -171,6 +173,7 @@ impl State {
             has_queried: false,
             moments: Default::default(),
             has_savepoint: false,
+            is_subscriber: false,
             has_fresh_unnamed: false,
             owed: Clearance::default(),
             handed_over: Default::default(),

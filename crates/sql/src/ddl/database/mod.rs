@@ -62,6 +62,14 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropdbStmt) -> Result<()>
         bail!(OBJECT_IN_USE, "cannot drop the currently open database");
     }
     refuse_first(&database, "dropped")?;
+    cx.take_claim(Claim::on_shared(database.id.0, RESHAPE)).await?;
+    if cx.newest_catalog_of(database.id).await?.subscriptions().next().is_some() {
+        let name = &database.name;
+        bail!(
+            OBJECT_IN_USE,
+            "database \"{name}\" is being used by logical replication subscription"
+        );
+    }
     // The grammar has no option but FORCE.
     have_alone(cx, &database, "database", !statement.options.is_empty()).await?;
     let doomed = cx.newest_catalog_of(database.id).await?;

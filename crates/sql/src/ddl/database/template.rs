@@ -16,7 +16,9 @@ use crate::ddl::rewrite;
 /// Nobody else may be in `template`.
 pub(super) async fn copy(cx: &mut Context, template: DatabaseId, new: DatabaseId) -> Result<()> {
     let source = cx.newest_catalog_of(template).await?;
-    for object in source.own_objects().filter(|it| !is_temporary(&source, it)) {
+    // A second subscription would take changes out of the first one's slot.
+    let lasting = source.own_objects().filter(|it| !is_temporary(&source, it));
+    for object in lasting.filter(|it| !matches!(it, Object::Subscription(_))) {
         for named in source.references(object).into_iter().filter_map(|oid| source.object(oid)) {
             if named.is_shared() {
                 cx.take_claim(Claim::on_shared(named.oid(), REFER)).await?;

@@ -108,8 +108,11 @@ impl TableWriter {
                 lower_over_table(cx.plan_env(), &bind::bind_default(cx.plan_env(), table, id)?),
             ));
         }
-        let target =
+        let mut target =
             Target::with_partitions(cx.plan_env(), &Arc::new(table.clone()), Command::Insert, &[])?;
+        if cx.session.is_subscriber {
+            target.drop_triggers_and_foreign_keys();
+        }
         Ok(TableWriter {
             condition: None,
             can_insert_at_once: can_insert_at_once(&target),

@@ -10,6 +10,7 @@ mod deferred;
 mod entry_sums;
 pub mod foreign_key;
 mod in_use;
+mod replicated;
 mod row;
 mod violation;
 
@@ -24,6 +25,7 @@ pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
+pub use replicated::ReplicatedTable;
 pub use row::{
     Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,
     fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,

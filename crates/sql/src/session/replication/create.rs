@@ -147,7 +147,7 @@ fn add(cx: &Context, slots: &mut Vec<Slot>, slot: Slot) -> Result<Arc<Hold>> {
     Ok(hold)
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub(crate) fn check_name(name: &str) -> Result<()> {
     if name.is_empty() {
         bail!(INVALID_NAME, "replication slot name \"\" is too short");
     }

@@ -15,6 +15,7 @@ mod views;
 
 use std::sync::Arc;
 
+pub(crate) use create::check_name;
 pub(super) use functions::functions;
 use ledgerline_catalog::{Catalog, Oid};
 use ledgerline_value::{Result, bail, error};

@@ -1,0 +1,79 @@
+//! A subscription to another server's publications.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Acl, Oid, Privileges, Secured};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Subscription {
+    pub oid: Oid,
+    pub name: String,
+    pub owner: Oid,
+    /// Always `None`, as nothing can be granted on a subscription.
+    #[serde(skip)]
+    pub acl: Acl,
+    pub comment: Option<String>,
+    /// Drawn at random by each change that its workers must heed.
+    pub revision: u64,
+    /// The id of the cluster that made or enabled it. A volume that is restored from a backup has another.
+    pub cluster: Option<u64>,
+    pub connection: Secret,
+    pub publications: Vec<String>,
+    /// The name of its slot on the source. It cannot be enabled without one.
+    pub slot: Option<String>,
+    pub is_enabled: bool,
+    pub disables_on_error: bool,
+    /// Where the one transaction commits that is to be left out.
+    pub skipped: Option<u64>,
+    /// No transaction that commits here or later is applied, so that both sides can be compared.
+    pub stop: Option<u64>,
+    pub tables: BTreeMap<Oid, SubscribedTable>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubscribedTable {
+    /// Whether it was added with `copy_data`.
+    pub wants_copy: bool,
+}
+
+/// How far a subscription has come in its source. That changes with every commit that it makes, so it
+/// is no object of the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SourcePosition {
+    /// The identifier of the system whose position this is.
+    pub system: String,
+    /// The volume has all the transactions that commit before this, and none of the others.
+    pub position: u64,
+}
+
+/// Text that may hold a password, and that `Debug` therefore leaves out.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(pub String);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("<secret>")
+    }
+}
+
+impl Secured for Subscription {
+    fn owner(&self) -> Oid {
+        self.owner
+    }
+    fn acl(&self) -> &Acl {
+        &self.acl
+    }
+    fn all_privileges(&self) -> Privileges {
+        Privileges::NONE
+    }
+    fn noun_and_name(&self) -> (&'static str, &str) {
+        ("subscription", &self.name)
+    }
+}

@@ -1,0 +1,11 @@
+#![doc = include_str!("../README.md")]
+
+mod connection;
+mod conninfo;
+mod login;
+pub mod pgoutput;
+mod tls;
+
+pub use connection::{Connection, Copied, Row};
+pub use conninfo::ConnInfo;
+pub use login::Mode;

@@ -1,0 +1,55 @@
+//! How far each subscription has come. That is stored beside the slots, by the commits that bring the
+//! rows, so no failover can part the two (R24).
+
+use ledgerline_catalog::encoding::{decode, encode};
+use ledgerline_catalog::{EngineResult, Oid, SourcePosition};
+use ledgerline_engine::{Error, RowLock, Transaction, TreeId, Wait};
+use ledgerline_value::Result;
+
+/// Keeps these rows apart from the others of their tree.
+const KEY_PREFIX: u8 = 1;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub subscription: Oid,
+    /// The table whose first copy this is about, or `None` for the stream.
+    pub table: Option<Oid>,
+}
+
+impl Progress {
+    fn key(self) -> Vec<u8> {
+        let oids = [self.subscription].into_iter().chain(self.table);
+        [KEY_PREFIX].into_iter().chain(oids.flat_map(Oid::to_be_bytes)).collect()
+    }
+
+    pub async fn read(self, txn: &mut Transaction) -> Result<Option<SourcePosition>> {
+        let latest = txn.latest().sql()?;
+        let stored = txn.get(&latest, TreeId::SLOTS, &self.key()).await.sql()?;
+        stored.as_deref().map(decode).transpose()
+    }
+
+    /// Fails unless it stands at `from`, as when a failover has taken back a commit of the caller's.
+    pub async fn advance(
+        self,
+        txn: &mut Transaction,
+        from: Option<&SourcePosition>,
+        to: &SourcePosition,
+    ) -> Result<()> {
+        let (key, value) = (self.key(), encode(to));
+        let stored = match from {
+            None => txn.insert(TreeId::SLOTS, &key, &value).await,
+            Some(_) => txn.lock_row(TreeId::SLOTS, &key, RowLock::NoKeyUpdate, Wait::Block).await,
+        };
+        if stored.sql()?.as_deref().map(decode).transpose()?.as_ref() != from {
+            return Err(Error::ConcurrentUpdate).sql();
+        }
+        txn.put(TreeId::SLOTS, &key, &value).await.sql()
+    }
+
+    pub async fn erase(self, txn: &mut Transaction) -> Result<()> {
+        match self.read(txn).await? {
+            Some(_) => txn.delete(TreeId::SLOTS, &self.key()).await.sql(),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What a subscription asks its source about its publications.
+
+use std::collections::BTreeMap;
+
+use ledgerline_catalog::Relation;
+use ledgerline_catalog::{Catalog, Subscription};
+use ledgerline_source::{ConnInfo, Connection, Mode};
+use ledgerline_value::builtin::{quote_ident, quote_literal};
+use ledgerline_value::{Result, SqlError, bail, error};
+
+/// The first `server_version_num` with row filters and column lists.
+const FILTERS_SINCE: u32 = 150_000;
+
+/// What the publications bring of one table.
+pub(super) struct Published {
+    /// The columns' quoted names, with commas.
+    pub columns: String,
+    /// The query that gives those columns of the published rows.
+    pub query: String,
+}
+
+pub(crate) async fn connect(subscription: &Subscription, mode: Mode) -> Result<Connection> {
+    let info = ConnInfo::parse(&subscription.connection.0)?;
+    Connection::open(&info.or_default("application_name", &subscription.name), mode).await
+}
+
+/// Returns the schemas and names of the published tables.
+pub(crate) async fn tables(
+    source: &mut Connection,
+    publications: &[String],
+) -> Result<Vec<[String; 2]>> {
+    // A slot that is older than its publication can never be read past that time.
+    let known = source.query("SELECT pubname FROM pg_publication").await?;
+    if let Some(name) = publications.iter().find(|name| !known.iter().any(|[it]| it == *name)) {
+        bail!(UNDEFINED_OBJECT, "publication \"{name}\" does not exist on the publisher");
+    }
+    let names = literals(publications);
+    let sql = format!(
+        "SELECT DISTINCT schemaname, tablename FROM pg_publication_tables WHERE pubname IN ({names})"
+    );
+    source.query(&sql).await
+}
+
+/// Finds the table here that takes the rows of one of the source's.
+pub(crate) fn counterpart<'c>(
+    catalog: &'c Catalog,
+    schema: &str,
+    name: &str,
+) -> Result<&'c std::sync::Arc<Relation>> {
+    let oid = catalog.schema_named(schema).and_then(|it| catalog.class_in(it.oid, name));
+    let table = oid.and_then(|oid| catalog.relation(oid)).filter(|it| catalog.is_publishable(it));
+    table.ok_or_else(|| {
+        error!(
+            UNDEFINED_TABLE,
+            "logical replication target table \"{schema}.{name}\" does not exist"
+        )
+        .with_hint("A subscription brings no DDL, so create the table here.")
+    })
+}
+
+pub(super) async fn published(
+    source: &mut Connection,
+    publications: &[String],
+    [schema, name]: [&str; 2],
+) -> Result<Published> {
+    let [version] = source.query_one("SHOW server_version_num").await?;
+    let (is_listed, filter) = match version.parse().is_ok_and(|it: u32| it >= FILTERS_SINCE) {
+        true => ("coalesce(attname = ANY (attnames), true)", "coalesce(rowfilter, 'true')"),
+        false => ("true", "'true'"),
+    };
+    let table = qualified(schema, name);
+    let sql = format!(
+        "SELECT pubname, {filter}, relkind, attname
+         FROM pg_publication_tables JOIN pg_class c ON c.oid = {}::regclass
+         LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+             AND attgenerated = '' AND {is_listed}
+         WHERE pubname IN ({}) AND schemaname = {} AND tablename = {} ORDER BY attnum",
+        quote_literal(&table),
+        literals(publications),
+        quote_literal(schema),
+        quote_literal(name),
+    );
+    let (mut lists, mut only) = (BTreeMap::<_, Vec<String>>::new(), "ONLY");
+    for [publication, filter, kind, column] in source.query(&sql).await? {
+        let list = lists.entry((publication, format!("({filter})"))).or_default();
+        list.extend((!column.is_empty()).then(|| quote_ident(&column)));
+        if kind == "p" {
+            only = "";
+        }
+    }
+    let Some(columns) = lists.values().next() else {
+        return Err(error!(UNDEFINED_TABLE, "table {table} is no longer published")
+            .with_hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."));
+    };
+    if lists.values().any(|list| list != columns) {
+        let what = format!("a different column list for table {table} in each publication");
+        return Err(SqlError::unsupported(what));
+    }
+    let filters: Vec<_> = lists.keys().map(|(_, filter)| filter.as_str()).collect();
+    let columns = columns.join(", ");
+    let query = format!("SELECT {columns} FROM {only} {table} WHERE {}", filters.join(" OR "));
+    Ok(Published { columns, query })
+}
+
+pub(super) fn qualified(schema: &str, name: &str) -> String {
+    format!("{}.{}", quote_ident(schema), quote_ident(name))
+}
+
+fn literals(names: &[String]) -> String {
+    names.iter().map(|name| quote_literal(name)).collect::<Vec<_>>().join(", ")
+}
