@@ -41,7 +41,9 @@ pub fn family(ty: &Type) -> String {
         Array(_) => "array_".into(),
         Enum(_) => "enum_".into(),
         Composite(_) => "record_".into(),
-        Json | Jsonb | Numeric | Uuid | Inet | PgLsn | PgNodeTree => ty.name() + "_",
+        Json | Jsonb | Numeric | Uuid | Inet | PgLsn | PgNodeTree | PgSnapshot | TxidSnapshot => {
+            ty.name() + "_"
+        }
         _ if matches!(
             ty.category(),
             Category::DateTime | Category::Timespan | Category::Pseudo

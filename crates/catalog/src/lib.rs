@@ -32,6 +32,7 @@ mod snapshot;
 mod store;
 mod subscription;
 mod system_sources;
+mod transaction_ids;
 mod types;
 
 pub use cache::CatalogCache;
@@ -66,6 +67,7 @@ pub use snapshot::{Catalog, SearchPath};
 pub use store::set_oid_counter;
 pub use store::{adopt_superuser, altered_concurrently, bootstrap};
 pub use subscription::{Secret, SourcePosition, SubscribedTable, Subscription};
+pub use transaction_ids::IdHorizon;
 
 // A plan names trees, locks and directions, but the planner has no other business with the engine.
 pub use ledgerline_engine::{Description, Direction, LockMode, RowFormat, RowLock, TreeId};

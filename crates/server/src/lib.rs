@@ -34,7 +34,9 @@ use std::time::Duration;
 
 use ledgerline_catalog as catalog;
 use ledgerline_engine::{Engine, Role};
-use ledgerline_sql::session::{Interrupt, Launcher, Session, SharedState, SlotUpkeep};
+use ledgerline_sql::session::{
+    HorizonUpkeep, Interrupt, Launcher, Session, SharedState, SlotUpkeep,
+};
 use tokio::task::JoinHandle;
 
 pub use config::{Config, Superuser, Tls};
@@ -111,6 +113,7 @@ impl Server {
         chores.spawn(shared.node.clone().keep_sampling());
         chores.spawn(shared.node.clone().keep_sizing());
         chores.spawn(keep_up_slots(SlotUpkeep::new(shared.node.clone())));
+        chores.spawn(keep_up_horizon(HorizonUpkeep::new(shared.node.clone())));
         chores.spawn(run_subscriptions(shared.node.clone(), shared.loops.slow_pool.clone()));
         let accepting = chores.spawn(listener::accept(listener, shared.clone()));
         Ok(Self { shared, address, accepting, _threads: threads })
@@ -179,6 +182,16 @@ async fn keep_up_slots(upkeep: SlotUpkeep) {
         tokio::time::sleep(INTERVAL).await;
         if let Err(error) = upkeep.run(report).await {
             tracing::debug!(%error, "replication slots could not be kept up this time");
+        }
+    }
+}
+
+async fn keep_up_horizon(mut upkeep: HorizonUpkeep) {
+    const INTERVAL: Duration = Duration::from_millis(100);
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if let Err(error) = upkeep.run().await {
+            tracing::debug!(%error, "the open transactions' ids could not be stored this time");
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{
     Catalog, CatalogCache, EngineResult, Function, Namer, Oid, Relation, SearchPath,
 };
-use ledgerline_engine::{Counter, Isolation, Snapshot, Transaction, TreeId};
+use ledgerline_engine::{Isolation, Snapshot, Transaction, TreeId};
 use ledgerline_memory::Account;
 use ledgerline_planner::PlanEnv;
 use ledgerline_value::{self as value, Result, Volatility};
@@ -54,8 +54,8 @@ pub struct ExecState {
     pub(crate) action_plans: ActionPlans,
     /// How many triggers are running, one inside another.
     pub(crate) trigger_depth: i32,
-    /// The transaction's number, once it has asked for one.
-    pub(crate) transaction_id: Option<i64>,
+    /// The transaction's id, once it has asked for one.
+    pub(crate) transaction_id: Option<crate::session::OpenId>,
     /// The enum labels that the transaction has added and may not use yet: their types and ranks.
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
@@ -158,20 +158,6 @@ impl Context {
         };
         let open = pinned.as_ref().map(|_| self.exec.open_statement());
         Ok((std::mem::replace(&mut self.exec.pinned, pinned), open))
-    }
-
-    /// The transaction's number, which is drawn at the first call. No other transaction has it, and
-    /// one that asks later gets a higher one.
-    pub(crate) async fn transaction_id(&mut self) -> Result<i64> {
-        /// The engine's counter. It is beyond the OIDs, and beside the one for rows' keys.
-        const TRANSACTION_IDS: u64 = (1 << 32) + 1;
-        // An earlier statement may have drawn it, and then not have waited for the counter (R2).
-        self.txn.recall_deferred_reads();
-        if self.exec.transaction_id.is_none() {
-            let step = |last: Option<Counter>| Some(last.map_or(1, |counter| counter.last + 1));
-            self.exec.transaction_id = self.txn.next_counter(TRANSACTION_IDS, step).await.sql()?;
-        }
-        Ok(self.exec.transaction_id.unwrap_or_default())
     }
 
     /// Call when the catalog, the current role or the `search_path` setting has changed.

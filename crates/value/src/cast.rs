@@ -125,6 +125,7 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
     }
     Some(match (from, to) {
         _ if from == to => (Identity, Implicit),
+        (Xid8, Xid) => (Direct, Explicit),
         (Unknown | Text | Varchar | Name | Char | PgNodeTree, Text) => (Identity, Implicit),
         (Unknown | Text, Varchar) | (Composite(_), Record) | (_, Any) => (Identity, Implicit),
         (Name | Char, Varchar) => (Identity, Assignment),
@@ -177,6 +178,7 @@ fn number_rank(ty: &Type) -> Option<u8> {
 fn convert(context: &Context, value: &Value, from: &Type, to: &Type) -> Result<Value> {
     let zone = &context.time_zone;
     Ok(match (value, to) {
+        (Value::Int(n), Type::Xid) => Value::from(*n as u32),
         (Value::Int(n), _) => from_int(context, *n, from, to)?,
         (Value::Reg(oid, _), _) => from_int(context, i64::from(*oid), &Type::Oid, to)?,
         (Value::Numeric(number), _) => from_numeric(context, number, to)?,

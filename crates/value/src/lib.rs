@@ -29,6 +29,7 @@ mod types;
 mod typmod;
 mod value;
 pub mod wire;
+mod xid_snapshot;
 
 pub use aggregate::{Accumulator, Aggregate};
 pub use array::{Array, Dimension};
@@ -46,3 +47,4 @@ pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_op
 pub use types::{Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
 pub use typmod::{NO_TYPMOD, apply_typmod, numeric_precision_and_scale};
 pub use value::{MAX_VALUE_BYTES, Record, Text, Value};
+pub use xid_snapshot::XidSnapshot;

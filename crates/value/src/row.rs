@@ -195,7 +195,9 @@ pub fn decode_untyped(input: &mut &[u8]) -> Result<Value> {
 #[inline]
 pub(crate) fn from_int(value: i64, ty: &Type) -> Result<Value> {
     Ok(match ty {
-        Type::Int8 | Type::Int4 | Type::Int2 | Type::Oid | Type::Xid => Value::Int(value),
+        Type::Int8 | Type::Int4 | Type::Int2 | Type::Oid | Type::Xid | Type::Xid8 => {
+            Value::Int(value)
+        }
         Type::PgLsn => Value::Lsn(crate::PgLsn(value as u64)),
         Type::Bool => Value::Bool(value != 0),
         Type::Date => Value::Date(value as i32),
@@ -212,9 +214,8 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
     use Type::*;
     let input = &mut bytes;
     Ok(match ty {
-        Text | Varchar | Name | Char | Unknown | AclItem | PgNodeTree | Void => {
-            Value::text(utf8(input)?)
-        }
+        Text | Varchar | Name | Char | Unknown | AclItem | PgNodeTree | Void | PgSnapshot
+        | TxidSnapshot => Value::text(utf8(input)?),
         BpChar => Value::BpChar(utf8(input)?.into()),
         Json => Value::Json(utf8(input)?.into()),
         Jsonb => self::Jsonb::parse(utf8(input)?)?.into(),

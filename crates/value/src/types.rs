@@ -179,6 +179,9 @@ types! {
     AnyCompatibleArray 5078 0 "anycompatiblearray" "anycompatiblearray" -1 Pseudo,
     Inet 869 1041 "inet" "inet" -1 Network,
     PgLsn 3220 3221 "pg_lsn" "pg_lsn" 8 User,
+    Xid8 5069 271 "xid8" "xid8" 8 User,
+    PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User,
+    TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot" -1 User,
 }
 
 impl Type {
@@ -257,7 +260,9 @@ impl Type {
     /// Whether SQL may sort, group and index by this type.
     pub fn is_ordered(&self) -> bool {
         match self {
-            Type::Json | Type::Void | Type::Trigger => false,
+            Type::Json | Type::Void | Type::Trigger | Type::PgSnapshot | Type::TxidSnapshot => {
+                false
+            }
             Type::Array(element) => element.is_ordered(),
             Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),
             _ => true,

@@ -49,6 +49,7 @@ mod starved;
 mod statistics;
 mod subscriptions;
 mod temporary;
+mod transaction_ids;
 mod unlike_types;
 mod verify;
 mod volatile_calls;

@@ -4,32 +4,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
+use ledgerline_host::real::crypto_provider;
 use ledgerline_server::{Tls, engine_config};
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio_postgres::{Client, SimpleQueryMessage};
+use tokio_postgres::Client;
 
-use crate::node::{Node, code, connect, until};
+use crate::node::{Node, ask, code, connect, until, until_answer};
 use crate::raw::message;
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, note text)";
 /// It has no key, so a row that was applied twice would show.
 const KEYLESS: &str = "CREATE TABLE t (id int, note text)";
 const IDS: &str = "SELECT string_agg(id::text, ' ' ORDER BY id) FROM t";
-
-/// The first column of the last row.
-async fn ask(client: &Client, sql: &str) -> String {
-    let first = |message| match message {
-        SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("null").to_owned()),
-        _ => None,
-    };
-    client.simple_query(sql).await.expect(sql).into_iter().rev().find_map(first).unwrap_or_default()
-}
-
-async fn until_answer(client: &Client, sql: &str, answer: &str) {
-    until(async || ask(client, sql).await == answer).await;
-}
 
 async fn until_error(client: &Client, part: &str) -> String {
     let mut error = String::new();
@@ -106,7 +94,7 @@ async fn a_conflict_stops_at_its_transaction_until_that_is_mended_or_skipped() {
     ask(&ours, "DELETE FROM t WHERE id = 4; ALTER SUBSCRIPTION s SET (disable_on_error)").await;
     ask(&theirs, "DELETE FROM t WHERE id = 2; UPDATE t SET id = 5 WHERE id = 4").await;
     until_error(&ours, "The row has id = 4.").await;
-    assert_eq!(ask(&ours, "SELECT subenabled FROM pg_subscription").await, "f");
+    until_answer(&ours, "SELECT subenabled FROM pg_subscription", "f").await;
     ask(&ours, "INSERT INTO t VALUES (4); ALTER SUBSCRIPTION s ENABLE").await;
     until_answer(&ours, IDS, "1 3 5").await;
     until_error(&ours, "null").await;
@@ -299,12 +287,11 @@ async fn the_sources_certificate_is_checked_as_sslmode_says() {
     let [made, stranger] =
         [(); 2].map(|()| rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap());
     let key = PrivateKeyDer::Pkcs8(made.key_pair.serialize_der().into());
-    let server =
-        rustls::ServerConfig::builder_with_provider(Arc::new(crate::login::crypto_provider()))
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_no_client_auth()
-            .with_single_cert(vec![made.cert.der().clone()], key);
+    let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![made.cert.der().clone()], key);
     let tls = Tls {
         server: Arc::new(server.unwrap()),
         certificate_pem: made.cert.pem().into(),

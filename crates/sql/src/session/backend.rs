@@ -37,6 +37,7 @@ pub struct SharedState {
     pub(super) exports: Exports,
     pub(super) slot_holders: super::replication::Holders,
     pub(crate) subscribers: super::subscriber::Registry,
+    pub(super) open_ids: super::transaction_ids::OpenIds,
     pub(super) notifications: notify::Queue,
     pub(super) monitor: super::monitor::Monitor,
 }
@@ -141,6 +142,7 @@ impl SharedState {
             slot_holders: Default::default(),
             monitor: Default::default(),
             subscribers: Default::default(),
+            open_ids: Default::default(),
         })
     }
 

@@ -33,7 +33,6 @@ pub(crate) fn functions() -> Vec<Function> {
         Volatile "pg_terminate_backend" [(Int4)] -> Bool = signal(cx, &args[0], Interrupt::Terminate)?;
         Stable "inet_client_addr" [()] -> Inet = cx.session.backend.address.map(|it| Value::Inet(it.ip().into()));
         Stable "pg_trigger_depth" [()] -> Int4 = cx.exec.trigger_depth;
-        Stable "txid_current" [()] -> Int8 = cx.transaction_id().await?;
         Volatile "pg_sleep_for" [(Interval)] -> Void = sleep_for(cx, &args[0]).await?;
         Volatile "pg_sleep" [(Float8)] -> Void = sleep(cx, &args[0]).await?;
 
@@ -68,6 +67,7 @@ pub(crate) fn functions() -> Vec<Function> {
     all.extend(super::monitor::functions());
     all.extend(super::notify::functions());
     all.extend(super::replication::functions());
+    all.extend(super::transaction_ids::functions());
     all
 }
 

@@ -27,6 +27,7 @@ mod stream;
 pub(crate) mod subscriber;
 mod timeout;
 mod transaction;
+mod transaction_ids;
 mod verbs;
 mod views;
 
@@ -57,6 +58,8 @@ pub(crate) use stream::{Stream, check_held_bytes};
 pub use subscriber::Launcher;
 pub use transaction::Block;
 pub(crate) use transaction::Savepoint;
+pub use transaction_ids::HorizonUpkeep;
+pub(crate) use transaction_ids::OpenId;
 pub(crate) use views::relations;
 
 use crate::Context;

@@ -122,6 +122,10 @@ impl Context {
             let seal = self.catalogs.seal(&mut self.txn, &self.catalog, self.session.first_draw);
             checked = Box::pin(seal).await;
         }
+        let id = self.exec.transaction_id.take();
+        if let Some(id) = id.as_ref().filter(|_| checked.is_ok() && self.txn.has_writes()) {
+            checked = Box::pin(id.mark(&mut self.txn)).await;
+        }
         if let Err(error) = checked.and_then(|()| self.session.check_interrupt()) {
             self.roll_back();
             return Err(error);
@@ -129,14 +133,18 @@ impl Context {
         // Then have the engine order the commit.
         let new_oids = self.catalog.objects_undone(None);
         self.end();
-        let wrote = self.txn.has_writes();
+        let unmarked = id.as_ref().filter(|_| !self.txn.has_writes());
+        let wrote = self.txn.has_writes() || id.is_some();
         if wrote {
             self.session.backend.committing.store(true, Relaxed);
         }
-        let committed = match self.session.pending_notify.take() {
+        let mut committed = match self.session.pending_notify.take() {
             None => self.txn.commit_in_place().await.sql(),
             Some(pending) => Box::pin(self.commit_and_notify(pending)).await,
         };
+        if let (Some(id), Ok(ticket)) = (unmarked, &committed) {
+            committed = Box::pin(id.mark_aside(ticket.clone())).await;
+        }
         let session = &mut self.session;
         session.count_transaction(committed.is_ok());
         // Last, keep or undo what the transaction did to the session. Even a failure's reply must

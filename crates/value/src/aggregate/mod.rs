@@ -193,7 +193,7 @@ pub(crate) fn register(r: &mut Registry) {
         }
     }
     // Register the extremes. The boolean aggregates are the extremes of `bool`.
-    let ordered = "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval inet pg_lsn anyarray anyenum";
+    let ordered = "int2 int4 int8 oid numeric float4 float8 text bpchar date time timestamp timestamptz interval inet pg_lsn xid8 anyarray anyenum";
     for ty in ordered.split(' ') {
         add(&format!("min({ty}) {ty}"), Kind::Fold(Fold::Min));
         add(&format!("max({ty}) {ty}"), Kind::Fold(Fold::Max));

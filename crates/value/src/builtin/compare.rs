@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// The families of comparable types. Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 22] = [
+const FAMILIES: [&[&str]; 23] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
@@ -17,6 +17,7 @@ const FAMILIES: [&[&str]; 22] = [
     &["uuid"],
     &["inet"],
     &["pg_lsn"],
+    &["xid8"],
     &["date"],
     &["time"],
     &["timestamp"],

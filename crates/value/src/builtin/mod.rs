@@ -32,6 +32,7 @@ mod time_fields;
 mod time_format;
 mod time_scan;
 mod time_template;
+mod xid_snapshot;
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
@@ -188,6 +189,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time_scan::register,
         number_format::register,
         lsn::register,
+        xid_snapshot::register,
         network::register,
         json_read::register,
         json_build::register,

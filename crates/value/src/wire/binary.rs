@@ -24,6 +24,13 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Int4 => i32::from_be_bytes(take(input)?).into(),
         Type::Int2 => i16::from_be_bytes(take(input)?).into(),
         Type::Oid | Type::Xid => u32::from_be_bytes(take(input)?).into(),
+        Type::Xid8 => match i64::from_be_bytes(take(input)?) {
+            id @ 0.. => id.into(),
+            _ => bail!(NUMERIC_VALUE_OUT_OF_RANGE, "value is out of range for type xid8"),
+        },
+        Type::PgSnapshot | Type::TxidSnapshot => {
+            crate::XidSnapshot::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into()
+        }
         Type::Bool => Value::Bool(take(input)? != [0]),
         Type::Char => char_value(u8::from_be_bytes(take(input)?))?,
         Type::Float4 => f32::from_be_bytes(take(input)?).into(),
@@ -152,6 +159,9 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
         },
         Value::Bool(value) => out.push(u8::from(*value)),
         Value::Text(text) if *ty == Type::Char => out.push(char_byte(text)),
+        Value::Text(text) if matches!(ty, Type::PgSnapshot | Type::TxidSnapshot) => {
+            crate::XidSnapshot::parse(text).ok_or_else(|| value.mistyped())?.write_binary(out);
+        }
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::BpChar(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
         Value::Enum(label) => out.extend_from_slice(label.name.as_bytes()),

@@ -21,8 +21,11 @@ const MAX_NAME_BYTES: usize = 63;
 pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
     use Type::*;
     Ok(match ty {
-        Int2 | Int4 | Int8 | Oid | Xid => Value::Int(scalar::parse_int(ty, text)?),
+        Int2 | Int4 | Int8 | Oid | Xid | Xid8 => Value::Int(scalar::parse_int(ty, text)?),
         Text | Varchar | Unknown | AclItem | PgNodeTree => Value::text(text),
+        PgSnapshot | TxidSnapshot => crate::XidSnapshot::parse(text)
+            .ok_or_else(|| bad_syntax(Type::PgSnapshot, text))?
+            .into(),
         Bool => Value::Bool(scalar::parse_bool(text)?),
         Float4 => Value::Float4(float::parse(ty, text)?),
         Float8 => Value::Float8(float::parse(ty, text)?),

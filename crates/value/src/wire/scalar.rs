@@ -9,13 +9,14 @@ pub(super) fn parse_int(ty: &Type, text: &str) -> Result<i64> {
         Type::Int2 => i16::MIN.into()..=i16::MAX.into(),
         Type::Int4 => i32::MIN.into()..=i32::MAX.into(),
         Type::Int8 => i64::MIN..=i64::MAX,
+        Type::Xid8 => 0..=i64::MAX,
         _ => i32::MIN.into()..=u32::MAX.into(),
     };
     let trimmed = trim(text);
     if let Ok(value) = trimmed.parse::<i64>()
         && range.contains(&value)
     {
-        return Ok(if ty.is_integer() { value } else { i64::from(value as u32) });
+        return Ok(if ty.is_integer() || value >= 0 { value } else { i64::from(value as u32) });
     }
     // Digits that overflow are reported before any rubbish after them.
     let digits = split_sign(trimmed).1;

@@ -111,6 +111,16 @@ fn every_catalog_object_is_pinned() {
         catalog::encoding::decode,
     );
     format.stored::<catalog::Slot, _>("Slot", catalog::encoding::encode, catalog::encoding::decode);
+    format.stored::<catalog::SourcePosition, _>(
+        "SourcePosition",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
+    format.stored::<catalog::IdHorizon, _>(
+        "IdHorizon",
+        catalog::encoding::encode,
+        catalog::encoding::decode,
+    );
     format.stored::<catalog::TableDescription, _>(
         "TableDescription",
         catalog::encoding::encode,
