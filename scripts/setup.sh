@@ -92,13 +92,15 @@ if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/python/requiremen
     cp "$wanted" "$root/target/python/requirements.txt"
 fi
 
-wanted=$root/crates/ledgerline/tests/tools/liquibase.pom.xml
-if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/liquibase/pom.xml"; then
-    echo "Fetching with Maven, into target/liquibase: Liquibase"
-    rm -rf "$root/target/liquibase"
-    mvn --quiet --batch-mode --file "$wanted" dependency:copy-dependencies -DoutputDirectory="$root/target/liquibase"
-    cp "$wanted" "$root/target/liquibase/pom.xml"
-fi
+for tool in liquibase debezium; do
+    wanted=$root/crates/ledgerline/tests/tools/$tool.pom.xml
+    if [[ ${1:-run} == test ]] && ! cmp -s "$wanted" "$root/target/$tool/pom.xml"; then
+        echo "Fetching with Maven, into target/$tool"
+        rm -rf "$root/target/$tool"
+        mvn --quiet --batch-mode --file "$wanted" dependency:copy-dependencies -DoutputDirectory="$root/target/$tool"
+        cp "$wanted" "$root/target/$tool/pom.xml"
+    fi
+done
 
 if [[ ${1:-run} == test ]]; then
     examples=$root/examples

@@ -1,5 +1,6 @@
-//! Logical replication, with PostgreSQL's own programs as the consumers.
+//! Logical replication, with PostgreSQL's own programs at the other end.
 
+mod debezium;
 mod farepath;
 mod generated;
 mod like_postgresql;

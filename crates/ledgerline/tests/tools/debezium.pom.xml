@@ -1,0 +1,24 @@
+<!-- Lists what Debezium's embedded engine needs, for scripts/setup.sh to fetch. -->
+<project>
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>ledgerline</groupId>
+  <artifactId>debezium-for-tests</artifactId>
+  <version>1</version>
+  <dependencies>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-embedded</artifactId>
+      <version>3.3.2.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>io.debezium</groupId>
+      <artifactId>debezium-connector-postgres</artifactId>
+      <version>3.3.2.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <version>1.7.36</version>
+    </dependency>
+  </dependencies>
+</project>
