@@ -104,6 +104,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A replication slot is lost, and its consumer needs a new copy" }
 
+      - alert: SubscriptionFailing
+        expr: ledgerline_subscriptions_failing > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A subscription has stopped, and its source keeps its log meanwhile" }
+
       - alert: ReplicaRefusing
         expr: ledgerline_lag_seconds > 1 and on () max(ledgerline_writable) == 1
         for: 30s

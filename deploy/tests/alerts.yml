@@ -122,6 +122,15 @@ tests:
       - { <<: *firing, eval_time: 4m, exp_samples: [{ labels: '{alertname="SlotBehind"}', value: 1 }] }
       - { <<: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="SlotLost"}', value: 1 }] }
 
+  - name: a subscription that keeps failing
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_subscriptions_failing{instance="db-1"}', values: "1 0 1x7" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 6m, exp_samples: [] }
+      - { <<: *firing, eval_time: 7m, exp_samples: [{ labels: '{alertname="SubscriptionFailing"}', value: 1 }] }
+
   - name: a replica that is behind a working writer, or has never reached it
     interval: 1m
     input_series:

@@ -218,3 +218,10 @@ pub(crate) fn malformed(cause: impl Display) -> SqlError {
 pub(crate) fn lost(cause: impl Display) -> SqlError {
     error!(CONNECTION_FAILURE, "the connection was lost: {cause}")
 }
+
+/// Whether an error comes of a lost connection, a failover or a conflict, and needs no operator.
+pub fn is_passing(error: &SqlError) -> bool {
+    let codes = ["08", "40", "53", "57", "25006", "55006"];
+    error.state != state::PROTOCOL_VIOLATION
+        && codes.iter().any(|code| error.state.as_str().starts_with(code))
+}

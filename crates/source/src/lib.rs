@@ -6,6 +6,6 @@ mod login;
 pub mod pgoutput;
 mod tls;
 
-pub use connection::{Connection, Copied, Row};
+pub use connection::{Connection, Copied, Row, is_passing};
 pub use conninfo::ConnInfo;
 pub use login::Mode;

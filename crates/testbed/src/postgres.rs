@@ -20,6 +20,7 @@ const SPARE_PORT: u16 = 6;
 pub struct Postgres {
     /// Its one database has the name and the superuser of a Ledgerline cluster's.
     pub dsn: String,
+    command: Command,
     server: Child,
     _folder: TempDir,
 }
@@ -47,19 +48,34 @@ impl Postgres {
         let flags = ["--no-sync", "--auth=trust", "--locale=C", "-E", "UTF8", "-U", "ledgerline"];
         succeed(program("initdb").args(flags)).await;
         let port = site.spare_port(SPARE_PORT).to_string();
-        let mut server = program("postgres");
-        server.args(["-F", "-k", "", "-h", "127.0.0.1", "-p", &port]).stderr(Stdio::null());
-        server.args(["-c", "jit=off", "-c", "deadlock_timeout=50ms"]);
-        server.args(settings.iter().flat_map(|setting| ["-c", setting]));
-        let server = server.spawn().unwrap();
+        let mut command = program("postgres");
+        command.args(["-F", "-k", "", "-h", "127.0.0.1", "-p", &port]).stderr(Stdio::null());
+        command.args(["-c", "jit=off", "-c", "deadlock_timeout=50ms"]);
+        command.args(settings.iter().flat_map(|setting| ["-c", setting]));
+        let server = command.spawn().unwrap();
 
         let address = format!("postgresql://ledgerline@127.0.0.1:{port}");
-        let postgres = Self { dsn: format!("{address}/ledgerline"), server, _folder: folder };
+        let postgres =
+            Self { dsn: format!("{address}/ledgerline"), command, server, _folder: folder };
         let first = format!("{address}/postgres");
         let client = until("PostgreSQL starts", async || connect(&first).await.ok()).await;
         client.batch_execute("CREATE DATABASE ledgerline").await.unwrap();
         client.batch_execute("ALTER ROLE ledgerline NOREPLICATION NOBYPASSRLS").await.unwrap();
         postgres
+    }
+
+    /// Stops it with no checkpoint, and returns once it has recovered.
+    pub async fn crash_and_restart(&mut self) {
+        self.crash();
+        self.server.wait().await.unwrap();
+        self.server = self.command.spawn().unwrap();
+        until("PostgreSQL recovers", async || connect(&self.dsn).await.ok()).await;
+    }
+
+    fn crash(&self) {
+        if let Some(pid) = self.server.id().and_then(|id| Pid::from_raw(id as i32)) {
+            kill_process(pid, Signal::QUIT).ok();
+        }
     }
 
     /// Returns how to connect to it.
@@ -72,9 +88,7 @@ impl Postgres {
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        if let Some(pid) = self.server.id().and_then(|id| Pid::from_raw(id as i32)) {
-            kill_process(pid, Signal::QUIT).ok();
-        }
+        self.crash();
     }
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use ledgerline_audit::bench;
 use ledgerline_audit::client::Target;
 use ledgerline_host::real::NODE_NAME;
+use ledgerline_source::ConnInfo;
 
 use crate::config::Cluster;
 use crate::config::secrets::{AUTHORITY, DATABASE, SUPERUSER};
@@ -17,6 +18,19 @@ pub fn own_target(cluster: &Cluster, status: &Status) -> anyhow::Result<Target> 
     cluster.password()?;
     let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
     Ok(Target::parse(dsn, authority(cluster).as_deref())?.only_nodes_named(NODE_NAME))
+}
+
+/// The same as [`own_target`], for the client that can read a `COPY`.
+pub fn own_conninfo(cluster: &Cluster, status: &Status) -> anyhow::Result<ConnInfo> {
+    let password = cluster.password()?;
+    let dsn = status.dsn.as_ref().context("no database node answers; see `ledgerline status`")?;
+    let info = ConnInfo::parse(dsn)?
+        .or_default("password", &password)
+        .or_default("require_auth", "scram-sha-256");
+    Ok(match authority(cluster) {
+        Some(path) => info.without("sslmode").or_default("sslrootcert", &path.to_string_lossy()),
+        None => info,
+    })
 }
 
 fn authority(cluster: &Cluster) -> Option<PathBuf> {

@@ -5,6 +5,7 @@ mod audit;
 mod backup;
 mod clients;
 mod demo;
+mod import;
 mod local;
 mod offline;
 mod switchover;
@@ -102,6 +103,8 @@ pub enum Command {
     Backups(backup::listing::Args),
     /// Make a new cluster from an archive, as it was at any moment
     Restore(Box<backup::restore::Args>),
+    /// Move a PostgreSQL database in while it stays in use
+    Import(Box<import::Args>),
     /// Make a replica the writer
     Switchover {
         /// [default: the one that is furthest along]
@@ -288,6 +291,7 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
         }
         Command::Audit(command) => audit::run(command).await,
         Command::Verify(args) => verify::run(*args).await,
+        Command::Import(args) => import::run(*args).await,
         Command::Backups(args) => backup::listing::run(args).await,
         Command::Restore(args) => backup::restore::run(*args).await,
         Command::Switchover { to, cluster } => {

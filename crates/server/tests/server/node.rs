@@ -7,7 +7,7 @@ use ledgerline_engine::Engine;
 use ledgerline_engine::testing::MemoryVolume;
 use ledgerline_server::{Config, Server, Superuser};
 use tokio::process::Command;
-use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
+use tokio_postgres::{Client, NoTls};
 
 use crate::raw::Raw;
 
@@ -116,15 +116,6 @@ pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
         }
     };
     tokio::time::timeout(PATIENCE, met).await.expect("the condition never came to hold");
-}
-
-/// The first column of the last row.
-pub async fn ask(client: &Client, sql: &str) -> String {
-    let first = |message| match message {
-        SimpleQueryMessage::Row(row) => Some(row.get(0).unwrap_or("null").to_owned()),
-        _ => None,
-    };
-    client.simple_query(sql).await.expect(sql).into_iter().rev().find_map(first).unwrap_or_default()
 }
 
 pub async fn until_answer(client: &Client, sql: &str, answer: &str) {

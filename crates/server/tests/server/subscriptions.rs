@@ -97,7 +97,7 @@ async fn a_conflict_stops_at_its_transaction_until_that_is_mended_or_skipped() {
     until_answer(&ours, "SELECT subenabled FROM pg_subscription", "f").await;
     ask(&ours, "INSERT INTO t VALUES (4); ALTER SUBSCRIPTION s ENABLE").await;
     until_answer(&ours, IDS, "1 3 5").await;
-    until_error(&ours, "null").await;
+    until_answer(&ours, "SELECT last_error FROM pg_stat_subscription_stats", "").await;
 }
 
 /// Passes a source's messages on. While `kind` is not 0, it is made the type of the change that ends in `!`.
@@ -167,7 +167,7 @@ async fn a_slot_that_has_moved_on_or_another_server_is_refused() {
     ask(&other.client().await, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;
     ask(&ours, &format!("ALTER SUBSCRIPTION s CONNECTION $${}$$", other.dsn())).await;
     until_error(&ours, "and the subscription has followed").await;
-    assert_eq!(ask(&ours, IDS).await, "null");
+    assert_eq!(ask(&ours, IDS).await, "");
 }
 
 #[tokio::test]
@@ -212,7 +212,7 @@ async fn it_stays_in_its_own_database() {
     subscribe(&ours, &source.dsn(), "").await;
     ask(&theirs, "INSERT INTO t VALUES (2)").await;
     until_answer(&ours, IDS, "1 2").await;
-    assert_eq!(ask(&first, IDS).await, "null");
+    assert_eq!(ask(&first, IDS).await, "");
 
     ask(&ours, "ALTER SUBSCRIPTION s DISABLE").await;
     drop(ours);
@@ -275,7 +275,7 @@ async fn other_roles_get_neither_its_password_nor_its_rights() {
 
     let app = connect(&format!("{} user=app password=pin", node.dsn())).await.unwrap();
     assert_eq!(ask(&ours, "SELECT subconninfo FROM pg_subscription").await, source.dsn());
-    assert_eq!(ask(&app, "SELECT subconninfo FROM pg_subscription").await, "null");
+    assert_eq!(ask(&app, "SELECT subconninfo FROM pg_subscription").await, "");
     for sql in [&create("", ""), "ALTER SUBSCRIPTION s DISABLE", "DROP SUBSCRIPTION s"] {
         assert_eq!(code(app.batch_execute(sql).await), "42501", "{sql}");
     }

@@ -88,8 +88,8 @@ async fn an_id_does_not_make_a_serializable_reader_fail() {
     let node = Node::writer();
     let [reader, writer] = [node.client().await, node.client().await];
     ask(&writer, TABLE).await;
-    let begin = "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; SELECT txid_current(); SELECT pg_current_snapshot()";
-    let snapshot = ask(&reader, begin).await;
+    ask(&reader, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; SELECT txid_current()").await;
+    let snapshot = ask(&reader, "SELECT pg_current_snapshot()").await;
     ask(&writer, &format!("{WRITE}; COMMIT")).await;
     assert_eq!(ask(&reader, "SELECT pg_current_snapshot(); COMMIT").await, snapshot);
 }

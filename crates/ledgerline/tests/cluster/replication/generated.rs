@@ -106,3 +106,52 @@ async fn replaying_generated_transactions_gives_the_same_tables() {
     query(&subscriber, "DROP SUBSCRIPTION s").await.unwrap();
     assert_eq!(query(&writer, "SELECT count(*) FROM pg_replication_slots").await.unwrap(), "0");
 }
+
+/// The subscriber's tables have rules and shapes that the source's lack, and its workers keep being ended.
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribing_to_generated_transactions_gives_the_same_tables() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let postgres = Postgres::start_with(&cluster.site, &["wal_level=logical"]).await;
+    let (subscriber, source) = (cluster.writer().await, connect(&postgres.dsn).await.unwrap());
+    for client in [&subscriber, &source] {
+        query(client, &format!("{SCHEMA}; {FOREIGN_KEY}")).await.unwrap();
+    }
+    let theirs = "ALTER TABLE parent ALTER note SET STORAGE EXTERNAL;
+        CREATE TABLE part (id int PRIMARY KEY, hidden int);
+        INSERT INTO part VALUES (1, 1), (2, 2);
+        CREATE PUBLICATION p FOR TABLE parent, child, purse, bare, coded, part (id) WHERE (id % 2 = 0)";
+    query(&source, theirs).await.unwrap();
+    let ours = "CREATE TABLE part (id int PRIMARY KEY);
+        CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''fired''; END';
+        CREATE TRIGGER each BEFORE INSERT OR UPDATE OR DELETE ON parent FOR EACH ROW EXECUTE FUNCTION refuse();
+        CREATE TRIGGER once AFTER INSERT OR TRUNCATE ON parent EXECUTE FUNCTION refuse();
+        CREATE INDEX ON parent (mood, length(note));
+        ALTER TABLE purse ALTER coins SET (commutative = true);
+        DROP TABLE bare;
+        CREATE TABLE bare (a int, b jsonb) PARTITION BY RANGE (a);
+        CREATE TABLE low PARTITION OF bare FOR VALUES FROM (0) TO (4);
+        CREATE TABLE high (b jsonb, a int);
+        ALTER TABLE bare ATTACH PARTITION high DEFAULT";
+    query(&subscriber, ours).await.unwrap();
+    let sessions =
+        join_all((0..SESSIONS).map(|_| async { connect(&postgres.dsn).await.unwrap() })).await;
+    let create = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION p", postgres.dsn);
+    for round in 0..ROUNDS {
+        let disturbance = match round {
+            0 => "",
+            1 => &create,
+            _ => "SELECT pg_terminate_backend(pid) FROM pg_stat_subscription",
+        };
+        let work = (round * SESSIONS..).zip(&sessions).map(|(seed, it)| run_transactions(it, seed));
+        tokio::join!(join_all(work), query(&subscriber, disturbance)).1.unwrap();
+        if round > 0 {
+            query(&source, &format!("INSERT INTO part VALUES ({round} + 2)")).await.unwrap();
+            until_caught_up(&source).await;
+            assert_same_rows(&source, &subscriber, &TABLES).await;
+        }
+    }
+    assert_eq!(query(&subscriber, "TABLE part").await.unwrap(), "2\n4\n6");
+    cluster.run("verify").await;
+    query(&subscriber, "DROP SUBSCRIPTION s").await.unwrap();
+    super::until_true(&source, "SELECT count(*) = 0 FROM pg_replication_slots").await;
+}

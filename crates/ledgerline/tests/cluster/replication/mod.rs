@@ -3,6 +3,7 @@
 mod debezium;
 mod farepath;
 mod generated;
+mod import;
 mod like_postgresql;
 
 use ledgerline_testbed::{Cluster, query, until};

@@ -5,6 +5,7 @@
 //! a table only the transactions from there on.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -90,27 +91,37 @@ async fn copy_table(worker: &mut Worker, source: &mut Connection, oid: Oid) -> R
     worker.act_as(table.owner)?;
     let list = if columns.is_empty() { columns } else { format!("({columns})") };
     let load = format!("COPY {} {list} FROM STDIN", publisher::qualified(&schema, &table.name));
+    let mut feed = Feed { source: Some(source), rows: Arc::default() };
+    worker.show(|status| status.copied_rows = feed.rows.clone());
     worker.session.set_block(Block::Open);
-    worker.session.query(&load, &mut Feed(Some(source))).await?;
+    worker.session.query(&load, &mut feed).await?;
     worker.session.set_block(Block::None);
     Ok(())
 }
 
 /// Stands in for a client. It sends `COPY` the source's rows until those end, and drops every reply.
-pub(super) struct Feed<'a>(pub Option<&'a mut Connection>);
+#[derive(Default)]
+pub(super) struct Feed<'a> {
+    source: Option<&'a mut Connection>,
+    rows: Arc<AtomicI64>,
+}
 
 impl Output for Feed<'_> {
     async fn copy_in(&mut self, data: &mut Vec<u8>) -> Result<bool> {
-        let before = data.len();
-        while let Some(source) = &mut self.0 {
+        let mut rows = 0;
+        while let Some(source) = &mut self.source {
             match source.take_copied()? {
-                Copied::Data(row) => data.extend_from_slice(&row),
-                Copied::Pending if data.len() > before => break,
+                Copied::Data(row) => {
+                    data.extend_from_slice(&row);
+                    rows += 1;
+                }
+                Copied::Pending if rows > 0 => break,
                 Copied::Pending => source.receive().await?,
-                Copied::End => self.0 = None,
+                Copied::End => self.source = None,
             }
         }
-        Ok(data.len() > before)
+        self.rows.fetch_add(rows, Relaxed);
+        Ok(rows > 0)
     }
 
     fn describe(&mut self, _: &[ResultColumn], _: &Formats) {}

@@ -8,8 +8,9 @@ use futures::future::BoxFuture;
 use ledgerline_catalog::{Catalog, Database, Oid, Role, Subscription};
 use ledgerline_engine::Isolation;
 use ledgerline_host::Gauge;
+use ledgerline_source::is_passing;
 use ledgerline_value::panics::Mutex;
-use ledgerline_value::{Result, SqlError, state};
+use ledgerline_value::{Result, SqlError};
 
 use super::receiver;
 use super::views::spell_out;
@@ -194,11 +195,4 @@ impl Launcher {
         }));
         started
     }
-}
-
-/// Whether it comes of a lost connection, a failover or a conflict, and needs no operator.
-fn is_passing(error: &SqlError) -> bool {
-    let codes = ["08", "40", "53", "57", "25006", "55006"];
-    error.state != state::PROTOCOL_VIOLATION
-        && codes.iter().any(|code| error.state.as_str().starts_with(code))
 }

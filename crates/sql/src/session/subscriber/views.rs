@@ -1,5 +1,7 @@
 //! `pg_subscription`, `pg_subscription_rel` and the views of the workers.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use ledgerline_catalog::{Oid, Subscription};
 use ledgerline_value::{PgLsn, Result, SqlError, Value};
 
@@ -32,7 +34,7 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
             "pg_stat_subscription",
             "subid oid, subname name, pid int4, relid oid, received_lsn pg_lsn, \
              last_msg_send_time timestamptz=null, last_msg_receipt_time timestamptz, \
-             latest_end_lsn pg_lsn, latest_end_time timestamptz",
+             latest_end_lsn pg_lsn, latest_end_time timestamptz, copied_rows int8",
             |cx| cx.catalog.subscriptions().flat_map(|it| worker_rows(cx, it)).collect(),
         ),
         SystemRelation::new(
@@ -42,6 +44,13 @@ pub(crate) fn relations() -> Vec<SystemRelation> {
              stats_reset timestamptz=null, last_error text",
             |cx| cx.catalog.subscriptions().map(|it| errors_row(cx, it)).collect(),
         ),
+        SystemRelation::reading(
+            12955,
+            "pg_replication_origin_status",
+            "local_id oid, external_id text, remote_lsn pg_lsn, local_lsn pg_lsn=null",
+            |cx| Box::pin(position_rows(cx)),
+        )
+        .for_superusers(),
     ];
     all.into_iter().map(SystemRelation::live).collect()
 }
@@ -90,6 +99,17 @@ async fn table_rows(cx: &mut Context) -> Result<Vec<Row>> {
     Ok(rows)
 }
 
+async fn position_rows(cx: &mut Context) -> Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for subscription in cx.catalog.subscriptions().map(|it| it.oid).collect::<Vec<_>>() {
+        let stored = Progress { subscription, table: None }.read(&mut cx.txn).await?;
+        rows.extend(
+            stored.map(|it| row![subscription, format!("pg_{subscription}"), PgLsn(it.position)]),
+        );
+    }
+    Ok(rows)
+}
+
 /// A subscription that has no worker has one row of nulls.
 fn worker_rows(cx: &Context, subscription: &Subscription) -> Vec<Row> {
     let row = |status: Option<&Status>| {
@@ -104,6 +124,7 @@ fn worker_rows(cx: &Context, subscription: &Subscription) -> Vec<Row> {
             received_at.map(Value::TimestampTz),
             reported.map(PgLsn),
             reported_at.map(Value::TimestampTz),
+            status.filter(|it| it.table.is_some()).map(|it| it.copied_rows.load(Relaxed)),
         ]
     };
     match &workers(cx, subscription.oid)[..] {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 
 use futures::future::BoxFuture;
 use ledgerline_catalog::{Claim, EngineResult, Oid, SourcePosition};
@@ -22,8 +23,9 @@ pub(super) struct Worker {
 #[derive(Clone)]
 pub(super) struct Status {
     pub backend: Arc<Backend>,
-    /// The table that it is copying.
+    /// The table that it is copying, and how many of its rows have come.
     pub table: Option<Oid>,
+    pub copied_rows: Arc<AtomicI64>,
     /// The position that it has received, and the one that it has told the source, each with its time.
     pub received: Option<(u64, i64)>,
     pub reported: Option<(u64, i64)>,
@@ -54,9 +56,16 @@ impl Worker {
         if state.is_stopped {
             backend.interrupt(Interrupt::Terminate);
         }
-        state
-            .workers
-            .insert(backend.pid, Status { backend, table: None, received: None, reported: None });
+        state.workers.insert(
+            backend.pid,
+            Status {
+                backend,
+                table: None,
+                copied_rows: Arc::default(),
+                received: None,
+                reported: None,
+            },
+        );
         Ok(Worker { session, run: run.clone() })
     }
 
@@ -126,7 +135,7 @@ impl Worker {
     /// Commits, and gives the ticket for all that the transaction wrote or read.
     pub async fn end(&mut self) -> Result<Ticket> {
         self.session.commit().await?;
-        self.session.send_notices(&mut super::first_copy::Feed(None));
+        self.session.send_notices(&mut super::first_copy::Feed::default());
         Ok(self.session.take_clearance().ticket)
     }
 

@@ -1,0 +1,135 @@
+//! Comparing both sides row for row, while the source stays in use.
+//!
+//! A temporary slot gives a snapshot of the source together with its position, and the subscription is
+//! stopped exactly there. Rows are hashed into buckets, so neither side sorts and little is held here.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::HumanCount;
+use ledgerline_source::{Connection, Mode};
+use ledgerline_value::builtin::quote_literal;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::sides::{Side, explain};
+use super::{Import, schema};
+
+const TABLES_AT_ONCE: usize = 8;
+const BUCKETS: usize = 1 << 16;
+/// The rows of so many differing buckets are read again and held, and so many of them are shown.
+const SHOWN: usize = 10;
+const SHOWN_LETTERS: usize = 200;
+
+pub async fn run(import: &mut Import) -> anyhow::Result<()> {
+    let compared = tokio::select! {
+        compared = stop_and_compare(import) => compared,
+        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+    };
+    import.alter_subscription("SET (stop_lsn = NONE)").await?;
+    compared
+}
+
+async fn stop_and_compare(import: &mut Import) -> anyhow::Result<()> {
+    // It must not pass the snapshot's position before that is known.
+    import.alter_subscription("SET (stop_lsn = '0/0')").await?;
+    let create = format!(
+        "CREATE_REPLICATION_SLOT {}_compare TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
+        import.slot
+    );
+    let mut exporter =
+        Connection::open(&import.source.info, Mode::Replication).await.map_err(explain)?;
+    let [_, position, snapshot, _] = exporter.query_one(&create).await.map_err(explain)?;
+    import.alter_subscription(&format!("SET (stop_lsn = '{position}')")).await?;
+    import.reach(&position).await?;
+
+    let tables = schema::tables(&mut import.source).await?;
+    let compare = async |[name, columns]: &[String; 2]| {
+        let copy = format!("COPY (SELECT {columns} FROM ONLY {name}) TO STDOUT");
+        let theirs =
+            Reader { side: import.source.another(), snapshot: Some(&snapshot), copy: &copy };
+        let ours = Reader { side: import.target.another(), snapshot: None, copy: &copy };
+        compare_table(name, theirs, ours).await.with_context(|| format!("table {name}"))
+    };
+    let counts = stream::iter(&tables).map(compare).buffer_unordered(TABLES_AT_ONCE);
+    let counts: Vec<Option<u64>> = counts.try_collect().await?;
+    let Some(rows) = counts.iter().copied().sum() else {
+        let differing = counts.iter().filter(|count| count.is_none()).count();
+        bail!("{differing} tables differ, so the source stays in use");
+    };
+    println!("Both sides have the same {} rows in {} tables.", HumanCount(rows), tables.len());
+    Ok(())
+}
+
+/// Returns the number of rows if they are the same, and otherwise prints some that are not.
+async fn compare_table(
+    name: &str,
+    mut theirs: Reader<'_>,
+    mut ours: Reader<'_>,
+) -> anyhow::Result<Option<u64>> {
+    let (their_sums, our_sums) = tokio::try_join!(theirs.sums(), ours.sums())?;
+    let differing = (0..BUCKETS).filter(|&at| their_sums[at] != our_sums[at]);
+    let differing: Vec<_> = differing.take(SHOWN).collect();
+    if differing.is_empty() {
+        return Ok(Some(our_sums.iter().map(|(rows, _)| rows).sum()));
+    }
+    let (theirs, ours) = tokio::try_join!(theirs.rows_in(&differing), ours.rows_in(&differing))?;
+    ensure!(theirs != ours, "it is being written to in Ledgerline");
+    for (side, rows, others) in [("the source", &theirs, &ours), ("Ledgerline", &ours, &theirs)] {
+        for (row, _) in
+            rows.iter().filter(|(row, count)| others.get(*row) < Some(count)).take(SHOWN)
+        {
+            println!(
+                "{name}: only {side} has {:.SHOWN_LETTERS$}",
+                String::from_utf8_lossy(row).trim_end()
+            );
+        }
+    }
+    Ok(None)
+}
+
+/// One table on one side.
+struct Reader<'a> {
+    side: Side,
+    snapshot: Option<&'a str>,
+    copy: &'a str,
+}
+
+impl Reader<'_> {
+    /// Returns each bucket's number of rows, and the sum of their hashes.
+    async fn sums(&mut self) -> anyhow::Result<Vec<(u64, u128)>> {
+        self.fold(vec![(0, 0u128); BUCKETS], |sums, row| {
+            let hash = xxh3_128(&row);
+            let (rows, sum) = &mut sums[hash as usize % BUCKETS];
+            (*rows, *sum) = (*rows + 1, sum.wrapping_add(hash));
+        })
+        .await
+    }
+
+    /// Returns how often each row of these buckets occurs.
+    async fn rows_in(&mut self, buckets: &[usize]) -> anyhow::Result<BTreeMap<Vec<u8>, u64>> {
+        self.fold(BTreeMap::new(), |rows, row| {
+            if buckets.contains(&(xxh3_128(&row) as usize % BUCKETS)) {
+                *rows.entry(row.to_vec()).or_default() += 1;
+            }
+        })
+        .await
+    }
+
+    async fn fold<T: Clone>(&mut self, empty: T, add: impl Fn(&mut T, Bytes)) -> anyhow::Result<T> {
+        let read = async |connection: &mut Connection| {
+            connection.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
+            if let Some(snapshot) = self.snapshot.map(quote_literal) {
+                connection.execute(&format!("SET TRANSACTION SNAPSHOT {snapshot}")).await?;
+            }
+            connection.start_copy(self.copy).await?;
+            let mut folded = empty.clone();
+            while let Some(row) = connection.next_copied().await? {
+                add(&mut folded, row);
+            }
+            connection.execute("COMMIT").await.map(|()| folded)
+        };
+        self.side.retry(read).await
+    }
+}

@@ -1,0 +1,147 @@
+//! `import --finish`. All that takes long is done first, so that the source's clients pause only for its
+//! last transactions and its sequences.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, ensure};
+
+use super::schema::RELATIONS;
+use super::{Import, compare};
+
+/// The source is given back to its clients if the pause lasts this long.
+const PAUSE_LIMIT: Duration = Duration::from_secs(60);
+
+pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()> {
+    require_all_published(import).await?;
+    import.alter_subscription("SET (stop_lsn = NONE)").await?;
+    import.catch_up().await?;
+    compare::run(import).await?;
+    refresh_views(import).await?;
+    import.catch_up().await?;
+
+    let sql = "SELECT 'ALTER DATABASE ' || quote_ident(datname), datconnlimit
+        FROM pg_database WHERE datname = current_database()";
+    let [alter, limit] =
+        import.source.query(sql).await?.pop().context("the source has no database")?;
+    // A client can override the setting, and a superuser the limit, so both are used.
+    let close =
+        format!("{alter} SET default_transaction_read_only = on; {alter} CONNECTION LIMIT 0");
+    let limit = if limit == "0" { "-1" } else { &limit };
+    let reopen =
+        format!("{alter} RESET default_transaction_read_only; {alter} CONNECTION LIMIT {limit}");
+    println!("Stopping the source's writes. To undo that: BEGIN READ WRITE; {reopen}; COMMIT");
+
+    let paused = Instant::now();
+    let handed_over = tokio::select! {
+        outcome = hand_over(import, &close, keeps_way_back) => outcome,
+        () = tokio::time::sleep(PAUSE_LIMIT) => Err(anyhow!("the last changes took too long")),
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    };
+    if let Err(error) = handed_over {
+        import
+            .source
+            .execute(&reopen)
+            .await
+            .context(format!("{error:#}, and the source is still closed"))?;
+        return Err(error.context("the source takes writes again"));
+    }
+    let seconds = paused.elapsed().as_secs_f64();
+    println!(
+        "Ledgerline has every commit, after a pause of {seconds:.2} s. Send the clients to it."
+    );
+    import.clean_up().await.context("the move is done, but --abort must still tidy up")
+}
+
+/// This also tells that `--from` is the database that has been imported.
+async fn require_all_published(import: &mut Import) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT name FROM {RELATIONS} WHERE relkind = 'r' AND c.oid NOT IN (
+             SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+             WHERE pubname = '{}')",
+        import.slot
+    );
+    let missing = import.source.column(&sql).await?.join(", ");
+    ensure!(
+        missing.is_empty(),
+        "the import lacks {missing}; create that in Ledgerline, and run it without --finish"
+    );
+    Ok(())
+}
+
+/// Replication brings no materialized view's rows. One view may read another, so this goes round until
+/// all are filled.
+async fn refresh_views(import: &mut Import) -> anyhow::Result<()> {
+    let sql =
+        format!("SELECT name FROM {RELATIONS} WHERE relkind = 'm' AND relispopulated ORDER BY oid");
+    let mut waiting = import.source.column(&sql).await?;
+    while !waiting.is_empty() {
+        let (count, mut failure) = (waiting.len(), Ok(()));
+        for name in std::mem::take(&mut waiting) {
+            let refresh =
+                format!("SET LOCAL search_path = public; REFRESH MATERIALIZED VIEW {name}");
+            if let Err(error) = import.target.execute(&refresh).await {
+                failure = Err(error.context(name.clone()));
+                waiting.push(name);
+            }
+        }
+        if waiting.len() == count {
+            return failure;
+        }
+    }
+    Ok(())
+}
+
+async fn hand_over(import: &mut Import, close: &str, keeps_way_back: bool) -> anyhow::Result<()> {
+    import.source.execute(close).await?;
+    let closed = import.source.value("SELECT clock_timestamp()").await?;
+    // A role that may not see a session's start may not end it either, and so fails here.
+    let end_sessions = format!(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+         WHERE datname = current_database() AND pid <> pg_backend_pid() AND usesysid IS NOT NULL
+             AND coalesce(backend_type = 'client backend' AND backend_start <= '{closed}', true)"
+    );
+    // Its commit flushes the log, which may hold asynchronous commits.
+    let mark = "SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'ledgerline', '')";
+    // A session that was just starting may show only later, so they are looked for again at the end.
+    let mut has_all = false;
+    loop {
+        if import.source.value(&end_sessions).await? != "0" {
+            has_all = false;
+            tokio::time::sleep(super::POLL).await;
+        } else if has_all {
+            break;
+        } else {
+            let end = import.source.value(mark).await?;
+            import.reach(&end).await?;
+            has_all = true;
+        }
+    }
+    let is_prepared =
+        import.source.exists("pg_prepared_xacts WHERE database = current_database()").await?;
+    ensure!(!is_prepared, "the source has prepared transactions");
+    require_all_published(import).await?;
+    copy_sequences(import).await?;
+    if keeps_way_back { open_way_back(import).await } else { Ok(()) }
+}
+
+async fn copy_sequences(import: &mut Import) -> anyhow::Result<()> {
+    let sql = format!(
+        "SELECT format('SELECT %L, last_value, is_called::text FROM %s;', quote_literal(name), name)
+         FROM {RELATIONS} WHERE relkind = 'S'"
+    );
+    let read = import.source.column(&sql).await?.concat();
+    let set = |[name, last, is_called]: [String; 3]| {
+        format!("SELECT setval({name}, '{last}', {is_called});")
+    };
+    let script: String = import.source.query(&read).await?.into_iter().map(set).collect();
+    import.target.column(&script).await.map(drop)
+}
+
+/// A slot that an earlier attempt has left would send the source its own changes.
+async fn open_way_back(import: &mut Import) -> anyhow::Result<()> {
+    let publish = "DROP PUBLICATION IF EXISTS way_back; CREATE PUBLICATION way_back FOR ALL TABLES";
+    import.target.execute(publish).await?;
+    let create = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'way_back';
+        SELECT lsn FROM pg_create_logical_replication_slot('way_back', 'pgoutput')";
+    import.target.column(create).await.map(drop)
+}

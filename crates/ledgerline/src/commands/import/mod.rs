@@ -1,0 +1,218 @@
+//! `ledgerline import`: moves a PostgreSQL database in while it stays in use.
+//!
+//! A subscription does the copying. The command keeps no state of its own, so it can be stopped and run again.
+
+mod compare;
+mod finish;
+mod schema;
+mod sides;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use indicatif::HumanBytes;
+use ledgerline_source::ConnInfo;
+use ledgerline_value::builtin::quote_literal;
+
+use self::sides::{Side, explain};
+use super::clients::own_conninfo;
+use crate::config::Locate;
+use crate::config::secrets::DATABASE;
+
+const SUBSCRIPTION: &str = "ledgerline_import";
+const POLL: Duration = Duration::from_millis(20);
+/// How often progress is printed.
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// The copy has caught up once it takes no longer than this to reach a position of the source's.
+const CAUGHT_UP: Duration = Duration::from_secs(1);
+/// An error that has stood for this long is no failover's.
+const ERROR_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The source, as both this machine and the database nodes reach it. PGPASSWORD may give its password
+    #[arg(long, value_name = "DSN")]
+    from: String,
+    /// The database that takes the rows. It must exist
+    #[arg(long, value_name = "NAME", default_value = DATABASE)]
+    database: String,
+    /// Only list what would be refused, and change nothing
+    #[arg(long, group = "step")]
+    check: bool,
+    /// Compare every row, stop the source's writes for good, set the sequences, and end the import
+    #[arg(long, group = "step")]
+    finish: bool,
+    /// With --finish: keep all later changes in the slot `way_back`, for PostgreSQL to subscribe to
+    #[arg(long, requires = "finish")]
+    way_back: bool,
+    /// End the import without moving, and free the source's log. What has been copied stays
+    #[arg(long, group = "step")]
+    abort: bool,
+    #[command(flatten)]
+    cluster: Locate,
+}
+
+struct Import {
+    source: Side,
+    target: Side,
+    /// The name of both the slot and the publication on the source. Each import has its own.
+    slot: String,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let mut from = ConnInfo::parse(&args.from).map_err(explain)?;
+    if let Ok(password) = std::env::var("PGPASSWORD") {
+        from = from.or_default("password", &password);
+    }
+    let observer = super::observe(args.cluster).await?;
+    let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
+    let to = to.without("dbname").or_default("dbname", &args.database);
+    let (source, mut target) =
+        (Side::open("the source", from).await?, Side::open("Ledgerline", to).await?);
+
+    let find =
+        format!("SELECT subpublications[1] FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'");
+    let begun = target.query(&find).await?.pop().map(|[slot]| slot);
+    let is_new = begun.is_none();
+    ensure!(!is_new || !(args.finish || args.abort), "no import is under way");
+    ensure!(is_new || !args.check, "an import is already under way");
+    let slot = begun.unwrap_or_else(|| format!("{SUBSCRIPTION}_{:08x}", rand::random::<u32>()));
+    let mut import = Import { source, target, slot };
+    if args.abort {
+        return import.clean_up().await;
+    } else if args.finish {
+        return finish::run(&mut import, args.way_back).await;
+    } else if is_new {
+        schema::copy(&mut import, args.check).await?;
+    }
+    if !args.check {
+        import.subscribe().await?;
+        import.catch_up().await?;
+        println!("Ledgerline has every table, and follows the source. To move, add --finish.");
+    }
+    Ok(())
+}
+
+impl Import {
+    /// It is created in the schema's transaction, so it tells whether the schema has been copied.
+    fn create_subscription(&self) -> String {
+        let (connection, slot) = (quote_literal(&self.source.info.reveal()), &self.slot);
+        format!(
+            "CREATE SUBSCRIPTION {SUBSCRIPTION} CONNECTION {connection} PUBLICATION {slot}
+             WITH (connect = false, slot_name = {slot})"
+        )
+    }
+
+    async fn alter_subscription(&mut self, change: &str) -> anyhow::Result<()> {
+        self.target.execute(&format!("ALTER SUBSCRIPTION {SUBSCRIPTION} {change}")).await
+    }
+
+    /// Does whatever an earlier run has not, and takes in the tables that have been made since.
+    async fn subscribe(&mut self) -> anyhow::Result<()> {
+        schema::report(&schema::unpublishable(&mut self.source).await?)?;
+        let tables = schema::tables(&mut self.source).await?;
+        let (source, slot) = (&mut self.source, &self.slot);
+        if !source.exists(&format!("pg_publication WHERE pubname = '{slot}'")).await? {
+            source.execute(&format!("CREATE PUBLICATION {slot}")).await?;
+        }
+        let list: Vec<_> = tables.iter().map(|[name, _]| format!("ONLY {name}")).collect();
+        if !list.is_empty() {
+            source
+                .execute(&format!("ALTER PUBLICATION {slot} SET TABLE {}", list.join(", ")))
+                .await?;
+        }
+        if !source.exists(&format!("pg_replication_slots WHERE slot_name = '{slot}'")).await? {
+            source
+                .execute(&format!(
+                    "SELECT FROM pg_create_logical_replication_slot('{slot}', 'pgoutput')"
+                ))
+                .await?;
+        }
+        let connection = format!("CONNECTION {}", quote_literal(&source.info.reveal()));
+        let is_current = format!(
+            "pg_subscription s WHERE subname = '{SUBSCRIPTION}' AND subenabled AND subconninfo = {}
+             AND (SELECT count(*) FROM pg_subscription_rel WHERE srsubid = s.oid) = {}",
+            quote_literal(&source.info.reveal()),
+            tables.len()
+        );
+        // Any change makes the copies that are under way start again.
+        if !self.target.exists(&is_current).await? || !self.last_error().await?.is_empty() {
+            for change in [&connection, "REFRESH PUBLICATION", "SET (stop_lsn = NONE)", "ENABLE"] {
+                self.alter_subscription(change).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Empty while the subscription works.
+    async fn last_error(&mut self) -> anyhow::Result<String> {
+        let sql = format!(
+            "SELECT last_error FROM pg_stat_subscription_stats WHERE subname = '{SUBSCRIPTION}'"
+        );
+        self.target.value(&sql).await.context("the subscription's state cannot be read")
+    }
+
+    /// Returns once every table is copied, and the subscription is only just behind.
+    async fn catch_up(&mut self) -> anyhow::Result<()> {
+        loop {
+            let (asked, position) =
+                (Instant::now(), self.source.value("SELECT pg_current_wal_flush_lsn()").await?);
+            self.reach(&position).await?;
+            if asked.elapsed() <= CAUGHT_UP {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns once Ledgerline durably has all that the source committed before `position`.
+    async fn reach(&mut self, position: &str) -> anyhow::Result<()> {
+        let (mut reported, mut worked) = (Instant::now(), Instant::now());
+        while let Some(progress) = self.way_to(position).await? {
+            let error = self.last_error().await?;
+            if error.is_empty() {
+                worked = Instant::now();
+            } else if worked.elapsed() > ERROR_PATIENCE {
+                bail!(
+                    "the subscription has stopped, and keeps trying until you use --abort: {error}"
+                );
+            }
+            if reported.elapsed() >= REPORT_EVERY {
+                eprintln!("{}", error.lines().next().unwrap_or(&progress));
+                reported = Instant::now();
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Says what is left to do, if anything is.
+    async fn way_to(&mut self, position: &str) -> anyhow::Result<Option<String>> {
+        let sql = format!(
+            "SELECT count(srrelid) FILTER (WHERE srsubstate = 'r'), count(srrelid),
+                 string_agg(srrelid::regclass::text, ', ') FILTER (WHERE srsubstate = 'd'),
+                 (SELECT sum(copied_rows) FROM pg_stat_subscription WHERE subid = s.oid),
+                 (SELECT '{position}'::pg_lsn - remote_lsn FROM pg_replication_origin_status
+                  WHERE external_id = 'pg_' || s.oid)
+             FROM pg_subscription s LEFT JOIN pg_subscription_rel ON srsubid = s.oid
+             WHERE subname = '{SUBSCRIPTION}' GROUP BY s.oid"
+        );
+        let row = self.target.query(&sql).await?.pop();
+        let [ready, all, copying, rows, behind] =
+            row.context("the subscription has been dropped")?;
+        Ok(match behind.parse::<i64>() {
+            Ok(..=0) if ready == all => None,
+            Ok(bytes) if ready == all => {
+                Some(format!("{} of the source's log are left", HumanBytes(bytes as u64)))
+            }
+            _ if copying.is_empty() => {
+                Some("Waiting for the source's open transactions to end".into())
+            }
+            _ => Some(format!("Copied {ready} of {all} tables, and {rows} rows of {copying}")),
+        })
+    }
+
+    async fn clean_up(&mut self) -> anyhow::Result<()> {
+        self.target.execute(&format!("DROP SUBSCRIPTION IF EXISTS {SUBSCRIPTION}")).await?;
+        self.source.execute(&format!("DROP PUBLICATION IF EXISTS {}", self.slot)).await
+    }
+}

@@ -1,0 +1,96 @@
+//! A session on the source or on Ledgerline that outlasts a failover.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use ledgerline_source::{ConnInfo, Connection, Mode, Row, is_passing};
+use ledgerline_value::SqlError;
+
+/// Longer than a failover or a restart takes.
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Side {
+    name: &'static str,
+    pub info: ConnInfo,
+    connection: Option<Connection>,
+}
+
+impl Side {
+    /// Does not retry, so that a wrong address or password is reported at once.
+    pub async fn open(name: &'static str, info: ConnInfo) -> anyhow::Result<Side> {
+        let connection = connect(&info).await.map_err(explain).context(name)?;
+        Ok(Side { name, info, connection: Some(connection) })
+    }
+
+    pub fn another(&self) -> Side {
+        Side { name: self.name, info: self.info.clone(), connection: None }
+    }
+
+    /// Runs `work`, and again on a new connection for as long as it fails in a way that should pass.
+    pub async fn retry<T>(
+        &mut self,
+        mut work: impl AsyncFnMut(&mut Connection) -> Result<T, SqlError>,
+    ) -> anyhow::Result<T> {
+        let mut failing_since = None;
+        loop {
+            let attempt = async {
+                let mut connection = match self.connection.take() {
+                    Some(kept) => kept,
+                    None => connect(&self.info).await?,
+                };
+                let outcome = work(&mut connection).await?;
+                self.connection = Some(connection);
+                Ok(outcome)
+            };
+            match attempt.await {
+                Err(error)
+                    if is_passing(&error)
+                        && failing_since.get_or_insert_with(Instant::now).elapsed() < RETRY_FOR =>
+                {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                outcome => return outcome.map_err(explain).context(self.name),
+            }
+        }
+    }
+
+    /// `sql` must be safe to run twice.
+    pub async fn query<const WIDTH: usize>(
+        &mut self,
+        sql: &str,
+    ) -> anyhow::Result<Vec<Row<WIDTH>>> {
+        self.retry(async |connection| connection.query(sql).await).await
+    }
+
+    pub async fn execute(&mut self, sql: &str) -> anyhow::Result<()> {
+        self.query::<0>(sql).await.map(drop)
+    }
+
+    pub async fn column(&mut self, sql: &str) -> anyhow::Result<Vec<String>> {
+        Ok(self.query::<1>(sql).await?.into_flattened())
+    }
+
+    pub async fn value(&mut self, sql: &str) -> anyhow::Result<String> {
+        self.column(sql).await?.pop().with_context(|| format!("{} has no row for {sql}", self.name))
+    }
+
+    /// `rows` is what follows `FROM`.
+    pub async fn exists(&mut self, rows: &str) -> anyhow::Result<bool> {
+        Ok(self.value(&format!("SELECT EXISTS (SELECT FROM {rows})")).await? == "t")
+    }
+}
+
+async fn connect(info: &ConnInfo) -> Result<Connection, SqlError> {
+    let mut connection = Connection::open(info, Mode::Sql).await?;
+    // `--finish` makes the source read-only, and must still be able to tidy it or undo that.
+    connection.execute("SET default_transaction_read_only = off").await?;
+    Ok(connection)
+}
+
+pub fn explain(error: SqlError) -> anyhow::Error {
+    let parts = [Some(&error.message), error.detail.as_ref(), error.hint.as_ref()];
+    let sentences: Vec<_> =
+        parts.into_iter().flatten().map(|it| it.trim_end_matches('.')).collect();
+    anyhow!(sentences.join(". "))
+}

@@ -1,0 +1,166 @@
+//! `ledgerline import`, from a real PostgreSQL.
+
+use std::cell::{Cell, RefCell};
+
+use futures::future::join_all;
+use ledgerline_testbed::{Cluster, Postgres, connect, query, run, succeed, until, workload};
+use tokio::process::Command;
+
+use super::{assert_same_rows, until_caught_up, until_true};
+
+const PAYERS: usize = 4;
+const TABLES: [&str; 5] = ["accounts", "payments", "entries", "fares", "notes"];
+const BESIDE_FAREPATH: &str = "
+    INSERT INTO accounts SELECT g, 'city', 0 FROM generate_series(1, 50) g;
+    INSERT INTO accounts SELECT 1000 + g, 'driver', 0 FROM generate_series(0, 199) g;
+    INSERT INTO accounts SELECT 100000 + g, 'rider', 100000000 FROM generate_series(0, 49999) g;
+    CREATE ROLE app LOGIN PASSWORD 'pin';
+    ALTER ROLE app SET search_path = public, other;
+    CREATE TABLE notes (id serial PRIMARY KEY, account bigint REFERENCES accounts);
+    ALTER TABLE notes OWNER TO app;
+    INSERT INTO notes (account) VALUES (1), (2);
+    CREATE MATERIALIZED VIEW kinds AS SELECT DISTINCT kind FROM accounts";
+
+fn import(cluster: &Cluster, postgres: &Postgres, flags: &str) -> Command {
+    let mut command = cluster.command(&format!("import --from {} {flags}", postgres.dsn));
+    command.env("PGPASSWORD", "source-secret");
+    command
+}
+
+fn payment(id: u64) -> String {
+    format!(
+        "SELECT pay_ride({id}, {}, {}, {}, 500)",
+        100_000 + id * 7919 % 50_000,
+        1000 + id % 200,
+        1 + id % 50
+    )
+}
+
+/// Runs a command that must fail, and returns all that it printed.
+async fn failure(mut command: Command) -> String {
+    let output = run(&mut command).await;
+    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success(), "{printed}");
+    printed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn farepath_moves_in_under_load_and_through_crashes_of_both_sides_and_can_go_back() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 2").await;
+    let mut postgres = Postgres::start_with(&cluster.site, &["wal_level=logical"]).await;
+    let dsn = postgres.dsn.clone();
+    let [schema, check] =
+        ["schema.sql", "check.sql"].map(|it| std::fs::read_to_string(workload(it)).unwrap());
+    query(&connect(&dsn).await.unwrap(), &(schema + BESIDE_FAREPATH)).await.unwrap();
+
+    // The payers connect again whatever happens, so only the import can stop their writes.
+    let (acknowledged, last_id, has_moved) =
+        (RefCell::new(Vec::new()), Cell::new(0), Cell::new(false));
+    let pay = async || {
+        while !has_moved.get() {
+            let client = until("the source answers", async || connect(&dsn).await.ok()).await;
+            let ids = std::iter::repeat_with(|| last_id.replace(last_id.get() + 1) + 1);
+            for id in ids {
+                let Ok(_) = query(&client, &payment(id)).await else { break };
+                acknowledged.borrow_mut().push(id.to_string());
+            }
+        }
+    };
+    let pay_more = async || {
+        let goal = acknowledged.borrow().len() + 300;
+        until("more is paid", async || (acknowledged.borrow().len() >= goal).then_some(())).await;
+    };
+    let kill_writer = async || {
+        let status = cluster.until_status("there is a writer", |it| it.writable).await;
+        cluster.kill(&[&status.writer().name]).await;
+    };
+    let move_in = async {
+        pay_more().await;
+        let fail_over_early = async {
+            until_true(
+                &cluster.writer().await,
+                "SELECT count(*) > 0 FROM pg_replication_origin_status",
+            )
+            .await;
+            kill_writer().await;
+        };
+        let mut start = import(&cluster, &postgres, "");
+        tokio::join!(succeed(&mut start), fail_over_early);
+        assert!(query(&cluster.writer().await, &check).await.unwrap().ends_with("|0|0|0"));
+        kill_writer().await;
+        pay_more().await;
+        postgres.crash_and_restart().await;
+        pay_more().await;
+        let printed = succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
+        assert!(printed.contains("Both sides have the same"), "{printed}");
+        println!("{printed}");
+        has_moved.set(true);
+    };
+    tokio::join!(join_all((0..PAYERS).map(|_| pay())), move_in);
+
+    let (writer, source) = (cluster.writer().await, connect(&dsn).await.unwrap());
+    let ids = acknowledged.into_inner().join(",");
+    let lost = format!("SELECT unnest('{{{ids}}}'::bigint[]) EXCEPT SELECT id FROM payments");
+    assert_eq!(query(&writer, &lost).await.unwrap(), "");
+    assert!(query(&writer, &check).await.unwrap().ends_with("|0|0|0"));
+    assert_same_rows(&writer, &source, &TABLES).await;
+    let role = "(SELECT a.rolpassword, rolconfig FROM pg_authid a JOIN pg_roles USING (rolname) WHERE rolname = 'app')";
+    assert_same_rows(&writer, &source, &["kinds", role]).await;
+    let left =
+        "SELECT slot_name FROM pg_replication_slots UNION SELECT pubname FROM pg_publication";
+    assert_eq!(query(&source, left).await.unwrap(), "");
+    for name in ["db-1", "db-2", "db-3"] {
+        assert!(!cluster.log(name).contains("source-secret"));
+    }
+
+    assert_eq!(
+        query(&writer, "INSERT INTO notes (account) VALUES (3) RETURNING id").await.unwrap(),
+        query(&source, "SELECT last_value + 1 FROM notes_id_seq").await.unwrap()
+    );
+    query(&writer, &payment(last_id.get() + 1)).await.unwrap();
+    query(&source, "SET default_transaction_read_only = off").await.unwrap();
+    let back = format!(
+        "CREATE SUBSCRIPTION way_back CONNECTION '{}' PUBLICATION way_back
+         WITH (create_slot = false, copy_data = false)",
+        cluster.dsn
+    );
+    query(&source, &back).await.unwrap();
+    until_caught_up(&writer).await;
+    assert_same_rows(&writer, &source, &TABLES).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_lists_every_refusal_and_moves_nothing_while_the_sides_differ() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let postgres = Postgres::start_with(&cluster.site, &["wal_level=logical"]).await;
+    let (writer, source) = (cluster.writer().await, connect(&postgres.dsn).await.unwrap());
+    let schema =
+        "CREATE TABLE good (id int PRIMARY KEY, note text); INSERT INTO good VALUES (1, 'a');
+        CREATE TABLE places (id int PRIMARY KEY, at point);
+        CREATE TABLE keyless (id int);
+        CREATE RULE silent AS ON DELETE TO keyless DO INSTEAD NOTHING";
+    query(&source, schema).await.unwrap();
+    let printed = failure(import(&cluster, &postgres, "")).await;
+    for part in ["CREATE TABLE public.places", "public.keyless: the source", "CREATE RULE silent"] {
+        assert!(printed.contains(part), "{printed}");
+    }
+    query(&source, "DROP TABLE places, keyless").await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "--check")).await;
+    assert_eq!(query(&writer, "SELECT to_regclass('good')").await.unwrap(), "");
+
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let later = "CREATE TABLE later (id int PRIMARY KEY)";
+    query(&source, &format!("{later}; INSERT INTO later VALUES (1)")).await.unwrap();
+    let printed = failure(import(&cluster, &postgres, "--finish")).await;
+    assert!(printed.contains("the import lacks public.later"), "{printed}");
+    query(&writer, &format!("{later}; UPDATE good SET note = 'b'")).await.unwrap();
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    let printed = failure(import(&cluster, &postgres, "--finish")).await;
+    for part in ["only the source has 1\ta", "only Ledgerline has 1\tb", "1 tables differ"] {
+        assert!(printed.contains(part), "{printed}");
+    }
+    query(&source, "INSERT INTO good VALUES (2)").await.unwrap();
+    until_true(&writer, "SELECT count(*) = 2 FROM good").await;
+    succeed(&mut import(&cluster, &postgres, "--abort")).await;
+    until_true(&source, "SELECT count(*) = 0 FROM pg_replication_slots").await;
+}
