@@ -21,6 +21,10 @@ use crate::exec::ROWS_AHEAD;
 /// While more is waiting, a commit takes transactions until it has this much, or has been open this long.
 const COMMIT_BYTES: usize = 1 << 20;
 const COMMIT_TIME: Duration = Duration::from_millis(100);
+/// For this long after a commit, the next one waits for company. The socket is then read only once in
+/// [`NAP`], as PostgreSQL sends each row by itself, and waking for each would cost both sides more than the row.
+const GATHERING_TIME: Duration = Duration::from_millis(20);
+const NAP: Duration = Duration::from_millis(1);
 /// A position that brings no rows is stored no more often than this.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// The source hears from us this often, and is then asked to answer.
@@ -238,8 +242,12 @@ impl Receiver<'_> {
         Ok(())
     }
 
-    /// Commits what has come, and returns once the source has sent more.
+    /// Commits what has come, and returns once the source may have sent more.
     async fn await_more(&mut self) -> Result<()> {
+        if self.worker.session.in_transaction() && self.committed_at.elapsed() < GATHERING_TIME {
+            tokio::time::sleep(NAP).await;
+            return Ok(());
+        }
         let since = Instant::now();
         while since.elapsed() < SILENCE_LIMIT {
             let is_worth_it = self.worker.session.in_transaction()
