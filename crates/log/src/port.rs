@@ -167,6 +167,10 @@ pub trait Log: Send + Sync {
     fn cluster(&self) -> Option<u64> {
         None
     }
+    /// Whether a cut has left this batch of an earlier term out of the log.
+    fn is_annulled(&self, _batch: Lsn) -> bool {
+        false
+    }
 }
 
 /// What the volume tells the engine. Calls must not wait for I/O. They never overlap, except that

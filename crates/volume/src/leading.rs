@@ -477,6 +477,7 @@ impl LeaderDriver<'_> {
         let appender = Appender {
             node: self.node.clone(),
             cluster: state.cluster,
+            history: state.history.clone(),
             confirmer: confirmer.clone(),
             geometry: state.layout.geometry,
             tails: Mutex::new(cut),

@@ -5,7 +5,7 @@
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use ledgerline_log::Malformed;
+use ledgerline_log::{Lsn, Malformed};
 
 use super::Transaction;
 use crate::changes::{ChangeBlock, Overflow, block_key, decode_length};
@@ -98,18 +98,35 @@ impl Transaction {
 
     /// The size of the changes in the blocks that a reader at `after` still needs.
     pub async fn change_bytes_after(&mut self, snapshot: &Snapshot, after: u64) -> Result<u64> {
-        let mut cursor = self.scan_changes(snapshot, after);
-        // A trim may have stopped inside the first block.
-        let offset = loop {
-            match cursor.next(self).await? {
-                Some((key, piece)) if is_first_piece(key) => {
-                    break ChangeBlock::decode(piece)?.offset;
-                }
-                Some(_) => {}
-                None => return Ok(0),
-            }
+        let Some(first) = self.first_block_after(snapshot, after).await? else { return Ok(0) };
+        Ok(self.changes_length(snapshot).await?.saturating_sub(first.offset))
+    }
+
+    /// Whether `position` lies between the end of one term and the start of the next. Consumers are sent only
+    /// what is durable, so one that stands there has commits that were lost, as when every disk is put back.
+    /// No later change may have been trimmed.
+    pub async fn is_annulled(&mut self, snapshot: &Snapshot, position: u64) -> Result<bool> {
+        let batch = match self.first_block_after(snapshot, position).await? {
+            Some(next) => next.after.0.min(position.saturating_sub(next.offset)),
+            None => position.saturating_sub(self.changes_length(snapshot).await?),
         };
-        Ok(self.changes_length(snapshot).await?.saturating_sub(offset))
+        Ok(self.writer()?.log.is_annulled(Lsn(batch)))
+    }
+
+    /// Gives only that block's first piece.
+    async fn first_block_after(
+        &mut self,
+        snapshot: &Snapshot,
+        after: u64,
+    ) -> Result<Option<ChangeBlock>> {
+        let mut cursor = self.scan_changes(snapshot, after);
+        // A trim may have stopped inside a block.
+        while let Some((key, piece)) = cursor.next(self).await? {
+            if is_first_piece(key) {
+                return ChangeBlock::decode(piece).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Deletes some of the oldest blocks whose commits `position` includes. False if there are none.

@@ -230,6 +230,19 @@ async fn on_a_full_disk_a_consumer_can_catch_up_and_drop_its_slot() {
 }
 
 #[tokio::test]
+async fn on_a_full_disk_captured_rows_can_be_deleted_only_in_steps() {
+    let (node, client) = with_slot().await;
+    column(&client, "INSERT INTO t SELECT generate_series(1, 60000)").await;
+    node.volume.set_short_of_room(true);
+    assert_eq!(code(client.simple_query("DELETE FROM t").await), "53100");
+    for step in 1..=6 {
+        column(&client, &format!("DELETE FROM t WHERE id <= {step}0000")).await;
+    }
+    let deleted = INSERTED.replace("INSERT", "DELETE");
+    assert_eq!(column(&client, &deleted).await.len(), 60_000);
+}
+
+#[tokio::test]
 async fn only_tables_that_a_slot_needs_are_captured() {
     let node = Node::writer();
     let (client, consumer) = (node.client().await, node.client().await);

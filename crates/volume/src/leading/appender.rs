@@ -8,8 +8,8 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::port::{Load, Log, Room, Tails};
 use ledgerline_log::{Lsn, ReadPoint, Record};
-use ledgerline_protocol::Geometry;
 use ledgerline_protocol::batching::Batch;
+use ledgerline_protocol::{Geometry, History};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -30,6 +30,7 @@ pub(super) struct InFlight {
 pub(super) struct Appender {
     pub node: Arc<VolumeNode>,
     pub cluster: Option<u64>,
+    pub history: History,
     pub confirmer: Arc<Confirmer>,
     pub geometry: Geometry,
     pub tails: Mutex<Tails>,
@@ -77,5 +78,9 @@ impl Log for Appender {
 
     fn cluster(&self) -> Option<u64> {
         self.cluster
+    }
+
+    fn is_annulled(&self, batch: Lsn) -> bool {
+        self.history.is_annulled(batch)
     }
 }

@@ -2,6 +2,7 @@
 
 mod debezium;
 mod farepath;
+mod gaps;
 mod generated;
 mod import;
 mod like_postgresql;

@@ -5,15 +5,16 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
 use futures::FutureExt;
+use ledgerline_catalog::EngineResult;
 use ledgerline_value::{PgLsn, Result, SqlError, bail, datetime, error};
 
 use super::create::position_with_snapshot;
 use super::decoder::Decoder;
 use super::plugin::{Messages, Options};
-use super::slots::{Hold, Progress};
+use super::slots::{Hold, Progress, begin_aside};
 use crate::Context;
 use crate::session::settings::table::milliseconds;
-use crate::session::{Block, Clearance, Interrupt, Output, Session, Tag};
+use crate::session::{Block, Clearance, Interrupt, Output, Session, SharedState, Tag};
 
 /// A stream that has caught up looks for more this often, so each read serves many commits.
 const POLL: Duration = Duration::from_millis(10);
@@ -56,15 +57,8 @@ impl Session {
         self.backend().activity.lock().transaction_started = None;
         let (hold, slot) = self.cx.hold_slot(name).await?;
         let mut decoder = Decoder::new(&mut self.cx, (hold.clone(), &slot), options).await?;
-        let newest = position_with_snapshot(&self.cx.session.node);
-        let (newest, _) = self.cx.session.backend.interruptible(newest).await??;
-        if start > newest {
-            let [start, newest] = [start, newest].map(PgLsn);
-            return Err(error!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "requested starting point {start} is ahead of this volume's position {newest}"
-            )
-            .with_hint("The consumer has followed another volume. Start it from a new copy."));
+        if start > slot.confirmed {
+            self.backend().interruptible(check_start(&self.cx.session.node, start)).await??;
         }
         decoder.position = start.max(slot.confirmed);
         decoder.last_commit = decoder.position;
@@ -93,6 +87,25 @@ impl Session {
         out.complete(&Tag::Counted("COPY", 0));
         Ok(())
     }
+}
+
+/// Fails if the consumer has commits that this volume lacks.
+async fn check_start(node: &SharedState, start: u64) -> Result<()> {
+    let (newest, snapshot) = position_with_snapshot(node).await?;
+    // Some consumers ask for the position just after the last one that they have.
+    let fault = if start > newest {
+        format!("is ahead of this volume's position {}", PgLsn(newest))
+    } else if begin_aside(node).is_annulled(&snapshot, start - 1).await.sql()? {
+        "is not in this volume's history".into()
+    } else {
+        return Ok(());
+    };
+    Err(error!(
+        OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "requested starting point {} {fault}",
+        PgLsn(start)
+    )
+    .with_hint("The consumer has followed another volume. Start it from a new copy."))
 }
 
 impl<O: Output> Sender<'_, O> {

@@ -58,6 +58,7 @@ pub(crate) fn counterpart<'c>(
     })
 }
 
+/// Also locks the table for as long as the source's transaction lasts.
 pub(super) async fn published(
     source: &mut Connection,
     publications: &[String],
@@ -99,7 +100,26 @@ pub(super) async fn published(
     let filters: Vec<_> = lists.keys().map(|(_, filter)| filter.as_str()).collect();
     let columns = columns.join(", ");
     let query = format!("SELECT {columns} FROM {only} {table} WHERE {}", filters.join(" OR "));
+    source.execute(&format!("{query} LIMIT 0")).await?;
+    confirm_not_rewritten(source, &table).await?;
     Ok(Published { columns, query })
+}
+
+/// PostgreSQL shows a table as empty to a snapshot from before it was truncated or rewritten.
+async fn confirm_not_rewritten(source: &mut Connection, table: &str) -> Result<()> {
+    // Ledgerline has no such function, and its snapshots keep their rows.
+    let function = "SELECT FROM pg_proc WHERE proname = 'pg_relation_filenode'";
+    let rewritten = format!(
+        "SELECT FROM pg_class WHERE relfilenode <> pg_relation_filenode(oid)
+         AND oid IN (SELECT {0}::regclass UNION SELECT relid FROM pg_partition_tree({0}))",
+        quote_literal(table)
+    );
+    if !source.query::<0>(function).await?.is_empty()
+        && !source.query::<0>(&rewritten).await?.is_empty()
+    {
+        bail!(SERIALIZATION_FAILURE, "the source has rewritten {table} since the copy's snapshot");
+    }
+    Ok(())
 }
 
 pub(super) fn qualified(schema: &str, name: &str) -> String {
