@@ -63,6 +63,13 @@ impl fmt::Debug for Secret {
     }
 }
 
+impl Subscription {
+    /// A restored copy must leave the slot alone, since the original may still need it.
+    pub fn is_restored_in(&self, cluster: Option<u64>) -> bool {
+        self.cluster.zip(cluster).is_some_and(|(then, now)| then != now)
+    }
+}
+
 impl Secured for Subscription {
     fn owner(&self) -> Oid {
         self.owner

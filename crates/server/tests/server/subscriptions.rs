@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_postgres::Client;
 
-use crate::node::{Node, ask, code, connect, until, until_answer};
+use crate::node::{Node, PASSWORD, ask, code, connect, until, until_answer};
 use crate::raw::message;
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, note text)";
@@ -276,6 +276,9 @@ async fn other_roles_get_neither_its_password_nor_its_rights() {
     let app = connect(&format!("{} user=app password=pin", node.dsn())).await.unwrap();
     assert_eq!(ask(&ours, "SELECT subconninfo FROM pg_subscription").await, source.dsn());
     assert_eq!(ask(&app, "SELECT subconninfo FROM pg_subscription").await, "");
+    ask(&ours, &format!("ALTER SUBSCRIPTION s CONNECTION $${}$$", source.dsn())).await;
+    let shown = ask(&app, "SELECT query FROM pg_stat_activity").await;
+    assert!(shown.contains("ALTER SUBSCRIPTION") && !shown.contains(PASSWORD), "{shown}");
     for sql in [&create("", ""), "ALTER SUBSCRIPTION s DISABLE", "DROP SUBSCRIPTION s"] {
         assert_eq!(code(app.batch_execute(sql).await), "42501", "{sql}");
     }

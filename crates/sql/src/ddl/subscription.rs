@@ -18,6 +18,9 @@ use crate::session::settings::table::parse_bool;
 use crate::session::subscriber::progress::Progress;
 use crate::session::subscriber::publisher;
 
+const HOW_TO_LEAVE_SLOT: &str =
+    "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then SET (slot_name = NONE).";
+
 /// A statement's options that have not been used yet. One that has no value is true.
 struct Options(BTreeMap<String, String>);
 
@@ -177,6 +180,10 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterSubscriptionStmt) -
     if refreshes {
         refresh(cx, &mut subscription, wants_copy).await?;
     }
+    // A new revision would make the copies that are under way start again.
+    if subscription == draft(cx, subscription.oid)? {
+        return cx.save(subscription).await;
+    }
     save(cx, subscription).await
 }
 
@@ -185,6 +192,13 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropSubscriptionStmt) -> 
     let Some(subscription) = cx.or_skip(statement.missing_ok, found)? else { return Ok(()) };
     remove(cx, &subscription).await?;
     let Some(slot) = &subscription.slot else { return Ok(()) };
+    if subscription.is_restored_in(cx.txn.cluster()) {
+        return Err(error!(
+            OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "slot \"{slot}\" belongs to the cluster that this one was restored from"
+        )
+        .with_hint(HOW_TO_LEAVE_SLOT));
+    }
     // The slot is in use until the workers end, and the claim keeps new ones from starting.
     cx.session.node.subscribers.stop(subscription.oid);
     let dropped = async {
@@ -194,11 +208,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropSubscriptionStmt) -> 
     match cx.session.backend.interruptible(dropped).await? {
         Ok(()) => cx.tell(format!("dropped replication slot \"{slot}\" on publisher")),
         Err(error) if error.state == state::UNDEFINED_OBJECT => cx.tell(error.message.clone()),
-        Err(error) => {
-            return Err(error.with_hint(
-                "To leave the slot, use ALTER SUBSCRIPTION ... DISABLE and then SET (slot_name = NONE).",
-            ));
-        }
+        Err(error) => return Err(error.with_hint(HOW_TO_LEAVE_SLOT)),
     }
     Ok(())
 }

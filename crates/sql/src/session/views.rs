@@ -83,6 +83,13 @@ fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Opti
     let lock_wait = awaited_lock.map(|lock| ("Lock", lock));
     let (wait_type, wait) = lock_wait.or(monitor::wait_event(backend, activity.state)).unzip();
     let time = |micros: Option<i64>| micros.map(Value::TimestampTz);
+    let (viewer, query) = (cx.session.role(), activity.query.as_deref().unwrap_or_default());
+    // A role that monitors must not learn the password of a subscription's source.
+    let has_word =
+        |word: &[u8]| query.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+    let has_secret = !cx.catalog.acts_as(viewer, user.oid)
+        && has_word(b"subscription")
+        && has_word(b"connection");
     let mut private = row![
         backend.address.map(|address| Value::Inet(address.ip().into())),
         backend.address.map(|address| i32::from(address.port())),
@@ -93,9 +100,8 @@ fn activity(cx: &Context, backend: &Backend, awaited_lock: Option<&str>) -> Opti
         wait_type,
         wait,
         activity.state,
-        activity.query.as_deref().unwrap_or_default(),
+        if has_secret { monitor::for_log(query) } else { query.to_owned() },
     ];
-    let viewer = cx.session.role();
     if !cx.catalog.acts_as(viewer, user.oid) && !cx.catalog.acts_as(viewer, READ_ALL_STATS) {
         private = vec![Value::Null; private.len() - 1];
         private.push(Value::text("<insufficient privilege>"));

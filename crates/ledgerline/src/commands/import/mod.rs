@@ -129,17 +129,8 @@ impl Import {
                 .await?;
         }
         let connection = format!("CONNECTION {}", quote_literal(&source.info.reveal()));
-        let is_current = format!(
-            "pg_subscription s WHERE subname = '{SUBSCRIPTION}' AND subenabled AND subconninfo = {}
-             AND (SELECT count(*) FROM pg_subscription_rel WHERE srsubid = s.oid) = {}",
-            quote_literal(&source.info.reveal()),
-            tables.len()
-        );
-        // Any change makes the copies that are under way start again.
-        if !self.target.exists(&is_current).await? || !self.last_error().await?.is_empty() {
-            for change in [&connection, "REFRESH PUBLICATION", "SET (stop_lsn = NONE)", "ENABLE"] {
-                self.alter_subscription(change).await?;
-            }
+        for change in [&connection, "REFRESH PUBLICATION", "SET (stop_lsn = NONE)", "ENABLE"] {
+            self.alter_subscription(change).await?;
         }
         Ok(())
     }

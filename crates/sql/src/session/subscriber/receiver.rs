@@ -100,9 +100,7 @@ async fn read_progress(
     let (mut starts, mut uncopied) = (FxHashMap::default(), Vec::new());
     worker.begin().await?;
     worker.hold_definition().await?;
-    // A restored copy would take changes out of the slot that the original still needs.
-    let clusters = worker.run.subscription.cluster.zip(worker.session.cx.txn.cluster());
-    if clusters.is_some_and(|(then, now)| then != now) {
+    if worker.run.subscription.is_restored_in(worker.session.cx.txn.cluster()) {
         return Err(error!(
             OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the subscription was restored from a backup"
