@@ -52,6 +52,7 @@ The 32 cores were shared with builds, at a load of 41 to 59. These are all the r
 
 Not tried: compressing blocks, and logging only the columns that an update changed.
 
-## Suspected, and not tested
-- A site whose disks are all put back keeps its cluster's id, so its slots are not lost as a restored volume's are.
-- On a full disk, a `DELETE` with over 256 kB of captured changes is probably refused.
+## Two suspicions, both true
+- **A site whose disks are all put back** keeps its cluster's id, so its slots are not lost as a restored volume's are. In a test, a consumer that had the undone commits got no error once a later term had passed its position.
+  A starting position that lies between a cut and the next term is now refused. That misses a consumer that names none, and one whose position the site has since used again.
+- **On a full disk,** a captured `DELETE` of 60,000 rows is refused, and six of 10,000 succeed. Its overflow does grow the volume, and the error's hint already suggests a smaller one, so this stays.

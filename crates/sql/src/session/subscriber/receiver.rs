@@ -19,10 +19,11 @@ use super::{first_copy, publisher};
 use crate::exec::ROWS_AHEAD;
 
 /// While more is waiting, a commit takes transactions until it has this much, or has been open this long.
-const COMMIT_BYTES: usize = 1 << 20;
+/// A larger one would merge its rows into their leaves itself, which the engine's threads otherwise do.
+const COMMIT_BYTES: usize = 64 << 10;
 const COMMIT_TIME: Duration = Duration::from_millis(100);
 /// For this long after a commit, the next one waits for company. The socket is then read only once in
-/// [`NAP`], as PostgreSQL sends each row by itself, and waking for each would cost both sides more than the row.
+/// [`NAP`], as PostgreSQL sends each row by itself and would wake us for each.
 const GATHERING_TIME: Duration = Duration::from_millis(20);
 const NAP: Duration = Duration::from_millis(1);
 /// A position that brings no rows is stored no more often than this.
