@@ -455,12 +455,19 @@ async fn a_restored_volume_serves_no_consumer_of_its_original() {
     let create = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')";
     let read = "SELECT count(*) FROM pg_logical_slot_get_changes('s', NULL, NULL)";
     ask(&client, create).await;
+    ask(&client, "CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)").await;
+    ask(&client, "ALTER SUBSCRIPTION s ENABLE").await;
     ask(&client, "CREATE TABLE t (n int)").await;
     until_archived(&client, &source).await;
 
     let restored = original.annex(1).restore_from(&format!("{source} {SMALL}")).await;
     let other = restored.writer().await;
     let refusal = query(&other, read).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
+    // Nor does it read or drop the slot from which its original subscribes.
+    let error = async || ask(&other, "SELECT last_error FROM pg_stat_subscription_stats").await;
+    until("the subscription stops", async || error().await.find("restored from a backup")).await;
+    let refusal = query(&other, "DROP SUBSCRIPTION s").await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
     ask(&other, "SELECT pg_drop_replication_slot('s')").await;
     ask(&other, create).await;
