@@ -176,14 +176,15 @@ impl Import {
         Ok(())
     }
 
-    /// Says what is left to do, if anything is.
+    /// Says what is left to do, if anything is. A table that was copied after a failover is ahead of
+    /// the others, until the stream has reached its snapshot too.
     async fn way_to(&mut self, position: &str) -> anyhow::Result<Option<String>> {
         let sql = format!(
             "SELECT count(srrelid) FILTER (WHERE srsubstate = 'r'), count(srrelid),
                  string_agg(srrelid::regclass::text, ', ') FILTER (WHERE srsubstate = 'd'),
                  (SELECT sum(copied_rows) FROM pg_stat_subscription WHERE subid = s.oid),
-                 (SELECT '{position}'::pg_lsn - remote_lsn FROM pg_replication_origin_status
-                  WHERE external_id = 'pg_' || s.oid)
+                 greatest('{position}', max(srsublsn)) - (SELECT remote_lsn
+                     FROM pg_replication_origin_status WHERE external_id = 'pg_' || s.oid)
              FROM pg_subscription s LEFT JOIN pg_subscription_rel ON srsubid = s.oid
              WHERE subname = '{SUBSCRIPTION}' GROUP BY s.oid"
         );
