@@ -60,6 +60,17 @@ Each of these shows one change by itself. "Before" is elapsed time, and the othe
 
 The last four mend the worst of the thirty queries in `applications.sql`, which were first run after the rest was built. The worst of all that folder's queries are now `rollup` and `exists_under_or`, at nearly five times.
 
+**Simple statements,** in a routine's loop, are the best of 15 alternating rounds. Two shorter trials had outliers of up to twice these.
+
+| Statement | Compiled and run: before, CPU µs | After | Only run: before | After |
+|---|---|---|---|---|
+| `SELECT` by primary key | 27 | 26 | 2.0 | 1.6 |
+| `UPDATE` by primary key | 29 | 29 | Not run | Not run |
+| A page in an index's order | 39 | 40 | 4.8 | 4.5 |
+| `SELECT` by an index that is not unique | 29 | 56 | 4.4 | 4.2 |
+
+Only the last has a choice, and so is planned twice. It took 77 µs while its value was still tested on a sample that had no common values.
+
 ## Wrong guesses
 - That an acknowledged commit is in the writer's pages. A batch can be durable before its pages are published, so `ANALYZE` after a load sometimes found no rows. Sampling now waits for that.
 - That looking at a table's size is free. On a cold table its one leaf was a miss before every run, so the look now stops above a leaf that is not cached.

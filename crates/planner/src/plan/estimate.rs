@@ -199,7 +199,9 @@ impl<'c> Estimator<'c> {
         let mut joined: BTreeMap<[usize; 2], [Vec<ColumnId>; 2]> = BTreeMap::new();
         let (mut share, mut linked) = (1.0, Vec::new());
         for term in terms {
-            if let Some((table, matches)) = self.test(term) {
+            if !self.picks_rare_value(term)
+                && let Some((table, matches)) = self.test(term)
+            {
                 tested.entry(table).or_default().push((term, matches));
             } else if let Some([a, b]) = self.joined_columns(term) {
                 // A column that equals two others most likely does so because those are equal already.
@@ -251,6 +253,19 @@ impl<'c> Estimator<'c> {
                 each.product::<f64>().min(if has_equality { most } else { rare })
             }
         }
+    }
+
+    /// Whether a term gives one value to a column that has no common ones. The sample could then say
+    /// no more than the number of distinct values does, and testing it would be most of a look-up's planning.
+    fn picks_rare_value(&self, term: &Expr) -> bool {
+        let is_rare = |&(table, column): &(usize, ColumnId)| {
+            let table = &self.tables[table].1;
+            table.column(column).commonest_share * (table.sample.len() as f64)
+                < LEAST_TELLING_MATCHES as f64
+        };
+        matches!((&term.kind, &term.args[..]), (Kind::Compare(Comparison::Eq), [column, value])
+            if value.as_constant().is_some()
+                && column.as_column().and_then(|id| self.origins.get(&id)).is_some_and(is_rare))
     }
 
     /// Returns the share of rows that an `=` or an `IN` passes, if its values are average ones.
