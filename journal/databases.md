@@ -24,5 +24,8 @@ lock's hash and in each generation. Without the scope, parallel test runners, wh
 Notifications, exported snapshots, replication slots, the tidying of temporary schemas, `DROP ROLE`, and the counter of oids once it has gone round.
 `server/tests/server/databases.rs` has a test for most of them.
 
+One was missed. A statement that DDL has overtaken reads a relation straight from the tree, and did so by the first database's key. `nextval` then failed, or in a copy of
+the first database moved the original's sequence. The other tests had all run in the first database, where the two keys are the same.
+
 An older volume gets `postgres` and the templates from its first writer. If `CONNECT` or `TEMPORARY` had been revoked from `PUBLIC` on its one database,
 they are for superusers alone. Otherwise the upgrade would let a locked-out role in.

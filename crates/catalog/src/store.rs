@@ -12,8 +12,8 @@ use crate::EngineResult;
 use crate::amend::Sources;
 use crate::encoding::{CATALOG_VERSION, decode, encode};
 use crate::{
-    BOOTSTRAP_SUPERUSER, Catalog, Database, EnumType, FIRST_USER_OID, Index, Object, Oid, Position,
-    Relation, Role, Schema, ScramVerifier,
+    BOOTSTRAP_SUPERUSER, Catalog, Database, DatabaseId, EnumType, FIRST_USER_OID, Index, Object,
+    Oid, Position, Relation, Role, Schema, ScramVerifier,
 };
 
 /// The key of the catalog's header. It sorts before every object, whose key is its oid.
@@ -201,7 +201,7 @@ impl Catalog {
         };
         let tables: Vec<_> = tables.iter().flat_map(|&oid| self.partition_tree(oid)).collect();
         for table in tables {
-            let then = read_relation(txn, snapshot, table.oid).await?;
+            let then = read_relation(txn, snapshot, self.database, table.oid).await?;
             let then = then.as_deref().map(readable).unwrap_or_default();
             if !readable(table).iter().all(|tree| then.contains(tree) || emptied.contains(tree)) {
                 return Err(altered_concurrently());
@@ -263,7 +263,7 @@ impl Catalog {
         if self.is_current(&snapshot) {
             return Ok(self.relation(oid).cloned());
         }
-        read_relation(txn, &snapshot, oid).await
+        read_relation(txn, &snapshot, self.database, oid).await
     }
 }
 
@@ -356,9 +356,10 @@ pub(crate) fn decode_header(stored: Option<&[u8]>) -> Result<Header> {
 async fn read_relation(
     txn: &mut Transaction,
     snapshot: &Snapshot,
+    database: DatabaseId,
     oid: Oid,
 ) -> Result<Option<Arc<Relation>>> {
-    let stored = txn.get(snapshot, TreeId::CATALOG, &oid.to_be_bytes()).await.sql()?;
+    let stored = txn.get(snapshot, TreeId::CATALOG, &database.key(oid)).await.sql()?;
     match stored.map(|bytes| decode(&bytes)).transpose()? {
         Some(Object::Relation(relation)) => Ok(Some(relation)),
         _ => Ok(None),

@@ -1,5 +1,6 @@
 //! Several databases in one volume: what they share, and what they keep apart.
 
+use ledgerline_engine::{Isolation, TreeId};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::node::{Node, code, connect, until};
@@ -102,6 +103,27 @@ async fn locks_and_snapshots_stay_in_their_database() {
 
     assert_eq!(ask(&one, "CREATE ROLE r").await, "");
     assert_eq!(ask(&two, "CREATE ROLE r").await, "55P03");
+}
+
+#[tokio::test]
+async fn a_statement_that_ddl_has_overtaken_finds_its_own_databases_relations() {
+    let node = Node::writer();
+    let first = node.client().await;
+    run(
+        &first,
+        "CREATE SEQUENCE s;
+         CREATE TABLE t AS SELECT 7;
+         CREATE FUNCTION f() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE t); END';
+         CREATE DATABASE copy TEMPLATE ledgerline",
+    )
+    .await;
+    let copy = enter(&node, "copy").await;
+    run(&copy, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t").await;
+    run(&first, "CREATE TABLE later ()").await;
+    assert_eq!(ask(&copy, "SELECT setval('s', 500); SELECT nextval('s'); COMMIT").await, "500 501");
+    assert_eq!(ask(&first, "SELECT nextval('s')").await, "1");
+    assert_eq!(ask(&copy, "SELECT nextval('s')").await, "502");
+    assert_eq!(ask(&copy, "CREATE TABLE u (); SELECT f()").await, "7");
 }
 
 #[tokio::test]
