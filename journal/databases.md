@@ -29,3 +29,4 @@ the first database moved the original's sequence. The other tests had all run in
 
 An older volume gets `postgres` and the templates from its first writer. If `CONNECT` or `TEMPORARY` had been revoked from `PUBLIC` on its one database,
 they are for superusers alone. Otherwise the upgrade would let a locked-out role in.
+As first written the step always failed, and was retried in silence: the node's own session stands as `PUBLIC`, and a grant to that was taken for one to a dropped role.

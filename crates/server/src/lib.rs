@@ -253,7 +253,8 @@ impl Shared {
         }
         self.has_catalog.store(true, Ordering::Release);
         // A replica goes on trying, since it may become the writer before any other has done this.
-        while Session::new(&self.node, None).upgrade_catalog().await.is_err() {
+        while let Err(error) = Session::new(&self.node, None).upgrade_catalog().await {
+            tracing::debug!(%error, "the catalog could not be upgraded yet");
             tokio::time::sleep(BOOTSTRAP_POLL).await;
         }
     }

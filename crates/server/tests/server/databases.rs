@@ -262,3 +262,41 @@ async fn after_the_oids_have_gone_round_a_role_takes_none_that_another_database_
     run(&admin, "CREATE ROLE r").await;
     assert_eq!(ask(&other, "CREATE TABLE u (); GRANT SELECT ON t TO r; TABLE t").await, "1");
 }
+
+#[tokio::test]
+async fn a_volume_of_one_database_gains_the_standard_ones_and_they_are_as_open_as_it_is() {
+    for (revoked, is_open) in [("CREATE", true), ("CONNECT", false), ("TEMPORARY", false)] {
+        let old = Node::writer();
+        let admin = old.client().await;
+        run(&admin, "CREATE ROLE r LOGIN PASSWORD 'p'").await;
+        run(&admin, &format!("REVOKE {revoked} ON DATABASE ledgerline FROM PUBLIC")).await;
+        let others = ask(&admin, "SELECT oid FROM pg_database WHERE datname <> 'ledgerline'").await;
+        let Node { engine, volume, server } = old;
+        drop(server);
+        let mut transaction = engine.connect(0).begin(Isolation::ReadCommitted);
+        for oid in others.split(' ') {
+            let key = oid.parse::<u32>().unwrap().to_be_bytes();
+            transaction.delete(TreeId::CATALOG, &key).await.unwrap();
+        }
+        transaction.commit().await.unwrap().wait().await.unwrap();
+
+        let new = Node::start(volume.replica(), volume.clone(), |_| {});
+        volume.promote(&new.engine);
+        until(async || connect(&format!("{} dbname=postgres", new.dsn())).await.is_ok()).await;
+        for database in ["postgres", "template1"] {
+            let refusal = log_in(&new, "r", database).await.err();
+            let refusal = refusal.as_ref().map(|it| it.code().unwrap().code());
+            assert_eq!(refusal, (!is_open).then_some("42501"), "{revoked}");
+        }
+        run(&new.client().await, "CREATE DATABASE made").await;
+    }
+}
+
+#[tokio::test]
+async fn a_database_with_grants_of_its_own_can_have_a_slot() {
+    let node = Node::writer();
+    let client = node.client().await;
+    run(&client, "CREATE ROLE r; GRANT CREATE ON DATABASE ledgerline TO r").await;
+    let create = "SELECT slot_name FROM pg_create_logical_replication_slot('s', 'test_decoding')";
+    assert_eq!(ask(&client, create).await, "s");
+}

@@ -49,7 +49,9 @@ impl Context {
     async fn save_object(&mut self, object: Object, is_exempt: bool) -> Result<()> {
         self.refuse_nested_ddl(object.oid())?;
         // A session outlives its role. Every other role that DDL uses is looked up by name.
-        for role in [self.path.role, self.session.settings.session_role] {
+        // The node's own sessions have no role, and stand as PUBLIC, which any grant may name.
+        let own = [self.path.role, self.session.settings.session_role];
+        for role in own.into_iter().filter(|&role| role != PUBLIC) {
             if self.catalog.role(role).is_none() && self.catalog.references(&object).contains(&role)
             {
                 bail!(UNDEFINED_OBJECT, "role with OID {role} does not exist");

@@ -165,6 +165,12 @@ async fn check(folder: &Path, checks: &str) {
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n\n"));
 
+    let has_all = async || {
+        let names = query(&client, "SELECT datname FROM pg_database").await.unwrap();
+        ["postgres", "template0", "template1"].iter().all(|it| names.contains(it)).then_some(())
+    };
+    until("the volume has the standard databases", has_all).await;
+
     // A node that cannot read its disk may start afresh and be repaired, which no query would show.
     for node in cluster.names(|node| node.role == "storage").await {
         let identity = |folder: &Path| fs::read(folder.join("identity")).unwrap();
