@@ -13,7 +13,7 @@ use ledgerline_audit::client::{Connection, Error, Target};
 
 use super::clients::own_target;
 use crate::config::Locate;
-use crate::config::secrets::DATABASE;
+use crate::config::secrets::{DATABASE, SUPERUSER};
 use crate::status::NodeRole;
 
 /// The rows or index entries of a table's first statement, and the most of any.
@@ -72,16 +72,23 @@ struct Progress {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let is_whole = args.dsn.is_none() && args.tables.is_empty();
+    let is_whole = args.dsn.is_none() && args.database.is_none() && args.tables.is_empty();
     let target = match &args.dsn {
         Some(dsn) => Target::parse(dsn, args.authority.as_deref())?,
         None => replicas_first(args.cluster).await?,
     };
-    let mut session = Session { target, connection: None, next_address: 0 };
+    let is_superuser = args.dsn.is_none();
+    let mut session =
+        Session { target, is_superuser, connection: None, next_address: 0, announced: None };
     let mut tables = Vec::new();
     for database in list_databases(&mut session, args.database, is_whole).await? {
         session.enter(&database);
-        tables.extend(list_tables(&mut session, &args.tables).await?);
+        match list_tables(&mut session, &args.tables).await {
+            Err(error) if is_whole && error.downcast_ref().is_some_and(is_dropped) => {
+                eprintln!("database {database} was dropped meanwhile")
+            }
+            listed => tables.extend(listed?),
+        }
     }
 
     let template = "{prefix} {wide_bar} {human_pos} of about {human_len} entries, {eta} left";
@@ -134,16 +141,23 @@ async fn list_databases(
     named: Option<String>,
     is_whole: bool,
 ) -> anyhow::Result<Vec<String>> {
-    const ALL: &str = "SELECT datname FROM pg_catalog.pg_database WHERE datallowconn ORDER BY 1";
+    let list = |test| format!("SELECT datname FROM pg_catalog.pg_database WHERE {test} ORDER BY 1");
     Ok(match named {
         Some(name) => vec![name],
-        None if is_whole => session.query(ALL).await?.concat(),
+        None if is_whole => {
+            let closed =
+                session.query(&list("NOT datallowconn AND datname <> 'template0'")).await?;
+            for name in closed.concat() {
+                eprintln!("database {name} is not checked, since it allows no connections");
+            }
+            session.query(&list("datallowconn")).await?.concat()
+        }
         None => vec![session.target.database.clone()],
     })
 }
 
 async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<Vec<Table>> {
-    let literal = |name: &String| format!("'{}'::regclass", name.replace('\'', "''"));
+    let literal = |name: &String| format!("'{}'::pg_catalog.regclass", name.replace('\'', "''"));
     let wanted = match names {
         [] => "(c.relkind IN ('r', 'm') \
                OR c.relkind = 'v' AND pg_catalog.pg_has_role(c.relowner, 'USAGE')) \
@@ -152,7 +166,7 @@ async fn list_tables(session: &mut Session, names: &[String]) -> anyhow::Result<
         names => format!("c.oid IN ({})", Vec::from_iter(names.iter().map(literal)).join(", ")),
     };
     let sql = format!(
-        "SELECT c.oid, pg_catalog.format('%I.%I'::text, n.nspname, c.relname), c.relkind \
+        "SELECT c.oid, pg_catalog.format('%I.%I'::pg_catalog.text, n.nspname, c.relname), c.relkind \
          FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace \
          WHERE {wanted} ORDER BY 2"
     );
@@ -180,14 +194,12 @@ async fn check_table(
     while !position.is_empty() {
         let sql = format!(
             "SELECT * FROM pg_catalog.ledgerline_verify_step(\
-             {}::oid::regclass, '{position}'::bytea, {entries})",
+             {}::pg_catalog.oid::pg_catalog.regclass, '{position}'::pg_catalog.bytea, {entries})",
             table.oid
         );
         let began = Instant::now();
         let rows = match session.query(&sql).await {
-            Err(Error::Server(error)) if DROPPED.contains(&&*error.code) => {
-                return Ok(Ending::Dropped);
-            }
+            Err(error) if is_dropped(&error) => return Ok(Ending::Dropped),
             rows => rows?,
         };
         entries = if began.elapsed() < STEP_TIME { entries * 4 } else { entries / 2 };
@@ -211,6 +223,10 @@ async fn check_table(
     Ok(Ending::Checked)
 }
 
+fn is_dropped(error: &Error) -> bool {
+    matches!(error, Error::Server(error) if DROPPED.contains(&&*error.code))
+}
+
 impl Progress {
     fn advance(&mut self, checked: u64, estimate: u64) {
         self.checked += checked;
@@ -228,8 +244,12 @@ impl Progress {
 /// A connection that is made again, to the next node, when its own fails.
 struct Session {
     target: Target,
+    /// Whether it logs in as the cluster's own superuser.
+    is_superuser: bool,
     connection: Option<Connection>,
     next_address: usize,
+    /// The address that the user was last told of.
+    announced: Option<String>,
 }
 
 impl Session {
@@ -272,7 +292,19 @@ impl Session {
                 let connecting = Connection::open(&self.target, address);
                 let connected = tokio::time::timeout(CONNECT_LIMIT, connecting).await;
                 let connection = none.insert(connected.map_err(late)??);
-                eprintln!("checking on {address}");
+                if self.announced.replace(address.clone()).as_ref() != Some(address) {
+                    eprintln!("checking on {address}");
+                }
+                if self.is_superuser {
+                    // A database's owner chooses its settings, and these would stop the check.
+                    let undo = format!(
+                        "SET statement_timeout = 0; SET lock_timeout = 0; \
+                         SET SESSION AUTHORIZATION {SUPERUSER}; SET ROLE NONE"
+                    );
+                    tokio::time::timeout(STEP_LIMIT, connection.query(&undo))
+                        .await
+                        .map_err(late)??;
+                }
                 connection
             }
         };

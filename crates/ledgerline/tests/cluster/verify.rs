@@ -1,6 +1,6 @@
 //! `ledgerline verify`. The server's own tests cover each kind of damage.
 
-use ledgerline_testbed::{Cluster, ledgerline, query, run, succeed};
+use ledgerline_testbed::{Cluster, connect, ledgerline, query, run, succeed};
 
 const SCHEMA: &str = "
     CREATE FUNCTION bucket(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 % 1000';
@@ -60,4 +60,30 @@ async fn a_replica_checks_tables_that_are_being_changed_and_names_a_bad_row() {
     assert!(!by_index.status.success() && told.contains("is not a table"), "{told}");
     query(&writer, "REINDEX INDEX by_bucket").await.unwrap();
     succeed(&mut on_writer()).await;
+}
+
+#[tokio::test]
+async fn every_open_database_is_checked_whatever_its_owner_has_set_and_closed_ones_are_named() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0 --cache-mb 64").await;
+    let writer = cluster.writer().await;
+    for sql in [
+        "CREATE ROLE tenant",
+        "CREATE DATABASE rented OWNER tenant",
+        "CREATE DATABASE shut ALLOW_CONNECTIONS false",
+    ] {
+        query(&writer, sql).await.unwrap();
+    }
+    let rented = connect(&format!("{}&dbname=rented", cluster.dsn)).await.unwrap();
+    let script = "CREATE TABLE t AS SELECT 1; CREATE TYPE public.text AS ENUM ();
+        ALTER DATABASE rented SET role = tenant;
+        ALTER DATABASE rented SET search_path = public, pg_catalog";
+    query(&rented, script).await.unwrap();
+    let output = run(&mut cluster.command("verify")).await;
+    let (said, told) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(said.starts_with("No problems in 1 tables"), "{said}{told}");
+    assert_eq!(
+        Vec::from_iter(told.lines().skip(1)),
+        ["database shut is not checked, since it allows no connections"]
+    );
 }
