@@ -78,7 +78,7 @@ impl Charset {
             line.reserve(most.expect("a line's length is bounded"));
             match encoder.encode_from_utf8_to_vec_without_replacement(&text, line, true).0 {
                 EncoderResult::Unmappable(missing) => Some(missing),
-                _ => None,
+                _ => text.chars().find(|&it| turns_into_ascii(encoding, it)),
             }
         } else {
             line.extend(text.chars().map(|it| it as u8));
@@ -89,6 +89,13 @@ impl Charset {
         }
         Ok(())
     }
+}
+
+/// The Japanese encodings write these as a backslash and a tilde, which a reader would take for an
+/// escape or a delimiter.
+fn turns_into_ascii(encoding: &'static Encoding, character: char) -> bool {
+    matches!(character, '¥' | '‾')
+        && [encoding_rs::SHIFT_JIS, encoding_rs::EUC_JP].contains(&encoding)
 }
 
 impl Transcoder {
@@ -138,6 +145,17 @@ mod tests {
             }
             assert_eq!(data, text.as_bytes());
             assert!(charset.encode(&mut Vec::from("😀")).is_err());
+        }
+    }
+
+    #[test]
+    fn no_character_is_written_as_one_that_copy_gives_a_meaning() {
+        for name in LABELS.iter().map(|it| it.0).chain(["big5", "gb18030", "win1252", "latin1"]) {
+            let charset = Charset::named(name).unwrap();
+            for character in '\u{80}'..'\u{3000}' {
+                let mut line = character.to_string().into_bytes();
+                assert!(charset.encode(&mut line).is_err() || !line[0].is_ascii(), "{name}");
+            }
         }
     }
 
