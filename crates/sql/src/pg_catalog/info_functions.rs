@@ -91,6 +91,9 @@ fn names() -> Vec<Function> {
         Stable "pg_opclass_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_opfamily_is_visible" [(Oid)] -> Bool = true;
         Stable "pg_operator_is_visible" [(Oid)] -> Bool = true;
+        // No object of these two kinds exists.
+        Stable "pg_statistics_obj_is_visible" [(Oid)] -> Bool = Value::Null;
+        Stable "pg_ts_config_is_visible" [(Oid)] -> Bool = Value::Null;
         Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = cx.refuse_foreign_temporary(oid(&args[0])).is_err();
         Stable "pg_my_temp_schema" [()] -> Oid = cx.path.temporary.unwrap_or(0);
         Stable "oidvectortypes" [(OidVector)] -> Text = {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline_value::{Field, Type, Value};
 use pg_query::protobuf::{KeywordKind, Token};
 
+use crate::ddl::extension::AVAILABLE;
 use crate::system_object::function::{item_type, text};
 use crate::system_object::{Function, builtins, row};
 
@@ -25,6 +26,10 @@ pub(super) fn functions() -> Vec<Function> {
         builtins! { |cx, args| Stable "pg_get_keywords" [()] -> Record = keywords(); },
     );
     add(
+        extension_fields(),
+        builtins! { |cx, args| Stable "pg_available_extensions" [()] -> Record = extensions(); },
+    );
+    add(
         fields([("x", Type::AnyElement), ("n", Type::Int4)]),
         builtins! { |cx, args|
             Immutable "_pg_expandarray" [(AnyArray)] -> Record = numbered(&args[0], item_type(args));
@@ -39,6 +44,15 @@ fn fields<const N: usize>(columns: [(&str, Type); N]) -> Arc<[Field]> {
 
 fn items(array: &Value) -> &[Value] {
     array.as_array().map_or(&[], |array| array.items())
+}
+
+fn extension_fields() -> Arc<[Field]> {
+    fields([("name", Type::Name), ("default_version", Type::Text), ("comment", Type::Text)])
+}
+
+fn extensions() -> Value {
+    let rows = AVAILABLE.iter().map(|it| row![it.name, it.version, it.comment]);
+    Value::array(rows.map(|row| Value::record(extension_fields(), row)))
 }
 
 fn option_fields() -> Arc<[Field]> {

@@ -17,3 +17,6 @@ CREATE INDEX ON t (md5(int4send(c)));
 SELECT information_schema._pg_truetypmod(x, x) + 1 FROM (SELECT 'a'::text AS atttypmod) x;
 SELECT information_schema._pg_truetypid(x, x) FROM (SELECT ARRAY[1] AS atttypid) x;
 SELECT information_schema._pg_truetypid(a, t), information_schema._pg_truetypmod(a, t) FROM pg_attribute a JOIN pg_type t ON t.oid = atttypid WHERE attrelid = 't'::regclass AND attname = 'b';
+SELECT name, default_version, comment FROM pg_available_extensions() WHERE name = 'plpgsql';
+\dX
+SELECT pg_ts_config_is_visible(0) IS NULL;
