@@ -16,6 +16,9 @@ Nodes refused any peer of another wire version, so each release that changed a m
 
 A node that restarts sends the older form until it has read the metadata, so receivers always take both. If a node is put back just after the writer has asked it, it is shut out until it is upgraded again. To the others it is a node that is down.
 
+A review found a gap by reading, which opens only when a release first deletes an old form. During the move from N+1 to N+2, an N+1 node that restarts sends N's form until it has read
+the metadata, and N+1's commands always do, but N+2 cannot read it. So the old form of a message to the metadata store, or from a command, must stay for one release more.
+
 ## The check
 `make check-upgrade` patches this tree into a release whose acknowledgments this one cannot decode, and moves a cluster to it under payments and look-ups.
 In one run on a machine with a load average of 180, at 1,000 payments a second, all 60,186 were found after 18 restarts of 13 nodes. The longest pause in commits was 423 ms.

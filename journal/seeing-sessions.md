@@ -40,12 +40,15 @@ subscriptions, URLs and `EXECUTE`. Then a test that was already there failed: it
 No list of words can know what a string is. So all strings are hidden, and the list is gone. The price is that the log has no function's body, and that a slow
 statement cannot always be repeated from it. Numbers stay, so `DELETE … WHERE id > 10` still reads as it was.
 
-The defaults differ from PostgreSQL's, which log little: nobody turns a log on before the mistake that it would have explained. A thread waits for its line to be written,
-so errors are limited to 100 a second.
+The defaults differ from PostgreSQL's, which log little: nobody turns a log on before the mistake that it would have explained. Errors are limited to 100 a second.
+Logins and DDL are not, since a flood could then hide the line that matters. At first a thread waited for each line to be written, for up to 50 ms,
+and sessions' lines could fill the queue, so that the node's own were dropped. Now nobody waits for a session's line, and they leave 1 MB free. A crash can lose the last few.
+No gain in speed was shown: with a slow reader and 200 long lines a second, on a busy machine, four clients made 745 commits a second before and 630 after, in one run each.
 
 ## postgres_exporter
 It drops all of `pg_stat_database` if one column that it reads is null, which is why hits and temporary files are counted. Its `wal` collector fails on an empty
-`pg_ls_waldir()`, since the sum of no sizes is null. Only an invented file would satisfy it, so the function stays refused and that collector must be turned off.
+`pg_ls_waldir()`, since the sum of no sizes is null. At first we refused the function, but then the stock exporter logged an error at each scrape.
+It now lists one placeholder of 0 bytes. The size is true, and the exporter's count of one segment is not.
 
 ## What it costs
 These are `quick` builds on a 32-core machine whose load average was 80 to 200, so every figure is several times what a quiet machine gives. Clusters of both builds ran side by side,

@@ -10,8 +10,9 @@ pub(crate) const WRITE_ALL_DATA: Oid = 6182;
 pub const READ_ALL_STATS: Oid = 3375;
 /// Members of this role may cancel or end the session of any role that is not a superuser.
 pub const SIGNAL_BACKEND: Oid = 4200;
+/// Members of this role may list the log's files.
+pub const MONITOR: Oid = 3373;
 
-const MONITOR: Oid = 3373;
 const READ_ALL_SETTINGS: Oid = 3374;
 const STAT_SCAN_TABLES: Oid = 3377;
 

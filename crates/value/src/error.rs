@@ -82,6 +82,8 @@ pub enum Reason {
     UnboundWithQuery,
     /// An immutable function has reached a `NULLIF` of two kinds of date or timestamp.
     MixedNullIf,
+    /// A routine wrote the message, which may therefore hold any value.
+    Raised,
 }
 
 impl SqlError {

@@ -1,16 +1,21 @@
 //! The lines of the log, on their way to a reader who may have stopped reading.
 //!
-//! One thread writes them, and only that thread can be stuck. Whoever logs a line waits for it to be
-//! written, so that a crash just afterwards does not lose it, but only while writes are prompt.
+//! One thread writes them, and only that thread can be stuck. Whoever logs one of the node's own lines
+//! waits for it to be written, so that a crash just afterwards does not lose it, but only while writes
+//! are prompt. Nobody waits for a line about a session, since clients decide how many there are.
 
 use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use ledgerline_server::SESSION_LOG;
 use parking_lot::{Condvar, Mutex};
+use tracing_subscriber::fmt::MakeWriter;
 
-/// Lines that find this much waiting are dropped.
-const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// Lines about sessions that find this much waiting are dropped.
+const MAX_SESSION_BYTES: usize = 4 << 20;
+/// The node's own lines have more room, so that no client can crowd them out.
+const MAX_QUEUED_BYTES: usize = MAX_SESSION_BYTES + (1 << 20);
 /// Nobody waits for a write that has taken this long. It is far less than a lease.
 const PATIENCE: Duration = Duration::from_millis(50);
 
@@ -19,6 +24,14 @@ pub struct LogQueue {
     state: Mutex<State>,
     has_lines: Condvar,
     has_written: Condvar,
+}
+
+/// Gives the formatter a [`LineWriter`] for each event.
+pub struct LineWriters(pub Arc<LogQueue>);
+
+pub struct LineWriter<'a> {
+    queue: &'a LogQueue,
+    is_of_session: bool,
 }
 
 #[derive(Default)]
@@ -43,9 +56,10 @@ impl LogQueue {
         self.state.lock().dropped
     }
 
-    fn push(&self, line: &[u8]) {
+    fn push(&self, line: &[u8], is_of_session: bool) {
+        let room = if is_of_session { MAX_SESSION_BYTES } else { MAX_QUEUED_BYTES };
         let mut state = self.state.lock();
-        if state.queued.len() >= MAX_QUEUED_BYTES {
+        if state.queued.len() >= room {
             state.dropped += 1;
             return;
         }
@@ -53,7 +67,7 @@ impl LogQueue {
         state.accepted += 1;
         self.has_lines.notify_one();
         let number = state.accepted;
-        while state.written < number {
+        while !is_of_session && state.written < number {
             let spent = state.writing_since.map_or(Duration::ZERO, |since| since.elapsed());
             let Some(left) = PATIENCE.checked_sub(spent) else { return };
             self.has_written.wait_for(&mut state, left);
@@ -81,10 +95,22 @@ impl LogQueue {
     }
 }
 
+impl<'a> MakeWriter<'a> for LineWriters {
+    type Writer = LineWriter<'a>;
+
+    fn make_writer(&'a self) -> LineWriter<'a> {
+        LineWriter { queue: &self.0, is_of_session: false }
+    }
+
+    fn make_writer_for(&'a self, event: &tracing::Metadata<'_>) -> LineWriter<'a> {
+        LineWriter { queue: &self.0, is_of_session: event.target() == SESSION_LOG }
+    }
+}
+
 /// Each write is one whole line.
-impl Write for &LogQueue {
+impl Write for LineWriter<'_> {
     fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
-        self.push(line);
+        self.queue.push(line, self.is_of_session);
         Ok(line.len())
     }
 
@@ -103,8 +129,8 @@ mod tests {
     fn lines_that_nobody_reads_are_kept_up_to_a_bound_and_then_counted() {
         let (mut reader, writer) = std::io::pipe().unwrap();
         let queue = LogQueue::start(writer).unwrap();
-        let (line, count) = ([b'x'; 4096], 1000);
-        (0..count).for_each(|_| queue.push(&line));
+        let (line, count) = ([b'x'; 4096], 5000);
+        (0..count).for_each(|_| queue.push(&line, false));
         let kept = (count - queue.dropped_lines()) as usize * line.len();
         assert!((MAX_QUEUED_BYTES..3 * MAX_QUEUED_BYTES).contains(&kept));
         reader.read_exact(&mut vec![0; kept]).unwrap();

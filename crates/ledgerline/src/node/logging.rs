@@ -22,7 +22,7 @@ use tracing_subscriber::fmt::layer;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
-use super::log_queue::LogQueue;
+use super::log_queue::{LineWriters, LogQueue};
 use crate::status::{Event, unix_ms};
 
 const KEPT_EVENTS: usize = 40;
@@ -44,7 +44,7 @@ pub fn start(node: &str) -> std::io::Result<Recent> {
     let queue = QUEUE.get_or_init(|| queue).clone();
     let levels = std::env::var("LEDGERLINE_LOG").ok().and_then(|levels| levels.parse().ok());
     let quiet = || Targets::new().with_default(Level::WARN).with_target("ledgerline", Level::INFO);
-    let lines = layer().with_writer(queue);
+    let lines = layer().with_writer(LineWriters(queue));
     let lines = match std::env::var("LEDGERLINE_LOG_FORMAT").as_deref() {
         Ok("json") => lines.json().flatten_event(true).boxed(),
         _ => lines.with_target(false).boxed(),

@@ -32,6 +32,10 @@ async fn a_writer_whose_log_is_not_read_goes_on() {
     let work = async {
         cluster.kill(&["store-a1"]).await;
         query(&cluster.writer().await, "CREATE TABLE t AS SELECT 1").await.unwrap();
+        // Sessions' lines must leave room for the node's own.
+        let chatty = cluster.writer().await;
+        query(&chatty, "SET log_statement = 'all'").await.unwrap();
+        query(&chatty, &format!("SELECT {} > 0;", "1".repeat(4000)).repeat(3000)).await.unwrap();
         let guess = cluster.dsn.replace(&cluster.secret("password"), "guess");
         let is_refused = async || {
             let error = connect(&guess).await.err()?;
@@ -59,6 +63,8 @@ async fn sessions_are_logged_as_their_settings_say_with_no_password_and_no_forge
         "DO $$ BEGIN EXECUTE format('CREATE ROLE boss SUPERUSER PASSWORD %L', 'hunter2'); END $$",
         "CREATE SUBSCRIPTION s CONNECTION 'hunter2' PUBLICATION p",
         "SELECT 'hunter2'::int",
+        "DO $$ BEGIN RAISE 'the password % is too short', 'hunter2'; END $$",
+        "DO $$ BEGIN ASSERT false, 'hunter2'; EXCEPTION WHEN assert_failure THEN RAISE; END $$",
         "ALTER ROLE clerk PASSWORD 'a'hunter2'",
         "ALTER ROLE clerk PASSWORD \"hunter2\"",
         "SET ROLE clerk; RESET ROLE",
@@ -80,6 +86,7 @@ async fn sessions_are_logged_as_their_settings_say_with_no_password_and_no_forge
         ("a statement began", "statement=\"CREATE TABLE t (n int)\""),
         ("a routine's statement began", "SUPERUSER PASSWORD $1"),
         ("a request failed", r#"code="42704" error="role \"nobody\" does not exist""#),
+        ("a request failed", "inline_code_block line 1 at RAISE"),
         ("a session took a role", "role=\"clerk\""),
         ("a statement began", "VALUES (222)"),
         ("a statement was slow", "pg_sleep(0.01)"),

@@ -57,8 +57,6 @@ async fn postgres_exporter_scrapes_a_writer_and_a_replica_without_an_error() {
                 format!("postgresql://exporter:x@127.0.0.1:{port}/ledgerline?sslmode=disable"),
             )
             .args(["--web.listen-address", &address, "--collector.stat_statements"])
-            // This one lists the log's files, of which a database node has none.
-            .arg("--no-collector.wal")
             .stderr(Stdio::piped())
             .kill_on_drop(true)
             .spawn()
@@ -83,6 +81,7 @@ async fn postgres_exporter_scrapes_a_writer_and_a_replica_without_an_error() {
             "{log}"
         );
         assert!(!values("pg_scrape_collector_success").contains(&"0"), "{log}");
+        assert_eq!(values("pg_wal_size_bytes"), ["0"]);
         let inserted = if node.role == "writer" { "77" } else { "0" };
         assert_eq!(values("pg_stat_user_tables_n_tup_ins"), [inserted]);
         assert!(values("pg_stat_database_tup_inserted").contains(&inserted), "{scraped}");

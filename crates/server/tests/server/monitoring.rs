@@ -155,6 +155,7 @@ async fn statements_are_shown_and_reset_only_by_right_and_their_number_is_bounde
     {
         assert_eq!(code(client.batch_execute(reset).await), "42501");
     }
+    assert_eq!(code(client.batch_execute("SELECT pg_ls_waldir()").await), "42501");
     // A statement belongs to the role that began it.
     assert_eq!(
         ask(&client, "SELECT query FROM pg_stat_statements WHERE query LIKE 'SET%'").await,

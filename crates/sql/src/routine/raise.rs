@@ -1,6 +1,6 @@
 //! `RAISE`, `ASSERT` and `GET DIAGNOSTICS`.
 
-use ledgerline_value::{Result, SqlError, SqlState, Type, Value, bail, error, state, wire};
+use ledgerline_value::{Reason, Result, SqlError, SqlState, Type, Value, bail, error, state, wire};
 
 use super::fragment::Fragment;
 use super::interpreter::Frame;
@@ -61,7 +61,7 @@ impl Frame<'_> {
         fields.message = message.or(named).unwrap_or_else(|| fields.state.to_string());
         match raise.severity {
             Some(severity) => cx.session.notice(severity, fields),
-            None => return Err(fields),
+            None => return Err(fields.with_reason(Reason::Raised)),
         }
         Ok(())
     }
@@ -113,7 +113,8 @@ impl Frame<'_> {
             Some(message) => self.text_of(cx, message, &mut Budget::new(cx)).await?,
             None => None,
         };
-        Err(error!(ASSERT_FAILURE, "{}", message.as_deref().unwrap_or("assertion failed")))
+        let message = message.as_deref().unwrap_or("assertion failed");
+        Err(error!(ASSERT_FAILURE, "{message}").with_reason(Reason::Raised))
     }
 
     pub fn diagnostic(&mut self, item: Diagnostic) -> (Value, Type) {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use ledgerline_catalog::Oid;
-use ledgerline_value::{self as value, SqlError, Value, datetime, state, wire};
+use ledgerline_value::{self as value, Reason, SqlError, Value, datetime, state, wire};
 use pg_query::NodeEnum;
 
 use super::text::{for_log, shorten};
@@ -199,8 +199,12 @@ impl Session {
 }
 
 /// An error's message, up to its first quotation unless its class of errors quotes only names.
+/// For a message that a routine wrote, this is the place where it did.
 fn without_values(error: &SqlError) -> &str {
     const CLASSES: [&str; 9] = ["23", "25", "26", "2B", "34", "3D", "3F", "42", "55"];
+    if error.reason == Some(Reason::Raised) {
+        return shorten(error.context.iter().flat_map(|it| it.lines()).next().unwrap_or_default());
+    }
     let message = shorten(&error.message);
     if CLASSES.contains(&&error.state.as_str()[..2]) && error.state != state::SYNTAX_ERROR {
         return message;

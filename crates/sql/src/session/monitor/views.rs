@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::predefined::READ_ALL_STATS;
+use ledgerline_catalog::predefined::{MONITOR, READ_ALL_STATS};
 use ledgerline_catalog::{Database, EngineResult, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_log::page::PAGE_SIZE;
@@ -119,7 +119,23 @@ pub(super) fn functions() -> Vec<Function> {
     let figures = (1..=20).map(|number| Field::new(format!("param{number}"), Type::Int8));
     let columns: Arc<[Field]> = whose.into_iter().chain(figures).collect();
     all.extend(progress.into_iter().map(|function| function.set_of(columns.clone())));
+    let files = builtins! { |cx, args| Volatile "pg_ls_waldir" [()] -> Record = log_files(cx)?; };
+    all.extend(files.into_iter().map(|function| function.set_of(file_fields())));
     all
+}
+
+fn file_fields() -> Arc<[Field]> {
+    let columns = [("name", Type::Text), ("size", Type::Int8), ("modification", Type::TimestampTz)];
+    Arc::new(columns.map(|(name, ty)| Field::new(name, ty)))
+}
+
+/// A database node keeps no log on its disk. Exporters fail on the null sum of an empty list, so that
+/// is said with one entry of no bytes, under a name that no real segment has.
+fn log_files(cx: &Context) -> Result<Value> {
+    if !cx.catalog.acts_as(cx.session.role(), MONITOR) {
+        bail!(INSUFFICIENT_PRIVILEGE, "permission denied for function pg_ls_waldir");
+    }
+    Ok(Value::array([Value::record(file_fields(), row!["0".repeat(24), int8(0), since(cx, None)])]))
 }
 
 fn require_superuser(cx: &Context, function: &str) -> Result<()> {
