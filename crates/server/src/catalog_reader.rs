@@ -18,7 +18,7 @@ impl CatalogReader {
     pub async fn run(self: Arc<Self>, node: Arc<SharedState>) {
         loop {
             self.wanted.notified().await;
-            node.read_catalog().await;
+            node.read_catalog(ledgerline_catalog::DatabaseId::FIRST).await;
             self.has_read.notify_waiters();
         }
     }

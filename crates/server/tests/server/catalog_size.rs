@@ -83,9 +83,9 @@ async fn a_full_catalog_refuses_to_grow_and_can_be_made_smaller() {
 }
 
 /// A writer's client, and a replica that takes longer to read the catalog than a login may wait.
-async fn slow_replica_of_a_large_catalog() -> (Node, Client, Node) {
+async fn slow_replica_of_a_large_catalog(database: &str) -> (Node, Client, Node) {
     let node = Node::writer();
-    let admin = node.client().await;
+    let admin = connect(&format!("{} dbname={database}", node.dsn())).await.unwrap();
     let (small_cache, delay) =
         (ledgerline_server::engine_config(256 << 10), Duration::from_millis(10));
     let replica =
@@ -105,13 +105,19 @@ async fn slow_replica_of_a_large_catalog() -> (Node, Client, Node) {
 
 #[tokio::test]
 async fn a_catalog_that_takes_longer_to_read_than_a_login_may_wait_shuts_nobody_out() {
-    let (_node, _admin, replica) = slow_replica_of_a_large_catalog().await;
+    let (_node, _admin, replica) = slow_replica_of_a_large_catalog("ledgerline").await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
 }
 
 #[tokio::test]
+async fn such_a_catalog_shuts_nobody_out_of_another_database_either() {
+    let (_node, _admin, replica) = slow_replica_of_a_large_catalog("postgres").await;
+    until(async || connect(&format!("{} dbname=postgres", replica.dsn())).await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
-    let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
+    let (_node, admin, replica) = slow_replica_of_a_large_catalog("ledgerline").await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
     let reads = || replica.engine.stats().cache_misses;
     let whole = reads();
@@ -125,7 +131,7 @@ async fn a_small_change_to_a_large_catalog_does_not_keep_a_login_out() {
 #[tokio::test]
 #[should_panic(expected = "the whole catalog was read")]
 async fn a_change_to_many_small_objects_does_not_keep_a_login_out() {
-    let (_node, admin, replica) = slow_replica_of_a_large_catalog().await;
+    let (_node, admin, replica) = slow_replica_of_a_large_catalog("ledgerline").await;
     until(async || connect(&replica.dsn()).await.is_ok()).await;
     let reads = || replica.engine.stats().cache_misses;
     let whole = reads();

@@ -168,10 +168,11 @@ impl SharedState {
     }
 
     /// Brings the newest catalog into memory, if it can. The next session to need it meets any failure.
-    pub async fn read_catalog(&self) {
+    pub async fn read_catalog(&self, database: DatabaseId) {
         let mut txn = self.engine.connect(0).begin(ledgerline_engine::Isolation::ReadCommitted);
-        self.catalogs.refresh(&mut txn, &mut Arc::default()).await.ok();
+        self.catalogs_of(database).refresh(&mut txn, &mut Arc::default()).await.ok();
     }
+
     /// Ends the sessions that listen to a writer whose term is over. Call it regularly.
     pub fn end_deposed_listeners(&self) {
         self.notifications.end_deposed_listeners();

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ledgerline_catalog::{EngineResult, Privileges, ScramVerifier};
+use ledgerline_catalog::{DatabaseId, EngineResult, Privileges, ScramVerifier};
 use ledgerline_engine::Isolation;
 use ledgerline_value::{Result, bail, datetime};
 use ring::hmac;
@@ -91,6 +91,11 @@ impl Session {
         self.cx.session.node.engine.confirm_readable().await.sql()?;
         let proven_role = self.cx.catalog.role_named(user).map(|role| role.oid);
         let id = self.cx.catalog.find_database(database)?.id;
+        if id != DatabaseId::FIRST {
+            // The reading must outlast a login that times out, or a large catalog would never be read.
+            let node = self.cx.session.node.clone();
+            tokio::spawn(async move { node.read_catalog(id).await }).await.ok();
+        }
         self.enter_database(id);
         let cx = &mut self.cx;
         cx.begin();
