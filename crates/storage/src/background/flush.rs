@@ -10,14 +10,16 @@ use rustc_hash::FxHashMap;
 use super::finish_file;
 use super::fold::PageFolder;
 use crate::layer::{Draft, Flushed, Output, PageInput};
+use crate::segment::Segment;
 use crate::segment::stack::Stack;
 use crate::segment::tail::Tail;
-use crate::segment::{Segment, tail};
 use crate::store::{Store, WRITE_RETRY};
 
 /// A flush writes this many bytes for each that is journaled meanwhile, so the journal and the tails
 /// grow by no more than that fraction while it runs.
 const BYTES_PER_RECORD_BYTE: u64 = 3;
+/// A busy segment's tail is far larger than the processor's caches, so records are prefetched this far ahead.
+const RECORDS_AHEAD: usize = 16;
 
 pub async fn run(store: Arc<Store>) {
     let host = &store.host;
@@ -65,11 +67,7 @@ async fn write_layers(
     let mut flushed = FxHashMap::default();
     let mut slices = Tail::default();
     for segment in store.segments().values() {
-        let stack = {
-            let contents = segment.contents.lock();
-            contents.tail.copy_upto(segment.complete().min(durable), &mut slices);
-            contents.stack.clone()
-        };
+        let stack = segment.copy_tail(Lsn::ZERO, durable, &mut slices);
         if slices.end() > slices.base() {
             assert!(slices.end() <= durable, "a layer holds only durable slices (R4)");
             let (draft, pages) = write_layer(store, output, &stack, &slices).await?;
@@ -90,25 +88,21 @@ async fn write_layer(
     stack: &Stack,
     slices: &Tail,
 ) -> io::Result<(Draft, Vec<PageId>)> {
-    let mut records: Vec<(Lsn, &[u8])> = Vec::new();
-    let mut order: Vec<(PageId, usize)> = Vec::new();
-    for (lsn, encoded) in slices.between(Lsn::ZERO, Lsn::MAX) {
-        for record in tail::records(encoded) {
-            order.push((record.page, records.len()));
-            records.push((lsn, record.change));
-        }
-    }
-    order.sort_by_key(|&(page, _)| page);
-
+    let order = slices.sort_by_page();
+    let mut ahead = order.iter().skip(RECORDS_AHEAD);
     let mut folder =
         PageFolder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
     let mut input = PageInput::default();
     let mut pages = Vec::new();
-    for of_page in order.chunk_by(|one, next| one.0 == next.0) {
-        for &(_, at) in of_page {
-            input.changes.push(records[at].0, records[at].1);
+    for of_page in order.chunk_by(|one, next| one.page == next.page) {
+        for &record in of_page {
+            if let Some(&later) = ahead.next() {
+                slices.prefetch(later);
+            }
+            let (lsn, change) = slices.get(record);
+            input.changes.push(lsn, change);
         }
-        let page = of_page[0].0;
+        let page = of_page[0].page;
         pages.push(page);
         store.cache.extend_delta(page, (slices.base(), slices.end()), &input.changes);
         folder.add(page, &mut input).await?;

@@ -16,6 +16,9 @@ use crate::layer::changes::Changes;
 const LEAST_GROWTH: usize = 64;
 /// A reader is seldom more than this many slices behind.
 const RECENT_SLICES: usize = 32;
+/// The journal's task waits while a tail is locked, and one busy segment's may have all of the journal.
+/// So long work on a tail is done in steps of about this much, a fraction of a millisecond each.
+const STEP_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Tail {
@@ -47,6 +50,15 @@ struct RecordPlace {
     offset: u32,
     /// The place of the page's record before this one; out of range if there is none.
     previous: u32,
+}
+
+/// One record of a tail that is being flushed.
+#[derive(Clone, Copy)]
+pub struct SortedRecord {
+    pub page: PageId,
+    slice: u32,
+    /// Of the encoded record.
+    offset: u32,
 }
 
 /// Says where a tail's next slice will go, unless a flush has moved that.
@@ -135,26 +147,67 @@ impl Tail {
         })
     }
 
-    /// Copies the slices up to `lsn` into `copy`.
-    pub fn copy_upto(&self, lsn: Lsn, copy: &mut Tail) {
-        let count = self.count_upto(lsn);
-        copy.base = self.base;
-        self.bytes[..self.start(count)].clone_into(&mut copy.bytes);
-        self.slices[..count].clone_into(&mut copy.slices);
-        copy.index = PageIndex::default();
+    /// Returns the last slice of a step that begins after `after`, and goes no further than `upto`.
+    pub fn step_end(&self, after: Lsn, upto: Lsn) -> Lsn {
+        let first = self.count_upto(after);
+        let limit = self.start(first) + STEP_BYTES;
+        if self.bytes.len() <= limit {
+            return upto;
+        }
+        let rest = &self.slices[first..];
+        upto.min(rest[rest.partition_point(|&(_, end)| end < limit)].0)
     }
 
-    /// Returns a copy of the slices in `after < lsn <= upto`.
-    pub fn copy_between(&self, after: Lsn, upto: Lsn) -> Tail {
-        let after = after.min(upto);
-        let (first, end) = (self.count_upto(after), self.count_upto(upto));
-        let start = self.start(first);
-        Tail {
-            base: self.last_upto(after),
-            bytes: self.bytes[start..self.start(end)].to_vec(),
-            slices: self.slices[first..end].iter().map(|&(lsn, end)| (lsn, end - start)).collect(),
-            index: PageIndex::default(),
+    /// Empties the tail, and gives it room for so many bytes after the slice `base`.
+    pub fn restart(&mut self, base: Lsn, bytes: usize) {
+        (self.base, self.index) = (base, PageIndex::default());
+        self.slices.clear();
+        self.bytes.clear();
+        if self.bytes.capacity() < bytes {
+            // Growing it would copy the old allocation.
+            self.bytes = Vec::with_capacity(bytes);
         }
+    }
+
+    /// Returns the size of the slices in `after < lsn <= upto`.
+    pub fn bytes_between(&self, after: Lsn, upto: Lsn) -> usize {
+        self.start(self.count_upto(upto)).saturating_sub(self.start(self.count_upto(after)))
+    }
+
+    /// Takes the index a step towards `upto`. Says whether it has come that far.
+    pub fn index_step(&mut self, upto: Lsn) -> bool {
+        let indexed = self.slices[..self.index.slices].last().map_or(self.base, |&(lsn, _)| lsn);
+        let end = self.step_end(indexed, upto);
+        self.extend_index(end);
+        end == upto
+    }
+
+    /// Lists the records by page, and each page's in the order of the log.
+    pub fn sort_by_page(&self) -> Vec<SortedRecord> {
+        let mut sorted = Vec::new();
+        for (slice, &(_, end)) in (0..).zip(&self.slices) {
+            let mut rest = Records(&self.bytes[self.start(slice as usize)..end]);
+            let mut start = end - rest.0.len();
+            while let Some(Ok(Record { page, .. })) = rest.next() {
+                let offset = u32::try_from(start).expect("a tail is no larger than the journal");
+                sorted.push(SortedRecord { page, slice, offset });
+                start = end - rest.0.len();
+            }
+        }
+        sorted.sort_by_key(|record| record.page);
+        sorted
+    }
+
+    #[inline]
+    pub fn prefetch(&self, record: SortedRecord) {
+        prefetch::for_reading(&self.bytes[record.offset as usize]);
+    }
+
+    /// Returns the record's LSN and change.
+    #[inline]
+    pub fn get(&self, SortedRecord { slice, offset, .. }: SortedRecord) -> (Lsn, &[u8]) {
+        let record = records(&self.bytes[offset as usize..]).next().expect("it was listed");
+        (self.slices[slice as usize].0, record.change)
     }
 
     /// Drops the slices from the first annulled one on. True if there was one.
