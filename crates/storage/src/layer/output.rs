@@ -221,8 +221,9 @@ impl<'s> Output<'s> {
         if self.written - self.synced >= steps * step as u64 {
             let host = self.to.host;
             let started = host.now();
-            self.sync(&files).await?;
+            self.begin_sync(&files).await?;
             if !hurried {
+                self.end_sync().await?;
                 host.sleep(host.now().since(started).min(MAX_REST)).await;
             }
         }
@@ -281,28 +282,42 @@ impl<'s> Output<'s> {
         }
     }
 
-    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
-        let started = self.to.host.now();
-        if let Some(behind) = &self.behind {
-            behind.drain().await?;
-        }
-        synced(self.to.host, files.layers.sync().await).await;
-        self.time_disk(0, started);
-        self.synced = self.written;
+        self.begin_sync(files).await?;
+        self.end_sync().await
+    }
+
+    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
+    /// If another thread does the writing, this does not wait for that.
+    async fn begin_sync(&mut self, files: &Files) -> io::Result<()> {
+        let (host, files, resumable) = (self.to.host.clone(), files.clone(), self.resumable);
         let records = self.encoder.take_records();
-        if !records.is_empty() {
-            files.parity.write_at(self.parity_written, &records).await?;
-            let start = self.parity_written;
-            self.parity_written += records.len() as u64;
-            if self.resumable {
-                synced(self.to.host, files.parity.sync().await).await;
-            } else {
-                files.parity.write_back(start..self.parity_written);
+        let place = self.parity_written..self.parity_written + records.len() as u64;
+        (self.synced, self.parity_written) = (self.written, place.end);
+        self.written_metric.inc_by(records.len() as u64);
+        let sync = async move {
+            synced(&host, files.layers.sync().await).await;
+            if !records.is_empty() {
+                files.parity.write_at(place.start, &records).await?;
+                match resumable {
+                    true => synced(&host, files.parity.sync().await).await,
+                    false => files.parity.write_back(place),
+                }
             }
-            self.written_metric.inc_by(records.len() as u64);
+            Ok(())
+        };
+        if let Some(behind) = &mut self.behind {
+            return behind.begin_sync(Box::pin(sync)).await;
         }
-        Ok(())
+        let started = self.to.host.now();
+        sync.await.inspect(|()| self.time_disk(0, started))
+    }
+
+    async fn end_sync(&mut self) -> io::Result<()> {
+        match &mut self.behind {
+            Some(behind) => behind.end_sync().await,
+            None => Ok(()),
+        }
     }
 
     /// Makes the files' contents durable. `Store::install` does the same for their names.
