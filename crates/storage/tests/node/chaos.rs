@@ -80,35 +80,66 @@ fn the_same_holds_while_pinned_points_come_and_go() {
     for seed in seeds(0..12) {
         println!("seed {seed}");
         simulate(seed, NODES, async |fleet| {
-            let (mut rng, mut pins, mut former) = (fleet.sim.rng(), Vec::new(), Vec::new());
+            let mut rng = fleet.sim.rng();
             if seed % 3 > 0 {
                 vary_limits(fleet, &mut rng).await;
             }
-            let (most_new, ending) = (*rng.pick(&[2, 4, 12]), *rng.pick(&[0.02, 0.2]));
-            for _ in 0..25 {
-                let horizon = fleet.durable;
-                write(fleet, &mut rng, true).await;
-                former.extend(pins.extract_if(.., |_| rng.chance(ending)));
-                let recent: Vec<_> = durable_points(fleet).filter(|&lsn| lsn >= horizon).collect();
-                pins.extend((0..rng.below(most_new).min(recent.len())).map(|_| *rng.pick(&recent)));
-                pins.sort_unstable();
-                fleet.keep_only(&pins);
-                if rng.chance(0.2) {
-                    ruin_a_file(fleet, &mut rng);
-                }
-                fault(fleet, &mut rng).await;
-                for points in [&pins, &former, &durable_points(fleet).collect()] {
-                    for _ in 0..(4 * points.len()).min(25) {
-                        let at = *rng.pick(points);
-                        read_at(fleet, &mut rng, at).await;
-                    }
-                }
-            }
-            recover(fleet).await;
-            for (node, &pin) in (0..NODES).cycle().zip(&pins).take(6) {
-                fleet.until_pages_are_served_at(node, pin).await;
-            }
+            suffer_faults_under_pins(fleet, rng, false).await;
         });
+    }
+}
+
+#[test]
+fn pins_hold_for_probes_too_and_beside_overlapping_merges_lost_messages_and_tight_disks() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let mut rng = fleet.sim.rng();
+            fleet.model.has_keys = seed % 2 == 0;
+            fleet.limits.merge_bytes = *rng.pick(&[32, fleet.limits.merge_bytes]);
+            vary_limits(fleet, &mut rng).await;
+            spoil_network(fleet, &mut rng);
+            suffer_faults_under_pins(fleet, rng, seed % 3 == 0).await;
+        });
+    }
+}
+
+async fn suffer_faults_under_pins(fleet: &mut Fleet, mut rng: Rng, is_short_of_room: bool) {
+    let (mut pins, mut former) = (Vec::new(), Vec::new());
+    let (most_new, ending) = (*rng.pick(&[2, 4, 12]), *rng.pick(&[0.02, 0.2]));
+    for _ in 0..25 {
+        let horizon = fleet.durable;
+        if is_short_of_room {
+            leave_free(fleet, 2 * fleet.limits.journal_bytes - 1);
+        }
+        write(fleet, &mut rng, true).await;
+        former.extend(pins.extract_if(.., |_| rng.chance(ending)));
+        let recent: Vec<_> = durable_points(fleet).filter(|&lsn| lsn >= horizon).collect();
+        pins.extend((0..rng.below(most_new).min(recent.len())).map(|_| *rng.pick(&recent)));
+        pins.sort_unstable();
+        fleet.keep_only(&pins);
+        if rng.chance(0.2) {
+            ruin_a_file(fleet, &mut rng);
+        }
+        fault(fleet, &mut rng).await;
+        for points in [&pins, &former, &durable_points(fleet).collect()] {
+            for _ in 0..(4 * points.len()).min(25) {
+                let at = *rng.pick(points);
+                read_at(fleet, &mut rng, at).await;
+                if fleet.model.has_keys {
+                    probe_at(fleet, &mut rng, at).await;
+                }
+            }
+        }
+    }
+    // A copy may take thousands of small steps, and an emptied disk may be too small for the old versions.
+    fleet.sim.net().set_conditions(NetConditions::default());
+    for machine in &fleet.machines {
+        machine.drive().change_conditions(|disk| disk.capacity = None);
+    }
+    recover(fleet).await;
+    for (node, &pin) in (0..NODES).cycle().zip(&pins).take(6) {
+        fleet.until_pages_are_served_at(node, pin).await;
     }
 }
 
@@ -178,8 +209,7 @@ fn no_key_is_wrongly_called_absent_under_random_faults() {
     }
 }
 
-async fn suffer_random_faults(fleet: &mut Fleet) {
-    let mut rng = fleet.sim.rng();
+fn spoil_network(fleet: &Fleet, rng: &mut Rng) {
     fleet.sim.net().set_conditions(NetConditions {
         loss_chance: *rng.pick(&[0.0, 0.01, 0.1]),
         repeat_chance: 0.02,
@@ -187,6 +217,11 @@ async fn suffer_random_faults(fleet: &mut Fleet) {
         longest_delay: Duration::from_millis(40),
         ..NetConditions::default()
     });
+}
+
+async fn suffer_random_faults(fleet: &mut Fleet) {
+    let mut rng = fleet.sim.rng();
+    spoil_network(fleet, &mut rng);
     for _ in 0..25 {
         write(fleet, &mut rng, false).await;
         fault(fleet, &mut rng).await;
@@ -319,11 +354,15 @@ async fn probe(fleet: &mut Fleet, rng: &mut Rng) {
         let durable =
             fleet.model.batches.iter().map(|it| it.lsn()).filter(|&it| it <= fleet.durable);
         let Some(at) = durable.rev().nth(rng.below(4).pow(3)) else { continue };
-        let page = PageId(rng.range(0..4));
-        let key = fleet.model.page(page, at).key_hashes().nth(rng.below(4).pow(2));
-        if let Some(key) = key {
-            _ = fleet.probe(rng.below(NODES), (page, key), at).await;
-        }
+        probe_at(fleet, rng, at).await;
+    }
+}
+
+async fn probe_at(fleet: &mut Fleet, rng: &mut Rng, at: Lsn) {
+    let page = PageId(rng.range(0..4));
+    let key = fleet.model.page(page, at).key_hashes().nth(rng.below(4).pow(2));
+    if let Some(key) = key {
+        _ = fleet.probe(rng.below(NODES), (page, key), at).await;
     }
 }
 
