@@ -14,7 +14,7 @@ use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::*;
 use ledgerline_protocol::metadata::{Mark, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::{
-    DurablePoint, Geometry, History, Layout, NodeId, PointSet, SegmentId, View, codec,
+    DurablePoint, Generation, Geometry, History, Layout, NodeId, PointSet, SegmentId, View, codec,
 };
 use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
@@ -33,6 +33,7 @@ pub struct Leader {
     pub model: Model,
     pub epoch: Epoch,
     pub history: History,
+    pub generation: Generation,
     pub durable: Lsn,
     pub floor: Lsn,
     pub gaps: Vec<std::ops::Range<Lsn>>,
@@ -91,6 +92,7 @@ impl Leader {
             model: Model::new(rng),
             epoch: Epoch(1),
             history: History::default(),
+            generation: Generation::default(),
             durable: Lsn::ZERO,
             floor: Lsn::ZERO,
             gaps: Vec::new(),
@@ -157,7 +159,7 @@ impl Leader {
             cluster: None,
             inherited_layout: None,
             rebuilt_from: None,
-            generation: Default::default(),
+            generation: self.generation,
             former_voters: Default::default(),
             store_mark: None,
             sealed: false,
