@@ -1,6 +1,6 @@
 # One large, busy segment: its copy, its lock and its flush
 
-**Decision.** A copy that commits wait for is checked as it arrives, and is synced while the next bytes are written. It begins after 300 ms of silence. Long work on a tail
+**Decision.** A copy that commits wait for is checked as it arrives, and is synced while the next bytes are written. If some node is already away, it begins after 300 ms of silence. Long work on a tail
 gives up the lock every 128 KB. **A layer still comes from one source.**
 
 **Problem.** A copy had run at [21% to 58%](standbys.md) of `dd`'s rate, against a target of 80%. And when few groups take all the writes, one tail holds up to a third of the journal.
@@ -29,8 +29,8 @@ So copies that no commit waits for are still read back. An urgent one is trusted
 **All sources.** The copies of a group have different bytes, so this needs [a copy by pages](copying-by-pages.md), which costs the sources a merge. One segment ends on one disk behind one link, so on like machines
 further sources add nothing. A slow source, or one that dies in a large layer, still sets the wait.
 
-**First suspicion.** A group with three voters that answer gets a standby, at full speed, once a fourth has been silent for 300 ms, in place of a second. [The short wait](standbys.md#why-the-short-wait-lost) lost by changing seats and by ignoring room.
-This does neither: seats still wait 2 s, and the standby needs spare room. On a crowded machine the first byte came after 0.41 s. With 1.8 GB in four groups, at 60,000 payments a second, commits resumed after 2.1 s, so the copy fitted within the grace.
+**First suspicion.** A group with three voters that answer gets a standby, at full speed, once a fourth has been silent for 300 ms, in place of a second. That holds only once some node is away or has a standby: **if a zone and a node fall silent together, the copy still begins after a second.** So a hiccup starts no copy in a fleet that is whole. [The short wait](standbys.md#why-the-short-wait-lost) lost by changing seats and by ignoring room.
+This does neither: seats still wait 2 s, and the standby needs spare room. With the zone already out, on a crowded machine, the first byte came after 0.41 s. With 1.8 GB in four groups, at 60,000 payments a second, commits resumed after 2.1 s, so the copy fitted within the grace.
 
 ## The tail
 A flush copied the whole tail under its lock, and a first read indexed all of it there. The journal waited meanwhile. Four of six hide that, but not while a zone is out or catching up.

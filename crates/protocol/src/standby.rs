@@ -61,6 +61,7 @@ impl Standbys {
     ) {
         let roster = facts.roster;
         let is_up = |node| roster.condition(now, node) == Condition::Up;
+        // Suspicion alone begins no copy in a fleet that is whole, or any hiccup of the network would.
         let is_healthy = |it: &Member| it.standby.is_none() && is_up(it.voter.node);
         if repair.policy().standbys != StandbyPolicy::Always
             && next.groups.iter().flatten().all(is_healthy)

@@ -162,6 +162,22 @@ fn a_copy_that_was_begun_on_a_false_suspicion_is_dropped_and_no_seat_changes() {
 }
 
 #[test]
+fn a_short_silence_begins_a_copy_only_once_some_node_is_away() {
+    play(nine_nodes, async |stage| {
+        stage.commit_many(20).await;
+        let (silent, has_begun) = (zone_and_node(stage), || !standbys(stage).is_empty());
+        silent.iter().for_each(|node| node.pause());
+        assert!(!stage.within(700 * MILLISECOND, has_begun).await);
+        silent.iter().for_each(|node| node.resume());
+
+        stage.power_off(&stage.storage_in(0));
+        assert!(!stage.within(2 * SECOND, has_begun).await);
+        stage.named("b1").pause();
+        assert!(stage.within(700 * MILLISECOND, has_begun).await);
+    });
+}
+
+#[test]
 fn a_writer_that_pauses_does_not_take_its_own_silence_for_the_voters() {
     play(permanent, async |stage| {
         await_ready(stage, 9).await;
