@@ -197,7 +197,8 @@ async fn a_failed_fsync_ends_the_node_without_an_acknowledgment() {
 async fn page_reads_are_hedged_past_nodes_that_say_nothing() {
     const SCAN: &str = "SELECT count(*), sum(balance) FROM accounts";
     let cluster = Cluster::up("--storage-nodes 6 --replicas 1 --groups 40 --cache-mb 2").await;
-    let load = cluster.pay("--riders 400000 --rate 200").await;
+    // The table has 3,100 pages. They pack so well that even this cache holds 1,100 of them.
+    let load = cluster.pay("--riders 800000 --rate 200").await;
     let status = cluster.until_healthy().await;
     let replica = status.with_role("replica")[0];
     let client = cluster.session(replica).await;
