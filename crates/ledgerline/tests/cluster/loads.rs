@@ -96,7 +96,8 @@ async fn loads_that_are_dropped_or_rolled_back_give_their_disk_back_beside_an_ol
         query(&client, &format!("BEGIN; {fill}; {ending}")).await.unwrap();
         until("the disk is given back", async || {
             query(&client, "UPDATE t SET pad = md5(pad) WHERE id <= 20000").await.unwrap();
-            (flushed().await > before && stored("storage_live_bytes").await < 45e6).then_some(())
+            let has_taken_the_load = flushed().await > before + 45e6;
+            (has_taken_the_load && stored("storage_live_bytes").await < 45e6).then_some(())
         })
         .await;
     }
