@@ -467,6 +467,7 @@ async fn a_restored_volume_serves_no_consumer_of_its_original() {
     // Nor does it read or drop the slot from which its original subscribes.
     let error = async || ask(&other, "SELECT last_error FROM pg_stat_subscription_stats").await;
     until("the subscription stops", async || error().await.find("restored from a backup")).await;
+    ask(&other, "ALTER SUBSCRIPTION s DISABLE").await;
     let refusal = query(&other, "DROP SUBSCRIPTION s").await.unwrap_err();
     assert_eq!(refusal.code(), Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE));
     ask(&other, "SELECT pg_drop_replication_slot('s')").await;

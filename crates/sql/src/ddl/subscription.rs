@@ -157,7 +157,10 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterSubscriptionStmt) -
         AlterSubscriptionConnection => subscription.connection = connection(&statement.conninfo)?,
         AlterSubscriptionEnabled => {
             subscription.is_enabled = options.flag("enabled", true)?;
-            subscription.cluster = cx.txn.cluster();
+            // A restored copy that only disables it gains no right to drop the original's slot.
+            if subscription.is_enabled {
+                subscription.cluster = cx.txn.cluster();
+            }
         }
         AlterSubscriptionSkip => options.position("lsn", &mut subscription.skipped)?,
         AlterSubscriptionRefresh => refreshes = true,
