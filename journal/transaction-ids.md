@@ -26,3 +26,9 @@ Only the last was built, and none was timed.
 | What of ids from before the first row? | Their status is null, as for ids that are too old | "Aborted" would be false. |
 
 Upserts that return `xmax` draw an id for a row that they update, so they now write this row too.
+
+## What a review found
+- **A poller's condition read the snapshot again for every row,** with a confirmation from storage each time: 3,000 rows took 0.95 s. The result is now kept for its snapshot.
+- **An imported outbox lost its order.** The source's last row had the id 892 and the next row here had 25, which a poller has long passed. `import --finish` now skips the source's ids.
+  The horizon is written before the counter. In the other order, a failover between them would leave billions of ids for a snapshot to list as open.
+- **Not mended, and known only from reading:** in a rolling upgrade, an older release may be the writer after the first horizon. Its `txid_current()` writes no row, so those ids later count as aborted.

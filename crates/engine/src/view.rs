@@ -176,6 +176,11 @@ impl Snapshot {
         Snapshot { stamp: 0, ..self.clone() }
     }
 
+    /// Two snapshots of one process that have the same identity see the same commits.
+    pub fn identity(&self) -> Option<(u64, usize)> {
+        (self.view.serial != u64::MAX).then_some((self.view.serial, self.visible))
+    }
+
     /// Returns a snapshot of its pages alone, unless those lack its version of the catalog.
     pub(crate) fn without_overlay(&self) -> Option<Snapshot> {
         let next = self.view.chunks.first().filter(|it| it.first > self.view.catalog_commit)?;

@@ -56,6 +56,8 @@ pub struct ExecState {
     pub(crate) trigger_depth: i32,
     /// The transaction's id, once it has asked for one.
     pub(crate) transaction_id: Option<crate::session::OpenId>,
+    /// The last result of `pg_current_snapshot`, with the identity of its snapshot.
+    pub(crate) id_snapshot: Option<Box<((u64, usize), value::Value)>>,
     /// The enum labels that the transaction has added and may not use yet: their types and ranks.
     pub(crate) new_labels: Vec<(Oid, Vec<u8>)>,
     /// The trees that the transaction's `TRUNCATE`s have made. Its older snapshots rightly find them empty.
@@ -79,7 +81,7 @@ impl ExecState {
         (self.pinned, self.in_immutable, self.is_unfenced) = (None, false, false);
         self.work = 0;
         self.trigger_depth = 0;
-        self.transaction_id = None;
+        (self.transaction_id, self.id_snapshot) = (None, None);
         self.new_labels.clear();
         self.emptied_trees.clear();
         self.exports.clear();

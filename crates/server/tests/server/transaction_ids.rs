@@ -93,3 +93,25 @@ async fn an_id_does_not_make_a_serializable_reader_fail() {
     ask(&writer, &format!("{WRITE}; COMMIT")).await;
     assert_eq!(ask(&reader, "SELECT pg_current_snapshot(); COMMIT").await, snapshot);
 }
+
+#[tokio::test]
+async fn skipped_ids_have_ended_with_no_outcome_and_are_never_drawn() {
+    const SKIP: &str = "SELECT ledgerline_skip_xact_ids('9000000000')";
+    let node = Node::writer();
+    let [client, slow] = [node.client().await, node.client().await];
+    ask(&client, &format!("{TABLE}; CREATE ROLE app")).await;
+    let open = ask(&slow, WRITE).await;
+    assert_eq!(code(client.batch_execute(&format!("SET LOCAL ROLE app; {SKIP}")).await), "42501");
+    ask(&client, SKIP).await;
+    ask(&client, "SELECT ledgerline_skip_xact_ids('7')").await;
+    assert_eq!(ask(&client, &format!("{WRITE}; COMMIT")).await, "9000000000");
+    let snapshot = ask(&client, "SELECT pg_current_snapshot()").await;
+    assert_eq!(snapshot, format!("{open}:9000000001:{open}"));
+    assert_eq!(ask(&client, &status(&open)).await, "in progress");
+
+    let successor = node.successor(engine_config(1 << 24));
+    let client = successor.client().await;
+    assert_eq!(ask(&client, "SELECT txid_current() > 9000000000").await, "t");
+    assert_eq!(ask(&client, &status("8999999999")).await, "");
+    assert_eq!(ask(&client, &status("9000000000")).await, "committed");
+}

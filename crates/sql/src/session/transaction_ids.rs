@@ -17,6 +17,7 @@ use ledgerline_engine::{Counter, Direction, Isolation, Snapshot, Ticket, Transac
 use ledgerline_log::Epoch;
 use ledgerline_value::panics::Mutex;
 use ledgerline_value::{Result, Value, XidSnapshot, bail, error};
+use tokio::sync::{RwLock, RwLockReadGuard};
 
 use super::SharedState;
 use crate::Context;
@@ -29,16 +30,19 @@ const HORIZON_KEY: [u8; 1] = [2];
 /// The outcomes of so many ids are kept. That is half an hour's at 60,000 a second, in some 1.5 GB.
 const KEPT_IDS: i64 = 100_000_000;
 /// One pass deletes at most so many marks.
-const TRIMMED_IDS: i64 = 100_000;
+const TRIMMED_MARKS: usize = 100_000;
+/// No skip goes further, so the ids never run out.
+const MAX_SKIP: i64 = 1 << 62;
 
 #[derive(Default)]
 pub(super) struct OpenIds {
     /// Each with its term, since an id of an earlier one can no longer commit.
     ids: Mutex<BTreeSet<(Option<Epoch>, i64)>>,
     /// It is shared from before an id is drawn until that is in `ids`, so whoever has it alone misses none.
-    drawing: tokio::sync::RwLock<()>,
-    /// The term in which this node has made sure that the volume has a horizon.
-    prepared_in: Mutex<Option<Epoch>>,
+    /// It holds the term in which [`prepare`] has last succeeded.
+    drawing: RwLock<Option<Epoch>>,
+    /// It is held from reading the horizon until the next one is ordered, and is taken before `drawing`.
+    storing: tokio::sync::Mutex<()>,
     /// Whether an id has ended since the horizon was written.
     has_news: AtomicBool,
 }
@@ -91,11 +95,18 @@ async fn stored_horizon(txn: &mut Transaction, snapshot: &Snapshot) -> Result<Op
     txn.get(snapshot, TreeId::SLOTS, &HORIZON_KEY).await.sql()?.as_deref().map(decode).transpose()
 }
 
-async fn marks(txn: &mut Transaction, snapshot: &Snapshot, ids: Range<i64>) -> Result<Vec<i64>> {
+async fn marks(
+    txn: &mut Transaction,
+    snapshot: &Snapshot,
+    ids: Range<i64>,
+    limit: usize,
+) -> Result<Vec<i64>> {
     let (first, end, mut found) = (mark_key(ids.start), mark_key(ids.end), Vec::new());
     let mut cursor =
         txn.scan(snapshot, TreeId::SLOTS, Included(&first), Excluded(&end), Direction::Forward);
-    while let Some((key, _)) = cursor.next(txn).await.sql()? {
+    while found.len() < limit
+        && let Some((key, _)) = cursor.next(txn).await.sql()?
+    {
         let id = key
             .last_chunk()
             .ok_or_else(|| error!(DATA_CORRUPTED, "a transaction's mark is damaged"))?;
@@ -108,8 +119,11 @@ impl OpenIds {
     /// Returns the first id that has not been drawn, and those in progress. Only the writer knows.
     async fn now(&self, txn: &mut Transaction) -> Result<(i64, Vec<i64>)> {
         let _alone = self.drawing.write().await;
-        let (next, epoch) = (next_id(txn).await?, txn.epoch());
-        Ok((next, self.ids.lock().range((epoch, 0)..(epoch, next)).map(|(_, id)| *id).collect()))
+        Ok((next_id(txn).await?, self.of_term(txn.epoch())))
+    }
+
+    fn of_term(&self, epoch: Option<Epoch>) -> Vec<i64> {
+        self.ids.lock().range((epoch, 0)..(epoch, i64::MAX)).map(|(_, id)| *id).collect()
     }
 }
 
@@ -122,17 +136,36 @@ impl Context {
         }
         self.txn.check_writable().sql()?;
         let (node, epoch) = (self.session.node.clone(), self.txn.epoch());
-        if *node.open_ids.prepared_in.lock() != epoch {
-            Box::pin(begin_recording(&node)).await?;
-            *node.open_ids.prepared_in.lock() = epoch;
+        let mut drawing = node.open_ids.drawing.read().await;
+        if *drawing != epoch {
+            drop(drawing);
+            (drawing, _) = Box::pin(prepare(&node, &mut self.txn, 0)).await?;
         }
-        let drawing = node.open_ids.drawing.read().await;
         let step = |last: Option<Counter>| Some(last.map_or(1, |counter| counter.last + 1));
         let id = self.txn.next_counter(COUNTER, step).await.sql()?.unwrap_or_default();
         node.open_ids.ids.lock().insert((epoch, id));
         drop(drawing);
         self.exec.transaction_id = Some(OpenId { node, epoch, id });
         Ok(id)
+    }
+
+    /// Makes all later ids at least `first`, so that they come after those in rows from another server.
+    async fn skip_ids(&mut self, first: &Value) -> Result<Value> {
+        let (first, node) = (first.as_int().unwrap_or_default(), self.session.node.clone());
+        if !self.catalog.is_superuser(self.path.role) {
+            bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to skip transaction IDs");
+        } else if self.exec.read_only {
+            bail!(
+                READ_ONLY_SQL_TRANSACTION,
+                "cannot skip transaction IDs in a read-only transaction"
+            );
+        } else if first > MAX_SKIP {
+            bail!(NUMERIC_VALUE_OUT_OF_RANGE, "cannot skip transaction IDs beyond {MAX_SKIP}");
+        }
+        self.txn.check_writable().sql()?;
+        let (_, ticket) = prepare(&node, &mut self.txn, first).await?;
+        self.session.backend.interruptible(ticket.wait()).await?.sql()?;
+        Ok(Value::VOID)
     }
 
     fn assigned_id(&mut self) -> Option<i64> {
@@ -163,19 +196,34 @@ impl Context {
         if !is_drawn {
             bail!(INVALID_PARAMETER_VALUE, "transaction ID {id} is in the future");
         }
-        let Some(horizon) = horizon.filter(|it| id >= it.oldest) else { return Ok(None) };
+        let Some(horizon) = horizon else { return Ok(None) };
         let (next, open) = live.unwrap_or((horizon.next, horizon.open));
-        Ok(Some(match mark {
-            Some(_) => "committed",
-            None if id >= next || open.contains(&id) => "in progress",
-            None => "aborted",
-        }))
+        Ok(match mark {
+            Some(_) => Some("committed"),
+            None if open.contains(&id) => Some("in progress"),
+            None if id < horizon.oldest => None,
+            None if id >= next => Some("in progress"),
+            None => Some("aborted"),
+        })
+    }
+
+    /// A poller's condition calls this for every row, and reading it takes a round trip to storage.
+    async fn id_snapshot(&mut self) -> Result<Value> {
+        let snapshot = self.exec.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
+        let identity = snapshot.identity();
+        if let Some((of, ids)) = self.exec.id_snapshot.as_deref()
+            && identity == Some(*of)
+        {
+            return Ok(ids.clone());
+        }
+        let ids = Value::from(Box::pin(self.read_id_snapshot(snapshot)).await?);
+        self.exec.id_snapshot = identity.map(|of| Box::new((of, ids.clone())));
+        Ok(ids)
     }
 
     /// A committed id has ended in the result exactly if the calling statement sees its rows. An aborted one
     /// counts as open until the next horizon.
-    async fn id_snapshot(&mut self) -> Result<XidSnapshot> {
-        let snapshot = self.exec.pinned.clone().map_or_else(|| self.txn.statement().sql(), Ok)?;
+    async fn read_id_snapshot(&mut self, snapshot: Snapshot) -> Result<XidSnapshot> {
         // Another transaction reads it, so that no later mark can fail this one under SERIALIZABLE.
         let mut txn = self.session.node.engine.connect(0).begin(Isolation::RepeatableRead);
         if !txn.adopt_snapshot(snapshot).sql()? {
@@ -198,7 +246,7 @@ impl Context {
             open.extend(mark.is_none().then_some(id));
         }
         let mut xmax = horizon.next;
-        for id in marks(&mut txn, &snapshot, horizon.next..i64::MAX).await? {
+        for id in marks(&mut txn, &snapshot, horizon.next..i64::MAX, usize::MAX).await? {
             open.extend(xmax..id);
             xmax = id + 1;
         }
@@ -207,16 +255,37 @@ impl Context {
     }
 }
 
-/// Gives a volume its first horizon. Any id that it has drawn before has no mark, so its outcome is unknown.
-async fn begin_recording(node: &SharedState) -> Result<()> {
+/// Makes sure that the volume has a horizon, and that no id below `first` or that horizon will be drawn.
+/// Ids from before the first horizon have no marks, nor have another server's, so their outcomes are unknown.
+async fn prepare<'n>(
+    node: &'n SharedState,
+    caller: &mut Transaction,
+    first: i64,
+) -> Result<(RwLockReadGuard<'n, Option<Epoch>>, Ticket)> {
+    let (ids, epoch) = (&node.open_ids, caller.epoch());
+    let _storing = ids.storing.lock().await;
+    let mut prepared_in = ids.drawing.write().await;
     let mut txn = begin_aside(node);
-    let (next, latest) = (next_id(&mut txn).await?, txn.latest().sql()?);
-    if stored_horizon(&mut txn, &latest).await?.is_none() {
-        let first = IdHorizon { oldest: next, next, open: Vec::new() };
-        txn.insert(TreeId::SLOTS, &HORIZON_KEY, &encode(&first)).await.sql()?;
+    if txn.epoch() != epoch {
+        return Err(ledgerline_engine::Error::Deposed).sql();
     }
-    // It is ordered before the counter's commit, for which every id waits.
-    txn.commit().await.sql().map(drop)
+    *prepared_in = None;
+    let (undrawn, latest) = (next_id(&mut txn).await?, txn.latest().sql()?);
+    let stored = stored_horizon(&mut txn, &latest).await?;
+    let mut next = stored.as_ref().map_or(undrawn, |it| it.next.max(undrawn));
+    if stored.is_none() || next < first {
+        next = next.max(first);
+        let horizon = IdHorizon { oldest: next, next, open: ids.of_term(epoch) };
+        txn.put(TreeId::SLOTS, &HORIZON_KEY, &encode(&horizon)).await.sql()?;
+    }
+    // It is ordered before the counter's commit, for which every id waits. If only the horizon lasts,
+    // the next call moves the counter.
+    let ticket = txn.commit().await.sql()?;
+    if undrawn < next {
+        caller.set_counter(COUNTER, Counter { last: next - 1, called: true }).await.sql()?;
+    }
+    *prepared_in = epoch;
+    Ok((prepared_in.downgrade(), ticket))
 }
 
 /// Keeps the stored horizon up to date, and deletes old marks.
@@ -245,11 +314,13 @@ impl HorizonUpkeep {
             return Ok(());
         }
         self.written_in = None;
+        let _storing = ids.storing.lock().await;
         let ((next, open), latest) = (ids.now(&mut txn).await?, txn.latest().sql()?);
         if let Some(stored) = stored_horizon(&mut txn, &latest).await? {
-            let wanted = (next - kept_ids).min(open.first().copied().unwrap_or(next));
-            let oldest = wanted.clamp(stored.oldest, stored.oldest + TRIMMED_IDS);
-            for id in marks(&mut txn, &latest, stored.oldest..oldest).await? {
+            let next = next.max(stored.next);
+            let first_open = open.first().copied().unwrap_or(next);
+            let oldest = (next - kept_ids).min(first_open).max(stored.oldest);
+            for id in marks(&mut txn, &latest, 0..oldest.min(first_open), TRIMMED_MARKS).await? {
                 txn.write_unlocked(TreeId::SLOTS, &mark_key(id), None).await.sql()?;
             }
             txn.put(TreeId::SLOTS, &HORIZON_KEY, &encode(&IdHorizon { oldest, next, open }))
@@ -269,6 +340,7 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "pg_current_xact_id_if_assigned" [()] -> Xid8 = cx.assigned_id();
         Stable "txid_current_if_assigned" [()] -> Int8 = cx.assigned_id();
         Volatile "pg_xact_status" [(Xid8)] -> Text = cx.status_of(&args[0]).await?;
+        Volatile "ledgerline_skip_xact_ids" [(Xid8)] -> Void = cx.skip_ids(&args[0]).await?;
         Volatile "txid_status" [(Int8)] -> Text = cx.status_of(&args[0]).await?;
     };
     let snapshots = builtins! { |cx, args|
@@ -307,6 +379,33 @@ mod tests {
         assert_eq!(cx.status_of(&3.into()).await, Ok(Some("in progress")));
         let mut txn = begin_aside(&node);
         let latest = txn.latest().unwrap();
-        assert_eq!(marks(&mut txn, &latest, 0..i64::MAX).await, Ok(vec![4, 5]));
+        assert_eq!(marks(&mut txn, &latest, 0..i64::MAX, usize::MAX).await, Ok(vec![4, 5]));
+    }
+
+    #[tokio::test]
+    async fn a_skip_holds_even_if_a_failover_has_left_only_its_horizon() {
+        let node = SharedState::new(ledgerline_engine::testing::writer(), 10);
+        let mut txn = begin_aside(&node);
+        let horizon = IdHorizon { oldest: 500, next: 500, open: Vec::new() };
+        txn.put(TreeId::SLOTS, &HORIZON_KEY, &encode(&horizon)).await.unwrap();
+        txn.commit().await.unwrap();
+        HorizonUpkeep::new(node.clone()).run().await.unwrap();
+        let cx = &mut Session::new(&node, None).cx;
+        cx.begin();
+        assert_eq!(cx.transaction_id().await, Ok(500));
+    }
+
+    #[tokio::test]
+    async fn one_snapshots_ids_are_read_only_once() {
+        let node = SharedState::new(ledgerline_engine::testing::writer(), 10);
+        let cx = &mut Session::new(&node, None).cx;
+        cx.begin();
+        cx.exec.pinned = Some(cx.txn.statement().unwrap());
+        let first = cx.id_snapshot().await.unwrap();
+        // A second reading would show this, since the volume has no horizon.
+        cx.txn.set_counter(COUNTER, Counter { last: 9, called: true }).await.unwrap();
+        assert_eq!(cx.id_snapshot().await.unwrap(), first);
+        cx.exec.pinned = None;
+        assert_ne!(cx.id_snapshot().await.unwrap(), first);
     }
 }
