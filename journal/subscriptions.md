@@ -53,3 +53,17 @@ Not tried: dividing a commit's rows among workers by key, and folding several up
 ## What the generated test found
 On its second run the subscription stopped at an update of a missing row. PostgreSQL shows a table as empty to a snapshot from before a `TRUNCATE` or a rewrite,
 and a table may wait long for its worker. After a rewrite, nothing in the stream would ever have shown the loss. A copy now locks its table, checks that it has the snapshot's file, and otherwise starts again.
+
+## What a review found
+The stream held against long values, each replica identity, partitions, changing keys, and transactions of two million rows with 512 MB for clients. All faults but one were in `import`.
+
+| Fault | Now |
+|---|---|
+| Ctrl-C between the comparison and the pause was swallowed, and the source was closed | One listener lasts for all of `--finish`, and also takes SIGTERM |
+| A login that owned the database but was no superuser shut itself out, and could not open it again | It is refused at the start |
+| PostgreSQL 18 refused its own clients' updates once a table with `REPLICA IDENTITY FULL` and a generated column was published. On 15, a generated key stopped the stream. | Both are listed before anything is published |
+| Large objects that were made after the start were left behind in silence | `--finish` makes that list again |
+| A second call with another `--from` took the subscription over, and forgot which tables were copied | It is refused |
+| In a restored volume, `DISABLE` let `DROP SUBSCRIPTION` drop the original's slot | Only `ENABLE` takes the slot over |
+
+Nothing can keep a superuser's `BEGIN READ WRITE` from writing to the closed source. The comparison covers rows, and not DDL that was run on one side only.

@@ -22,21 +22,15 @@ const BUCKETS: usize = 1 << 16;
 const SHOWN: usize = 10;
 const SHOWN_LETTERS: usize = 200;
 
+/// Leaves the subscription stopped.
 pub async fn run(import: &mut Import) -> anyhow::Result<()> {
-    let compared = tokio::select! {
-        compared = stop_and_compare(import) => compared,
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
-    };
-    import.alter_subscription("SET (stop_lsn = NONE)").await?;
-    compared
-}
-
-async fn stop_and_compare(import: &mut Import) -> anyhow::Result<()> {
     // It must not pass the snapshot's position before that is known.
     import.alter_subscription("SET (stop_lsn = '0/0')").await?;
     let create = format!(
-        "CREATE_REPLICATION_SLOT {}_compare TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
-        import.slot
+        "CREATE_REPLICATION_SLOT {}_{:08x} TEMPORARY LOGICAL pgoutput EXPORT_SNAPSHOT",
+        import.slot,
+        // An interrupted run's slot may still be waiting for the source's transactions.
+        rand::random::<u32>()
     );
     let mut exporter =
         Connection::open(&import.source.info, Mode::Replication).await.map_err(explain)?;

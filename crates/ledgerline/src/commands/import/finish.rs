@@ -5,19 +5,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 
-use super::schema::RELATIONS;
+use super::schema::{self, RELATIONS};
 use super::{Import, compare};
+use crate::node::Signals;
 
 /// The source is given back to its clients if the pause lasts this long.
 const PAUSE_LIMIT: Duration = Duration::from_secs(60);
 
+const RESUME: &str = "SET (stop_lsn = NONE)";
+
 pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()> {
-    require_all_published(import).await?;
-    import.alter_subscription("SET (stop_lsn = NONE)").await?;
-    import.catch_up().await?;
-    compare::run(import).await?;
-    refresh_views(import).await?;
-    import.catch_up().await?;
+    let mut signals = Signals::watch()?;
+    if let Err(error) = unless_signalled(&mut signals, prepare(import)).await {
+        let resumed = import.alter_subscription(RESUME).await;
+        resumed.context(format!("{error:#}, and the subscription may stand still"))?;
+        return Err(error);
+    }
 
     let sql = "SELECT 'ALTER DATABASE ' || quote_ident(datname), datconnlimit
         FROM pg_database WHERE datname = current_database()";
@@ -33,9 +36,8 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
 
     let paused = Instant::now();
     let handed_over = tokio::select! {
-        outcome = hand_over(import, &close, keeps_way_back) => outcome,
+        outcome = unless_signalled(&mut signals, hand_over(import, &close, keeps_way_back)) => outcome,
         () = tokio::time::sleep(PAUSE_LIMIT) => Err(anyhow!("the last changes took too long")),
-        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
     if let Err(error) = handed_over {
         import
@@ -52,8 +54,30 @@ pub async fn run(import: &mut Import, keeps_way_back: bool) -> anyhow::Result<()
     import.clean_up().await.context("the move is done, but --abort must still tidy up")
 }
 
-/// This also tells that `--from` is the database that has been imported.
+async fn unless_signalled(
+    signals: &mut Signals,
+    work: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    tokio::select! {
+        biased;
+        _ = signals.next() => Err(anyhow!("interrupted")),
+        outcome = work => outcome,
+    }
+}
+
+/// Does all that needs no pause.
+async fn prepare(import: &mut Import) -> anyhow::Result<()> {
+    require_all_published(import).await?;
+    import.alter_subscription(RESUME).await?;
+    import.catch_up().await?;
+    compare::run(import).await?;
+    import.alter_subscription(RESUME).await?;
+    refresh_views(import).await?;
+    import.catch_up().await
+}
+
 async fn require_all_published(import: &mut Import) -> anyhow::Result<()> {
+    schema::report(&schema::unpublishable(&mut import.source).await?)?;
     let sql = format!(
         "SELECT name FROM {RELATIONS} WHERE relkind = 'r' AND c.oid NOT IN (
              SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
@@ -111,16 +135,19 @@ async fn hand_over(import: &mut Import, close: &str, keeps_way_back: bool) -> an
         } else if has_all {
             break;
         } else {
+            // This comes before the mark, which is then after the commit of any that has gone.
+            let prepared = "pg_prepared_xacts WHERE database = current_database()";
+            ensure!(!import.source.exists(prepared).await?, "the source has prepared transactions");
             let end = import.source.value(mark).await?;
             import.reach(&end).await?;
             has_all = true;
         }
     }
-    let is_prepared =
-        import.source.exists("pg_prepared_xacts WHERE database = current_database()").await?;
-    ensure!(!is_prepared, "the source has prepared transactions");
     require_all_published(import).await?;
     copy_sequences(import).await?;
+    // An outbox's poller has passed the source's ids, and would never see a row that has a lower one.
+    let id = import.source.value("SELECT txid_current()").await?;
+    import.target.value(&format!("SELECT ledgerline_skip_xact_ids('{id}')")).await?;
     if keeps_way_back { open_way_back(import).await } else { Ok(()) }
 }
 

@@ -67,8 +67,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let observer = super::observe(args.cluster).await?;
     let to = own_conninfo(&observer.cluster, &observer.observe(false).await)?;
     let to = to.without("dbname").or_default("dbname", &args.database);
-    let (source, mut target) =
+    let (mut source, mut target) =
         (Side::open("the source", from).await?, Side::open("Ledgerline", to).await?);
+    // Any other role would be shut out by `--finish`, and could then not open the source again.
+    ensure!(source.value("SHOW is_superuser").await? == "on", "--from must log in as a superuser");
 
     let find =
         format!("SELECT subpublications[1] FROM pg_subscription WHERE subname = '{SUBSCRIPTION}'");
@@ -80,7 +82,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut import = Import { source, target, slot };
     if args.abort {
         return import.clean_up().await;
-    } else if args.finish {
+    }
+    import.require_same_source().await?;
+    if args.finish {
         return finish::run(&mut import, args.way_back).await;
     } else if is_new {
         schema::copy(&mut import, args.check).await?;
@@ -107,14 +111,31 @@ impl Import {
         self.target.execute(&format!("ALTER SUBSCRIPTION {SUBSCRIPTION} {change}")).await
     }
 
+    /// A subscription has tables only once its source has the publication.
+    async fn require_same_source(&mut self) -> anyhow::Result<()> {
+        let tables = format!(
+            "pg_subscription_rel JOIN pg_subscription s ON s.oid = srsubid WHERE subname = '{SUBSCRIPTION}'"
+        );
+        ensure!(
+            !self.target.exists(&tables).await? || self.is_published().await?,
+            "an import from another source is under way: this one lacks the publication {}",
+            self.slot
+        );
+        Ok(())
+    }
+
+    async fn is_published(&mut self) -> anyhow::Result<bool> {
+        self.source.exists(&format!("pg_publication WHERE pubname = '{}'", self.slot)).await
+    }
+
     /// Does whatever an earlier run has not, and takes in the tables that have been made since.
     async fn subscribe(&mut self) -> anyhow::Result<()> {
         schema::report(&schema::unpublishable(&mut self.source).await?)?;
         let tables = schema::tables(&mut self.source).await?;
-        let (source, slot) = (&mut self.source, &self.slot);
-        if !source.exists(&format!("pg_publication WHERE pubname = '{slot}'")).await? {
-            source.execute(&format!("CREATE PUBLICATION {slot}")).await?;
+        if !self.is_published().await? {
+            self.source.execute(&format!("CREATE PUBLICATION {}", self.slot)).await?;
         }
+        let (source, slot) = (&mut self.source, &self.slot);
         let list: Vec<_> = tables.iter().map(|[name, _]| format!("ONLY {name}")).collect();
         if !list.is_empty() {
             source

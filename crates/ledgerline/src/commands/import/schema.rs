@@ -44,7 +44,14 @@ pub async fn unpublishable(source: &mut Side) -> anyhow::Result<Vec<String>> {
                  'give it a primary key or REPLICA IDENTITY FULL'
              FROM {RELATIONS} WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (
                  SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
-                     AND (indisprimary AND relreplident = 'd' OR indisreplident))"
+                     AND (indisprimary AND relreplident = 'd' OR indisreplident))
+         UNION ALL SELECT name || ': its replica identity has the generated column '
+                 || quote_ident(attname) || ', which is not published; give it another'
+             FROM {RELATIONS} JOIN pg_attribute ON attrelid = c.oid
+             WHERE relkind = 'r' AND attgenerated <> '' AND (
+                 relreplident = 'f' AND current_setting('server_version_num')::int >= 180000
+                 OR EXISTS (SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index(c.oid)
+                     AND attnum = ANY (indkey[0:indnkeyatts - 1])))"
     );
     source.column(&sql).await
 }
@@ -115,11 +122,9 @@ async fn roles(source: &mut Side, target: &mut Side) -> anyhow::Result<Vec<Strin
     let known =
         target.value("SELECT quote_literal(array_agg(rolname)::text) FROM pg_roles").await?;
     let database = target.value("SELECT quote_literal(current_database())").await?;
-    let may_read = source.value("SELECT has_table_privilege('pg_authid', 'SELECT')").await? == "t";
-    let catalog = if may_read { "pg_authid" } else { "pg_roles" };
     let new = format!(
         "WITH new AS (SELECT *, coalesce(rolpassword LIKE 'SCRAM-%', false) AS has_password
-         FROM {catalog} WHERE rolname !~ '^pg_' AND rolname <> ALL ({known}))"
+         FROM pg_authid WHERE rolname !~ '^pg_' AND rolname <> ALL ({known}))"
     );
     for role in source
         .column(&format!("{new} SELECT rolname FROM new WHERE rolcanlogin AND NOT has_password"))

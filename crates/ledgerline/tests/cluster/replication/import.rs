@@ -1,9 +1,11 @@
 //! `ledgerline import`, from a real PostgreSQL.
 
 use std::cell::{Cell, RefCell};
+use std::process::Stdio;
 
 use futures::future::join_all;
 use ledgerline_testbed::{Cluster, Postgres, connect, query, run, succeed, until, workload};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 
 use super::{assert_same_rows, until_caught_up, until_true};
@@ -91,6 +93,8 @@ async fn farepath_moves_in_under_load_and_through_crashes_of_both_sides_and_can_
         pay_more().await;
         postgres.crash_and_restart().await;
         pay_more().await;
+        // The command does not retry its first connection.
+        cluster.writer().await;
         let printed = succeed(&mut import(&cluster, &postgres, "--finish --way-back")).await;
         assert!(printed.contains("Both sides have the same"), "{printed}");
         println!("{printed}");
@@ -138,13 +142,19 @@ async fn it_lists_every_refusal_and_moves_nothing_while_the_sides_differ() {
         "CREATE TABLE good (id int PRIMARY KEY, note text); INSERT INTO good VALUES (1, 'a');
         CREATE TABLE places (id int PRIMARY KEY, at point);
         CREATE TABLE keyless (id int);
+        CREATE TABLE derived (n int, id int GENERATED ALWAYS AS (-n) STORED PRIMARY KEY);
         CREATE RULE silent AS ON DELETE TO keyless DO INSTEAD NOTHING";
     query(&source, schema).await.unwrap();
     let printed = failure(import(&cluster, &postgres, "")).await;
-    for part in ["CREATE TABLE public.places", "public.keyless: the source", "CREATE RULE silent"] {
+    for part in [
+        "CREATE TABLE public.places",
+        "public.keyless: the source",
+        "CREATE RULE silent",
+        "public.derived: its replica identity",
+    ] {
         assert!(printed.contains(part), "{printed}");
     }
-    query(&source, "DROP TABLE places, keyless").await.unwrap();
+    query(&source, "DROP TABLE places, keyless, derived").await.unwrap();
     succeed(&mut import(&cluster, &postgres, "--check")).await;
     assert_eq!(query(&writer, "SELECT to_regclass('good')").await.unwrap(), "");
 
@@ -163,4 +173,66 @@ async fn it_lists_every_refusal_and_moves_nothing_while_the_sides_differ() {
     until_true(&writer, "SELECT count(*) = 2 FROM good").await;
     succeed(&mut import(&cluster, &postgres, "--abort")).await;
     until_true(&source, "SELECT count(*) = 0 FROM pg_replication_slots").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_finish_that_fails_or_is_interrupted_leaves_the_source_in_use_and_can_be_repeated() {
+    let cluster = Cluster::up("--storage-nodes 6 --groups 8 --replicas 0").await;
+    let postgres = Postgres::start_with(&cluster.site, &["wal_level=logical"]).await;
+    // The pause ends every session of the source.
+    let on_source =
+        async |sql: &str| query(&connect(&postgres.dsn).await.unwrap(), sql).await.unwrap();
+    let (writer, holder) = (cluster.writer().await, cluster.writer().await);
+    let write = "INSERT INTO outbox DEFAULT VALUES";
+    on_source(
+        "CREATE ROLE app LOGIN; CREATE MATERIALIZED VIEW one AS SELECT 1 AS n;
+         CREATE TABLE outbox (id serial PRIMARY KEY, xact xid8 DEFAULT pg_current_xact_id())",
+    )
+    .await;
+    succeed(&mut import(&cluster, &postgres, "")).await;
+    for (from, part) in [
+        (postgres.create_database("other").await, "an import from another source"),
+        (postgres.dsn.replace("ledgerline@", "app@"), "must log in as a superuser"),
+    ] {
+        let printed = failure(cluster.command(&format!("import --from {from}"))).await;
+        assert!(printed.contains(part), "{printed}");
+    }
+
+    for (spoil, part, mend) in [
+        ("SELECT lo_create(7)", "large objects", "SELECT lo_unlink(7)"),
+        ("CREATE SEQUENCE late", "the source takes writes again", "DROP SEQUENCE late"),
+    ] {
+        on_source(spoil).await;
+        let printed = failure(import(&cluster, &postgres, "--finish")).await;
+        assert!(printed.contains(part), "{printed}");
+        on_source(&format!("{mend}; {write}")).await;
+    }
+
+    // The first lock holds the command before the pause, and the second within it.
+    for (hold, waiter, signal, part) in [
+        ("DROP MATERIALIZED VIEW one", "%REFRESH%", Signal::INT, "error: interrupted"),
+        ("CREATE PUBLICATION way_back", "%way_back%", Signal::TERM, "writes again: interrupted"),
+    ] {
+        query(&holder, &format!("BEGIN; {hold}")).await.unwrap();
+        let mut finish = import(&cluster, &postgres, "--finish --way-back");
+        let mut child = finish.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let is_held = format!(
+            "SELECT count(*) > 0 FROM pg_stat_activity
+             WHERE wait_event_type = 'Lock' AND query LIKE '{waiter}'"
+        );
+        until_true(&writer, &is_held).await;
+        kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), signal).unwrap();
+        until("the command ends", async || child.try_wait().unwrap()).await;
+        let printed = String::from_utf8(child.wait_with_output().await.unwrap().stderr).unwrap();
+        assert!(printed.contains(part), "{printed}");
+        query(&holder, "ROLLBACK").await.unwrap();
+        on_source(write).await;
+        assert_eq!(on_source("SELECT max(datconnlimit) FROM pg_database").await, "-1");
+    }
+
+    succeed(&mut import(&cluster, &postgres, "--finish")).await;
+    query(&writer, write).await.unwrap();
+    let polled = "SELECT string_agg(id::text, ' ' ORDER BY xact) = '1 2 3 4 5' FROM outbox
+        WHERE xact < pg_snapshot_xmin(pg_current_snapshot())";
+    until_true(&writer, polled).await;
 }
