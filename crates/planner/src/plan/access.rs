@@ -14,7 +14,7 @@ use super::cost::{SEEK_COST, SORT_COST};
 use super::estimate::{BOUND_SHARE, LEAST_ESTIMATED_ROWS, LEAST_GUESSED_ROWS, is_membership};
 use super::key_match::{End, Matcher};
 use super::{KeyRange, KeyTerm, Need, Op, PlanNode, Planner, Scan};
-use crate::expr::{ColId, ColumnSet, Expr, Kind, implies};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, cannot_fail, implies};
 use crate::logical::{BoundIndex, SortKey, Table};
 
 /// Every table is taken to be large, because its plans may still be in use when it is.
@@ -47,6 +47,9 @@ pub(super) struct Access<'t> {
     cost: f64,
     /// The share of `cost` that is expected to come before the first row.
     start_share: f64,
+    /// The filters by which an index could seek, if there are statistics. Those may choose another
+    /// way as the table grows, and a cast that these filters guarded must not begin to fail then.
+    guards: Vec<Expr>,
 }
 
 impl Access<'_> {
@@ -106,6 +109,7 @@ impl Planner<'_> {
             cost: size
                 .map_or(TABLE_ROWS, |size| SEEK_COST + size * self.unpruned_share(table, need)),
             start_share: self.start_share(table, need, &need.filters, Some(Direction::Forward)),
+            guards: Vec::new(),
         };
         let mut accesses: Vec<_> = table
             .indexes
@@ -133,13 +137,15 @@ impl Planner<'_> {
             wider.map(|other| other.cost * NARROWER_RANGE_SHARE).fold(access.cost, f64::min)
         };
         let costs: Vec<_> = accesses.iter().map(cost_within_wider).collect();
+        let mut guards = Vec::new();
         for (mut access, cost) in accesses.into_iter().zip(costs) {
+            guards.append(&mut access.guards);
             (access.rows, access.cost) = (best.rows, cost);
             if access.score(need) < best.score(need) {
                 best = access;
             }
         }
-        best
+        Access { guards, ..best }
     }
 
     /// Returns how this index would read the table. `None` if it is partial and may lack some of
@@ -191,7 +197,10 @@ impl Planner<'_> {
             direction_for(table, index, &matcher, &need.order)
         };
         let is_whole_table = index.primary && !range.narrows();
+        // A partial index's key may itself fail for the rows that it lacks.
+        let may_guard = self.estimator.has_statistics() && index.predicate.is_empty();
         Some(Access {
+            guards: may_guard.then(bounding).into_iter().flatten().cloned().collect(),
             index: Some(index),
             range,
             rows,
@@ -287,7 +296,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn plan_scan(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
-        let Access { index, range, rest, direction, rows, cost, .. } =
+        let Access { index, range, mut rest, direction, rows, cost, guards, .. } =
             self.choose_access(table, need);
 
         // Decode only the columns that the parent or a remaining filter reads.
@@ -309,6 +318,12 @@ impl Planner<'_> {
         );
         let mut layout: Vec<ColId> = given.iter().map(|&column| table.columns[column]).collect();
         layout.extend(with_key.then_some(table.key));
+
+        rest.sort_by_cached_key(|filter| !guards.contains(filter));
+        let a_guard_waits = rest.iter().any(|filter| filter.waits && guards.contains(filter));
+        let (guarded, rest): (Vec<_>, Vec<_>) = rest.into_iter().partition(|filter| {
+            a_guard_waits && !guards.contains(filter) && !cannot_fail(self.env, filter)
+        });
 
         // A filter that may wait, for a subquery or a function, goes in an operator above the scan.
         let (waiting, mut quick): (Vec<_>, Vec<_>) =
@@ -338,12 +353,15 @@ impl Planner<'_> {
         };
         scan.partitions = self.scan_partitions(&scan, need, merged_by, &given, &layout)?;
         let scanned = match self.estimator.has_statistics() && rows > 1.0 {
-            true => (rows / self.estimator.share(&waiting)).min(cost).max(rows),
+            true => {
+                (rows / self.estimator.share(waiting.iter().chain(&guarded))).min(cost).max(rows)
+            }
             false => rows,
         };
         let node =
             PlanNode::new(Op::Scan(Box::new(scan)), layout, scanned, cost, direction.is_some());
-        Ok(PlanNode { rows, ..self.filter(node, &waiting)? })
+        let node = self.filter(node, &waiting)?;
+        Ok(PlanNode { rows, ..self.filter(node, &guarded)? })
     }
 }
 

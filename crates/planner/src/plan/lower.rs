@@ -7,7 +7,7 @@ use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Comparison, Result, Value, Volatility};
 
 use super::{Planner, Subplan};
-use crate::expr::{ColId, ColumnSet, Expr, Kind, folded};
+use crate::expr::{ColId, ColumnSet, Expr, Kind, cannot_fail, folded};
 use crate::logical::{Logical, Subquery, SubqueryTest};
 
 /// A volatile subquery without its outer columns, if only unread outputs have them. It then runs once.
@@ -147,14 +147,15 @@ impl Planner<'_> {
         exprs.iter().map(|expr| self.lower(expr, layout)).collect()
     }
 
-    /// The terms that never wait are tested first, and those that may write last.
+    /// The terms that never wait are tested first, and those that may write last. Those that cannot
+    /// fail go before the others, so that they guard them whether or not an index is used.
     pub(super) fn lower_condition(
         &mut self,
         terms: &[Expr],
         layout: &[ColId],
     ) -> Result<Option<Expr>> {
         let mut terms: Vec<_> = terms.iter().collect();
-        terms.sort_by_cached_key(|term| term.may_write());
+        terms.sort_by_cached_key(|term| (term.may_write(), !cannot_fail(self.env, term)));
         let mut terms: Vec<_> =
             terms.into_iter().map(|term| self.lower(term, layout)).collect::<Result<_>>()?;
         terms.retain(|term| !term.as_constant().is_some_and(Value::is_true));
