@@ -76,6 +76,13 @@ Only the last has a choice, and so is planned twice. It took 77 µs while its va
 - That looking at a table's size is free. On a cold table its one leaf was a miss before every run, so the look now stops above a leaf that is not cached.
 - That PostgreSQL would serve as the oracle for guards. It takes `9 / a = 1` out of both arms of an `OR`, ahead of `a <> 0`, and fails. We leave it in place.
 - That estimates are harmless. One from a sample tells whether any sampled row passes a condition, so a statement that reads a `security_barrier` view gets none.
+- That which index is used cannot show. `kind = (SELECT …) AND value::int > 5` worked while an index on `kind` served it, and failed once the sample showed that kind to be common.
+  Conditions that cannot fail are now tested first, then those by which an index could seek, and then the rest. A guard that is a join, or an `IN` that becomes one, still depends on the plan.
+- That the oldest sample should make room. With look-ups in 120 tables in turn, each took a sample, and their median rose from 0.54 to 5.2 ms. A sample in use now keeps its room, and the medians are 0.77 and 0.79 ms.
+- That a rough size is steady. It goes by one leaf, so a table with random keys was sampled 43 times while it grew from 4,000 rows to 7,000. For ten seconds it now takes a factor of 2.5, which left 5 samples.
+- That copying cells is cheap. `ANALYZE` of a cached table with narrow rows took 15.5 ms, and takes 2.0 ms now that it copies whole leaves.
+- That `LIKE` is quick. With a pattern of 400 characters, a look-up of two rows took 1.5 s to plan. Large operands are now guessed at.
 
 ## Not done
+A sample is taken within a statement, which waits for its reads. No statement of Farepath's payments or look-ups takes one, and a test holds that.
 Costs ignore the cache and the workers. An `OR` across two tables reads both whole, and `ROLLUP` copies each row for each of its sets. No table of more than six million rows was sampled.

@@ -335,7 +335,6 @@ impl<'c> Estimator<'c> {
         }
         let sample = &self.tables[table].1.sample;
         let is_own = |id| self.origins.get(&id).is_some_and(|origin| origin.0 == table);
-        let is_slow = |it: &Expr| matches!(it.kind, Kind::Call(function) if !QUICK_FUNCTIONS.contains(&function.name));
         if term.waits
             || sample.is_empty()
             || tested.len() == MAX_TESTED_TERMS
@@ -361,6 +360,26 @@ impl<'c> Estimator<'c> {
         let matches: Matches = sample.iter().map(passes).collect();
         tested.push((term.clone(), matches.clone()));
         Some((table, matches))
+    }
+}
+
+/// Whether this node may take too long to compute for every row of a sample, when the query itself may
+/// read only one row.
+fn is_slow(node: &Expr) -> bool {
+    /// A pattern or a list takes time in proportion to its size, for each byte of a row's value.
+    const MAX_OPERAND_BYTES: usize = 256;
+    /// A longer list is still tested if it has become a binary search.
+    const MAX_COMPARED_ITEMS: usize = 64;
+    let mut constants = node.args.iter().filter_map(Expr::as_constant);
+    match node.kind {
+        Kind::Quantified { operator, .. } if operator.comparison.is_some() => {
+            constants.filter_map(|it| it.as_array()).any(|it| it.items().len() > MAX_COMPARED_ITEMS)
+        }
+        Kind::Call(function) | Kind::Quantified { operator: function, .. } => {
+            !QUICK_FUNCTIONS.contains(&function.name)
+                || constants.any(|it| it.heap_bytes() > MAX_OPERAND_BYTES)
+        }
+        _ => false,
     }
 }
 

@@ -196,6 +196,7 @@ async fn no_estimate_or_rewrite_raises_an_error_that_a_condition_guards_against(
         ("referrer <> 0 AND 9 / referrer = 9 OR id > 50 AND 9 / referrer = 9", "10"),
         ("CASE WHEN id > 0 THEN id < 4 ELSE 1 / (id - id) = 1 END", "3"),
         ("id BETWEEN 10 AND 12 AND 9 / referrer = 9", "3"),
+        ("9 / referrer = 9 AND referrer > 0", "10"),
         (
             "id = 0 OR EXISTS (SELECT FROM shopper r WHERE r.referrer = s.id AND 9 / r.referrer = 9)",
             "1",
@@ -205,5 +206,86 @@ async fn no_estimate_or_rewrite_raises_an_error_that_a_condition_guards_against(
             "SELECT count(DISTINCT s.id) FROM (SELECT * FROM shopper s WHERE {condition}) s JOIN purchase p ON p.id = s.id"
         );
         assert_eq!(text(&client, &sql).await, count);
+    }
+}
+
+#[tokio::test]
+async fn a_condition_still_guards_once_its_index_is_not_worth_using() {
+    let (_node, client) = shop().await;
+    for guard in ["= 'paid'", "LIKE 'p%'", "= (SELECT 'paid')", "IN (SELECT 'paid')"] {
+        let sql = format!(
+            "SELECT count(note) FROM purchase WHERE 1000 / (id % 1000) > 0 AND status {guard}"
+        );
+        assert_eq!(text(&client, &sql).await, "15000");
+        assert_first_scan(&client, &sql, "Seq Scan").await;
+    }
+}
+
+async fn automatic_samples(client: &Client) -> u32 {
+    text(client, "SELECT sum(autoanalyze_count) FROM pg_stat_user_tables").await.parse().unwrap()
+}
+
+/// A sample of a cold table takes many reads, and the request that takes it waits for them.
+#[tokio::test]
+async fn no_payment_or_lookup_of_farepath_takes_a_sample() {
+    let node = Node::writer();
+    let writer = node.client().await;
+    writer.batch_execute(include_str!("../../../../workloads/farepath/schema.sql")).await.unwrap();
+    let load = "INSERT INTO accounts SELECT g, 'rider', 100000 FROM generate_series(1, 9000) g;
+        INSERT INTO fares SELECT g / 8, g % 8, 1, 1 FROM generate_series(1, 9000) g;
+        INSERT INTO payments SELECT g, 1, 2, 3 FROM generate_series(1, 9000) g;
+        INSERT INTO entries SELECT g % 50, g, 1 FROM generate_series(1, 9000) g";
+    writer.batch_execute(load).await.unwrap();
+    assert_eq!(text(&writer, "SELECT pay_ride(9001, 1, 2, 3, 500)").await, "t");
+    let script = include_str!("../../../../workloads/farepath/lookup.pgbench");
+    let script = [":rider", ":city", ":product", ":driver"]
+        .into_iter()
+        .fold(script.to_owned(), |script, variable| script.replace(variable, "2"));
+    let replica = node.replica();
+    for client in [writer, replica.client().await] {
+        for lookup in script.lines().filter(|line| line.starts_with("SELECT")) {
+            assert_ne!(text(&client, lookup).await, "");
+        }
+        assert_eq!(automatic_samples(&client).await, 0);
+        text(&client, "SELECT count(*) FROM accounts JOIN entries ON account = id").await;
+        assert_eq!(automatic_samples(&client).await, 2);
+    }
+}
+
+#[tokio::test]
+async fn tables_in_use_do_not_push_out_one_anothers_samples() {
+    const TABLES: usize = 40;
+    let node = Node::writer();
+    let client = node.client().await;
+    for at in 0..TABLES {
+        let create = format!(
+            "CREATE TABLE t{at} AS SELECT g, array_fill(1, '{{150}}') FROM generate_series(1, 2100) g;
+             CREATE INDEX ON t{at} (g)"
+        );
+        client.batch_execute(&create).await.unwrap();
+    }
+    for at in 0..TABLES {
+        assert_ne!(text(&client, &format!("SELECT * FROM t{at} WHERE g = 7")).await, "");
+    }
+    // The first tables keep their samples, and the last are planned without.
+    let kept = "SELECT count(*) BETWEEN 24 AND 32, max(substr(relname, 2)::int) + 1 = count(*)
+                FROM pg_stat_user_tables WHERE autoanalyze_count > 0";
+    assert_eq!(text(&client, kept).await, "t|t");
+}
+
+#[tokio::test]
+async fn a_long_pattern_or_list_is_not_tried_on_the_sample() {
+    let (_node, client) = shop().await;
+    let passes_all = async |condition: &str| {
+        let sql = format!("EXPLAIN SELECT * FROM purchase WHERE day >= 0 AND status {condition}");
+        text(&client, &sql).await.contains("rows=20000 ")
+    };
+    for condition in [
+        "LIKE repeat('%', #)",
+        "LIKE ANY (array_fill('%'::text, '{#}'))",
+        "> ALL (array_fill('a'::text, '{#}'))",
+    ] {
+        assert!(passes_all(&condition.replace('#', "2")).await, "{condition}");
+        assert!(!passes_all(&condition.replace('#', "999")).await, "{condition}");
     }
 }

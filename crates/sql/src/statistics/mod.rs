@@ -21,7 +21,7 @@ use ledgerline_planner::TableStatistics;
 use ledgerline_planner::logical::Table;
 use ledgerline_value::Result;
 use ledgerline_value::panics::Mutex;
-use sample::Parts;
+use sample::{MAX_SAMPLE_BYTES, Parts};
 pub(crate) use views::{functions, relations};
 
 use crate::Context;
@@ -30,11 +30,17 @@ use crate::Context;
 const LEAST_SAMPLED_ROWS: f64 = 1000.0;
 /// A table is sampled again once it has grown or shrunk by this factor.
 const MAX_GROWTH: f64 = 1.25;
+/// A rough size goes by one page of each level, which may be full or half full. So it takes this
+/// factor to replace a sample that is younger than [`SETTLING_TIME`].
+const SURE_GROWTH: f64 = 2.5;
+const SETTLING_TIME: Duration = Duration::from_secs(10);
 /// This many rows are added to both sizes, so that a small queue is not sampled at every change.
 const GROWTH_SLACK_ROWS: f64 = 200.0;
 /// Updates change a table and not its size, so a sample is also replaced at this age.
 const MAX_AGE: Duration = Duration::from_secs(60);
-/// Beyond this, the oldest samples are dropped.
+/// A sample that is in use never gets this old, so one that has may give up its room.
+const IDLE_AGE: Duration = MAX_AGE.saturating_mul(2);
+/// The room for samples. Like the node's other caches of a fixed size, it is on no client's account.
 const MAX_BYTES: usize = 64 << 20;
 /// A transaction's own writes are in no sample. Fewer than this cannot make a plan slow.
 const LEAST_TELLING_WRITE_BYTES: usize = 64 << 10;
@@ -77,9 +83,15 @@ impl Samples {
         self.analyses.load(Ordering::Relaxed)
     }
 
-    /// Returns `None` if another session is sampling the table.
-    fn claim(&self, tree: TreeId) -> Option<Arc<()>> {
+    /// Returns `None` if another session is sampling the table, or if there is no room for a new sample.
+    /// Dropping one that is in use would make every statement take a sample, once enough tables are.
+    fn claim(&self, tree: TreeId, now: Instant) -> Option<Arc<()>> {
         let mut slots = self.by_tree.lock();
+        let is_idle = |it: &Sample| now >= it.taken + IDLE_AGE;
+        if !slots.contains_key(&tree) && !shrink(&mut slots, MAX_BYTES - MAX_SAMPLE_BYTES, is_idle)
+        {
+            return None;
+        }
         let slot = slots.entry(tree).or_default();
         let claim = (slot.sampler.strong_count() == 0).then(Arc::default)?;
         slot.sampler = Arc::downgrade(&claim);
@@ -87,27 +99,40 @@ impl Samples {
     }
 
     fn keep(&self, tree: TreeId, sample: Sample) {
-        /// What a table with no rows counts for, with the definition that its sample keeps.
-        const SLOT_BYTES: usize = 4096;
-        let bytes = |slot: &Slot| {
-            SLOT_BYTES + slot.sample.as_ref().map_or(0, |it| it.statistics.sample.bytes())
-        };
         let mut slots = self.by_tree.lock();
         slots.entry(tree).or_default().sample = Some(sample);
-        let mut total: usize = slots.values().map(bytes).sum();
-        while total > MAX_BYTES
-            && let Some((&oldest, slot)) =
-                slots.iter().min_by_key(|(_, it)| it.sample.as_ref().map(|it| it.taken))
-        {
-            total -= bytes(slot);
-            slots.remove(&oldest);
-        }
+        shrink(&mut slots, MAX_BYTES, |_| true);
     }
+}
+
+/// Drops the oldest samples until the rest take at most `most_bytes`. Returns false if it comes to one
+/// that may not be dropped.
+fn shrink(
+    slots: &mut BTreeMap<TreeId, Slot>,
+    most_bytes: usize,
+    may_drop: impl Fn(&Sample) -> bool,
+) -> bool {
+    /// What a table with no rows counts for, with the definition that its sample keeps.
+    const SLOT_BYTES: usize = 4096;
+    let bytes = |slot: &Slot| {
+        SLOT_BYTES + slot.sample.as_ref().map_or(0, |it| it.statistics.sample.bytes())
+    };
+    let mut total: usize = slots.values().map(bytes).sum();
+    while total > most_bytes
+        && let Some((&oldest, slot)) =
+            slots.iter().min_by_key(|(_, it)| it.sample.as_ref().map(|it| it.taken))
+        && slot.sample.as_ref().is_none_or(&may_drop)
+    {
+        total -= bytes(slot);
+        slots.remove(&oldest);
+    }
+    total <= most_bytes
 }
 
 impl Sample {
     fn still_fits(&self, parts: &Parts, now: Instant) -> bool {
-        self.change(parts) < MAX_GROWTH && now < self.taken + MAX_AGE
+        let most = if now < self.taken + SETTLING_TIME { SURE_GROWTH } else { MAX_GROWTH };
+        self.change(parts) < most && now < self.taken + MAX_AGE
     }
 
     /// Returns the factor by which the table has grown or shrunk since.
@@ -197,7 +222,7 @@ impl Context {
         }
         for (relation, parts, kept) in measured.values_mut() {
             if !kept.as_ref().is_some_and(|it| it.still_fits(parts, self.now()))
-                && let Some(_claim) = self.session.node.samples.claim(parts.tree)
+                && let Some(_claim) = self.session.node.samples.claim(parts.tree, self.now())
             {
                 *kept = Some(self.take_sample(relation, parts, false).await?);
             }

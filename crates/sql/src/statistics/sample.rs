@@ -18,6 +18,8 @@ const INDEX_LEAVES: usize = 32;
 /// A sample has at most this many rows, and this many values in all.
 const MAX_ROWS: usize = 2048;
 const MAX_VALUES: usize = 64 << 10;
+/// Of wide rows it has fewer, so that a few tables cannot fill the node's room for samples.
+pub(super) const MAX_SAMPLE_BYTES: usize = 2 << 20;
 const GUESSED_ROWS_PER_PAGE: f64 = 100.0;
 /// Of more partitions than this, only so many are looked at, and stand for the rest.
 const MAX_PARTS: usize = 64;
@@ -75,26 +77,31 @@ impl Parts {
     pub async fn sample(&self, cx: &mut Context, relation: &Relation) -> Result<TableStatistics> {
         let width = relation.columns.len();
         let wanted_rows = MAX_ROWS.min(MAX_VALUES / width.max(1));
-        let (mut sample, mut rows) = (Rows::default(), 0.0);
+        let (mut sample, mut rows, mut offered) = (Rows::default(), 0.0, 0);
         for (part, rough_rows) in &self.stored {
             let share = (rough_rows + 1.0) / (self.rows + 1.0);
             let of_all = |count: usize| (count as f64 * share).ceil() as usize;
-            let mut cells = Vec::new();
-            let copy = |leaf: &Page| {
-                // A value in other pages may be very large, so its row is counted and not sampled.
-                let inline = (0..leaf.len()).map(|slot| leaf.cell(slot)).filter(|it| !it.external);
-                cells.extend(inline.map(|cell| ([cell.key, cell.value].concat(), cell.key.len())));
-            };
+            let mut leaves = Vec::new();
+            let copy = |leaf: &Page| leaves.push(leaf.clone());
             let size =
                 cx.txn.sample_leaves(tree_of(part)?, of_all(TABLE_LEAVES), copy).await.sql()?;
             rows += size.rows as f64 * self.weight;
             let layout = Layout::of(part)?.renumbered(&ColumnMap::new(part, relation), width);
-            for (cell, key_length) in spread(cells.len(), of_all(wanted_rows)).map(|at| &cells[at])
-            {
-                let (mut row, (key, value)) =
-                    (vec![Value::Null; width], cell.split_at(*key_length));
+            // `leaves[current]` begins with the cell whose number is `first`.
+            let (mut current, mut first) = (0, 0);
+            for at in spread(leaves.iter().map(Page::len).sum(), of_all(wanted_rows)) {
+                while at >= first + leaves[current].len() {
+                    (current, first) = (current + 1, first + leaves[current].len());
+                }
+                let cell = leaves[current].cell(at - first);
+                offered += 1;
+                // A value in other pages may be very large, so its row is counted and not sampled.
+                if cell.external || sample.bytes() * wanted_rows > MAX_SAMPLE_BYTES * offered {
+                    continue;
+                }
+                let mut row = vec![Value::Null; width];
                 // The pages may be newer than the catalog, and have an enum's label that it lacks.
-                if layout.decode(key, value, &mut row).is_ok() {
+                if layout.decode(cell.key, cell.value, &mut row).is_ok() {
                     sample.push(row);
                 }
                 cx.maybe_yield().await?;
