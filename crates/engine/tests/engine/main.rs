@@ -9,6 +9,7 @@ mod durability;
 mod erasing;
 mod isolation;
 mod large;
+mod loader;
 mod locks;
 mod mixed;
 mod model;

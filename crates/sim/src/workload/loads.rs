@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledgerline_engine::{Error, Result, RowLock, TreeId, Wait};
+use ledgerline_engine::{Error, Loader, Result, RowLock, TreeId, Wait};
 use ledgerline_host::BoxFuture;
 use ledgerline_simhost::Rng;
 
@@ -45,7 +45,15 @@ impl Loads {
         let old = transaction.lock_row(TreeId::CATALOG, NAME, RowLock::Update, Wait::No).await?;
         let id = self.next_id.fetch_add(1, Relaxed);
         let tree = transaction.create_tree().await?;
-        for (key, value) in self.rows(id) {
+        let mut rows = self.rows(id);
+        if id.is_multiple_of(2) && rows.is_sorted() {
+            let mut loader = Loader::new(&transaction, tree, id.is_multiple_of(4));
+            for (key, value) in rows.drain(..) {
+                loader.push(&mut transaction, &key, &value).await?;
+            }
+            loader.finish(&mut transaction).await?;
+        }
+        for (key, value) in rows {
             ensure!(
                 transaction.insert(tree, &key, &value).await?.is_none(),
                 Isolation,
