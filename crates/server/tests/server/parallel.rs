@@ -175,6 +175,36 @@ async fn a_cancel_stops_the_workers_and_frees_their_memory() {
 }
 
 #[tokio::test]
+async fn work_goes_on_while_other_sessions_workers_keep_every_thread() {
+    let (node, mut raw) = loaded().await;
+    // One row takes minutes, and each of these sessions starts with four pieces.
+    let like = |n| format!("repeat('a', 100000 + id) LIKE '%' || repeat('a_', 500) || '{n}%'");
+    let slow = format!("SELECT FROM t WHERE {}", Vec::from_iter((0..500).map(like)).join(" OR "));
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let mut others = Vec::new();
+    for _ in 0..cores.div_ceil(4) {
+        let mut other = node.raw().await;
+        succeed(&mut other, FORCE).await;
+        other.send(&query(&slow)).await;
+        others.push(other);
+    }
+    let active =
+        "SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
+    let all = format!("SELECT {}, ready I", others.len());
+    until(async || raw.query(active).await.ends_with(&all)).await;
+
+    for sql in [QUERIES[0], QUERIES[8], QUERIES[20]] {
+        assert!(!same_however_divided(&mut raw, "", sql).await.contains("ERROR"), "{sql}");
+    }
+    let check = "CREATE INDEX ON u (name); SELECT * FROM ledgerline_verify('u')";
+    assert!(answer(&mut raw, FORCE, check).await.ends_with("SELECT 0, ready I"));
+    for mut other in others {
+        other.cancel(other.key).await;
+        assert!(other.replies().await.ends_with("ERROR 57014, ready I"));
+    }
+}
+
+#[tokio::test]
 async fn no_worker_is_started_while_memory_is_short() {
     let (node, mut raw) = loaded().await;
     let memory = node.engine.memory();

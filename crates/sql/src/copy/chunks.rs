@@ -15,7 +15,7 @@ use super::parse_row;
 use crate::Context;
 use crate::exec::modify::{RowEncoder, TableWriter};
 use crate::exec::records;
-use crate::parallel::{Done, Job, PIECE_BYTES, Running, Worker};
+use crate::parallel::{Done, Finished, Job, PIECE_BYTES, Polls, Running, Worker};
 
 const CHUNK_BYTES: usize = 128 << 10;
 const FORCED_CHUNK_BYTES: usize = 16;
@@ -62,6 +62,7 @@ pub struct Chunks {
     decoding: Option<Arc<Decoding>>,
     running: VecDeque<(Arc<[u8]>, Running<Records>)>,
     idle: Vec<Worker>,
+    polls: Arc<Polls>,
     /// The line at which the session last took the input over.
     alone_since: u64,
 }
@@ -73,6 +74,7 @@ impl Chunks {
             decoding: None,
             running: VecDeque::new(),
             idle: Vec::new(),
+            polls: Arc::default(),
             alone_since: 0,
         }
     }
@@ -113,7 +115,8 @@ impl Chunks {
             };
             let bytes: Arc<[u8]> = input[..=end].into();
             given += bytes.len();
-            self.running.push_back((bytes.clone(), worker.start(Chunk(decoding.clone(), bytes))));
+            let running = worker.start(Chunk(decoding.clone(), bytes.clone()), &self.polls);
+            self.running.push_back((bytes, running));
         }
         decoder.input.drain(..given);
         // One huge message must not be followed by more while it waits.
@@ -123,7 +126,7 @@ impl Chunks {
         while (!holds || self.running.len() >= workers)
             && let Some((_, running)) = self.running.front_mut()
         {
-            let Some((worker, done, _)) =
+            let Finished::Done(worker, done, _) =
                 cx.session.backend.interruptible(running.finish()).await?
             else {
                 let chunks: Vec<_> = self.running.drain(..).map(|(bytes, _)| bytes).collect();

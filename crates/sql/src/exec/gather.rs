@@ -218,7 +218,12 @@ impl<'p> Gather<'p> {
             self.abandon(None);
             return Ok(true);
         };
-        match self.splitter.next(run.cx, run.state.snapshot(), &pipeline).await? {
+        let piece = self.splitter.next(run.cx, run.state.snapshot(), &pipeline).await?;
+        if let Some(all) = run.state.actuals.as_mut().filter(|_| self.splitter.launched > 0) {
+            let scan = operators(self.top).last().unwrap_or(self.top);
+            all.entry(scan.address()).or_default().workers = self.splitter.launched;
+        }
+        match piece {
             None => return Ok(false),
             Some(Piece::Done(_, Some(Output { batches, actuals }))) => {
                 self.batches = batches;
@@ -284,8 +289,6 @@ impl<'p> Gather<'p> {
             // The pieces of the pipeline itself are parts of one loop, and run side by side.
             sum.time += if loops == 0 { time / workers as u32 } else { time };
         }
-        let scan = operators(self.top).last().unwrap_or(self.top);
-        all.entry(scan.address()).or_default().workers = workers;
     }
 }
 

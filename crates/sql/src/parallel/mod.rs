@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use self::neighbours::Neighbours;
 pub use self::pass::{Pass, Visit, Visitor, is_large, needs_session};
-pub use self::worker::{Job, Running, Worker, spawn_in_background};
+pub use self::worker::{Finished, Job, Polls, Running, Worker, spawn_in_background};
 use crate::Context;
 
 /// About the most that a piece's output may take. Each worker is charged for this much.
@@ -106,9 +106,12 @@ pub struct Splitter<W: Work> {
     spans: VecDeque<Span>,
     /// The pieces before those, in order, with their sizes. Dropping one stops its worker.
     running: VecDeque<(Span, Running<W::Output>, usize)>,
+    /// Pieces that stalled, and that the session does before it starts any more.
+    taken_back: VecDeque<Span>,
     /// What is left of the piece before those, if the session has stopped early in it.
     begun_by_session: Option<Span>,
     idle: Vec<Worker>,
+    polls: Arc<Polls>,
     /// How many pieces may be computed at once. As many again may wait for their turn or their reader.
     workers: usize,
     turns: Arc<Semaphore>,
@@ -130,8 +133,10 @@ impl<W: Work> Splitter<W> {
         Splitter {
             spans: spans.into_iter().collect(),
             running: VecDeque::new(),
+            taken_back: VecDeque::new(),
             begun_by_session: None,
             idle: Vec::new(),
+            polls: Arc::default(),
             workers,
             turns: Arc::new(Semaphore::new(workers)),
             window: 4,
@@ -154,6 +159,9 @@ impl<W: Work> Splitter<W> {
         snapshot: &Snapshot,
         work: &Arc<W>,
     ) -> Result<Option<Piece<W::Output>>> {
+        if let Some(span) = self.taken_back.pop_front() {
+            return Ok(Some(self.leave_to_session(span)));
+        }
         let turns = self.turns.clone();
         let job = |span| PieceJob {
             work: work.clone(),
@@ -168,13 +176,11 @@ impl<W: Work> Splitter<W> {
             let is_alone = self.running.is_empty() && self.spans.is_empty() && !self.is_forced;
             match if is_alone { None } else { self.worker(cx, snapshot) } {
                 Some(worker) => {
-                    self.running.push_back((span.clone(), worker.start(job(span)), self.size));
+                    let running = worker.start(job(span.clone()), &self.polls);
+                    self.running.push_back((span, running, self.size));
                     self.launched = self.launched.max(self.running.len().min(self.workers));
                 }
-                None if self.running.is_empty() => {
-                    self.resize(self.size, Duration::ZERO, 0);
-                    return Ok(Some(Piece::Untried(span)));
-                }
+                None if self.running.is_empty() => return Ok(Some(self.leave_to_session(span))),
                 None => {
                     self.spans.push_front(span);
                     break;
@@ -184,7 +190,14 @@ impl<W: Work> Splitter<W> {
         let Some((_, running, _)) = self.running.front_mut() else { return Ok(None) };
         let finished = cx.session.backend.interruptible(running.finish()).await?;
         let (span, _, size) = self.running.pop_front().expect("it was just awaited");
-        let Some((mut worker, done, time)) = finished else { return Ok(Some(Piece::Failed(span))) };
+        let (mut worker, done, time) = match finished {
+            Finished::Done(worker, done, time) => (worker, done, time),
+            Finished::Failed => return Ok(Some(Piece::Failed(span))),
+            Finished::Stalled => {
+                self.taken_back.extend(self.running.drain(..).map(|(span, ..)| span));
+                return Ok(Some(self.leave_to_session(span)));
+            }
+        };
         cx.txn.add_reads(worker.take_reads());
         worker.hand_over_counts();
         self.window += 2;
@@ -192,7 +205,7 @@ impl<W: Work> Splitter<W> {
         match done.stopped_at {
             Some(low) => {
                 let rest = Span { low, ..span.clone() };
-                self.running.push_front((rest.clone(), worker.start(job(rest)), size));
+                self.running.push_front((rest.clone(), worker.start(job(rest), &self.polls), size));
             }
             None => self.idle.push(worker),
         }
@@ -227,7 +240,15 @@ impl<W: Work> Splitter<W> {
     /// Stops the workers, and returns all that has not been given out.
     pub fn abandon(&mut self) -> impl Iterator<Item = Span> {
         self.idle.clear();
-        self.running.drain(..).map(|(span, ..)| span).chain(self.spans.drain(..))
+        let running = self.running.drain(..).map(|(span, ..)| span);
+        self.taken_back.drain(..).chain(running).chain(self.spans.drain(..))
+    }
+
+    /// Later pieces are larger and more, so that a session whose workers keep stalling seldom waits for them.
+    fn leave_to_session(&mut self, span: Span) -> Piece<W::Output> {
+        self.window += 2;
+        self.resize(self.size, Duration::ZERO, 0);
+        Piece::Untried(span)
     }
 
     async fn cut(&mut self, cx: &mut Context, snapshot: &Snapshot) -> Result<Option<Span>> {

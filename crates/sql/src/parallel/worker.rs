@@ -2,6 +2,8 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -22,6 +24,9 @@ use crate::session::{Backend, Interrupt};
 /// No worker is added once this fraction of the node's memory for clients is in use, so that workers make
 /// no other statement spill or fail.
 const MEMORY_SHARE: usize = 4;
+/// A built-in function never yields, so other sessions' workers can keep all the threads for any time.
+/// A session waits no longer than this while none of its own workers runs.
+const LONGEST_STALL: Duration = Duration::from_millis(100);
 
 /// One for each core, at a low priority, so that the kernel runs commits and short statements first.
 static THREADS: LazyLock<Option<Runtime>> =
@@ -50,11 +55,25 @@ pub struct Worker {
     _output_memory: Charge,
 }
 
-type Finished<T> = Option<(Worker, Done<T>, Duration)>;
+/// Counts the polls of the workers that share one task.
+#[derive(Default)]
+pub struct Polls {
+    begun: AtomicU64,
+    ended: AtomicU64,
+}
+
+pub enum Finished<T> {
+    /// With the time for which it computed.
+    Done(Worker, Done<T>, Duration),
+    Failed,
+    /// Neither this worker nor the others with its [`Polls`] are being run.
+    Stalled,
+}
 
 /// A piece that a worker has.
 pub struct Running<T> {
-    task: JoinHandle<Finished<T>>,
+    task: JoinHandle<Option<Finished<T>>>,
+    polls: Arc<Polls>,
     /// The worker's, until it has finished.
     backend: Option<Arc<Backend>>,
 }
@@ -98,30 +117,41 @@ impl Worker {
         self.cx.session.publish_tally();
     }
 
-    pub fn start<J: Job>(mut self, job: J) -> Running<J::Output> {
+    pub fn start<J: Job>(mut self, job: J, polls: &Arc<Polls>) -> Running<J::Output> {
         let (threads, backend) = (self.threads, self.cx.session.backend.clone());
         let mut watch = backend.interrupt_watch();
+        let counted = polls.clone();
         let task = threads.spawn(async move {
             let (done, time) = {
                 let piece = pin!(timed(job.run(&mut self.cx)));
                 let mut piece = pin!(contain(piece));
-                poll_fn(|task| self.usage.during(|| watch.during(|| piece.as_mut().poll(task))).0)
-                    .await
-                    .ok()?
+                poll_fn(|task| {
+                    counted.begun.fetch_add(1, Relaxed);
+                    let polled = self.usage.during(|| watch.during(|| piece.as_mut().poll(task))).0;
+                    counted.ended.fetch_add(1, Relaxed);
+                    polled
+                })
+                .await
+                .ok()?
             };
             self.cx.env.holdings.forget();
-            Some((self, done.ok()?, time))
+            Some(Finished::Done(self, done.ok()?, time))
         });
-        Running { task, backend: Some(backend) }
+        Running { task, polls: polls.clone(), backend: Some(backend) }
     }
 }
 
 impl<T> Running<T> {
-    /// `None` if the piece failed.
     pub async fn finish(&mut self) -> Finished<T> {
-        let finished = (&mut self.task).await;
-        self.backend = None;
-        finished.ok()?
+        loop {
+            let ended = self.polls.ended.load(Relaxed);
+            if let Ok(finished) = tokio::time::timeout(LONGEST_STALL, &mut self.task).await {
+                self.backend = None;
+                return finished.ok().flatten().unwrap_or(Finished::Failed);
+            } else if self.polls.begun.load(Relaxed) == ended {
+                return Finished::Stalled;
+            }
+        }
     }
 }
 
