@@ -42,9 +42,9 @@ impl Client {
         Self::with_account(engine, label, account)
     }
 
-    /// Makes a client that shares this one's memory, and none of its locks.
+    /// Makes a client that has none of this one's locks, and only the memory that the node can spare.
     pub fn fork(&self) -> Self {
-        Self::with_account(self.engine().clone(), 0, self.account().clone())
+        Self::with_account(self.engine().clone(), 0, self.account().budget().open_spare_account())
     }
 
     fn with_account(engine: Arc<Engine>, label: i32, account: Arc<Account>) -> Self {

@@ -39,6 +39,7 @@ pub struct Account {
     budget: Arc<Budget>,
     /// The sum of its charges.
     bytes: Mutex<usize>,
+    is_spare: bool,
 }
 
 /// Some bytes on an account, until it is dropped.
@@ -67,13 +68,24 @@ impl Budget {
     }
 
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
-        Arc::new(Account { budget: self.clone(), bytes: Mutex::new(0) })
+        Arc::new(Account { budget: self.clone(), bytes: Mutex::new(0), is_spare: false })
+    }
+
+    /// For work that can be done another way if it fails, as a parallel worker's can. It has no allowance,
+    /// and leaves half of the budget to the others.
+    pub fn open_spare_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account { budget: self.clone(), bytes: Mutex::new(0), is_spare: true })
     }
 }
 
 impl Account {
     pub fn budget(&self) -> &Arc<Budget> {
         &self.budget
+    }
+
+    /// How far its charges may fill the budget.
+    fn limit(&self) -> usize {
+        if self.is_spare { self.budget.limit() / 2 } else { self.budget.limit() }
     }
 
     /// The sum of its charges.
@@ -96,7 +108,7 @@ impl Charge {
     /// Makes it at least `bytes`. Nearly free unless it has to grow.
     #[inline]
     pub fn cover(&mut self, bytes: usize) -> Result<(), Exhausted> {
-        if bytes <= self.bytes { Ok(()) } else { self.grow(bytes, self.account.budget.limit()) }
+        if bytes <= self.bytes { Ok(()) } else { self.grow(bytes, self.account.limit()) }
     }
 
     /// The same for memory that its holder can do without, as by spilling to disk. That leaves half
@@ -118,7 +130,7 @@ impl Charge {
 
     /// Makes it exactly `bytes`.
     pub fn set(&mut self, bytes: usize) -> Result<(), Exhausted> {
-        self.resize(bytes, self.account.budget.limit())
+        self.resize(bytes, self.account.limit())
     }
 
     /// The same for the little that it takes to ask for memory to be given back, as by `COMMIT`.
@@ -146,7 +158,8 @@ impl Charge {
     fn resize(&mut self, bytes: usize, limit: usize) -> Result<(), Exhausted> {
         let (budget, mut total) = (&self.account.budget, self.account.bytes.lock());
         let new_total = (*total - self.bytes).saturating_add(bytes);
-        let [before, after] = [*total, new_total].map(|it| it.saturating_sub(ALLOWANCE_BYTES));
+        let allowance = if self.account.is_spare { 0 } else { ALLOWANCE_BYTES };
+        let [before, after] = [*total, new_total].map(|it| it.saturating_sub(allowance));
         if after < before {
             budget.used.fetch_sub(before - after, Relaxed);
         } else if after > before {
@@ -194,5 +207,14 @@ mod tests {
         modest.cover(8 * MB).unwrap();
         drop(modest);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn spare_accounts_leave_half_of_the_budget() {
+        let budget = Arc::new(Budget::default());
+        budget.set_limit(10 * MB);
+        let _half = budget.open_spare_account().charge_for(5 * MB).unwrap();
+        assert!(budget.open_spare_account().charge().cover(1).is_err());
+        assert!(budget.open_account().charge_for(6 * MB).is_ok());
     }
 }

@@ -205,6 +205,28 @@ async fn work_goes_on_while_other_sessions_workers_keep_every_thread() {
 }
 
 #[tokio::test]
+async fn workers_that_compute_large_values_leave_memory_to_other_sessions() {
+    let (node, mut raw) = loaded().await;
+    let memory = node.engine.memory();
+    memory.set_limit(256 << 20);
+    // The cheap rows let many workers start, each with few rows.
+    let sql = "SELECT count(md5(repeat('x', CASE WHEN id > 300 THEN 24000000 ELSE 2000000 END)))
+        FROM t WHERE id <= 340";
+    let mut peak = 0;
+    let watch = async {
+        loop {
+            peak = peak.max(memory.used());
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        replies = answer(&mut raw, FORCE, sql) => assert!(replies.contains("340"), "{replies}"),
+        _ = watch => {}
+    }
+    assert!(peak < memory.limit() / 8 * 7, "{peak}");
+}
+
+#[tokio::test]
 async fn no_worker_is_started_while_memory_is_short() {
     let (node, mut raw) = loaded().await;
     let memory = node.engine.memory();

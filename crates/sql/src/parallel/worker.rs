@@ -21,8 +21,8 @@ use super::{Done, PIECE_BYTES, timed};
 use crate::Context;
 use crate::session::{Backend, Interrupt};
 
-/// No worker is added once this fraction of the node's memory for clients is in use, so that workers make
-/// no other statement spill or fail.
+/// No worker is added once this fraction of the node's memory for clients is in use. One that needs
+/// more than half fails, and leaves its piece to the session.
 const MEMORY_SHARE: usize = 4;
 /// A built-in function never yields, so other sessions' workers can keep all the threads for any time.
 /// A session waits no longer than this while none of its own workers runs.
