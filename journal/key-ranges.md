@@ -69,4 +69,9 @@ so only their ratios mean anything. The table had 2 million rows, the cache 16 M
 - A quarter of the cores on a busy writer is a guess, since its race was among the jobs that were cut off.
 - We took any built-in function that is not volatile as safe to run ahead. Forcing workers on every recorded script found a loop that changes the time zone between two rows.
 - Removing a stale unique entry under its row's lock could have made a client the victim of a deadlock. It takes the entry's lock instead.
+- We took pieces to be short. But a built-in function never yields: ten sessions with a slow `LIKE` kept every thread, and another's scan of 0.1 s was
+  unfinished after 6 s. A session now takes back pieces that get no thread. A thread for each worker would have let hundreds compete with commits.
+- Bounding each worker's output did not bound its memory. A query with a value of 60 MB in each row used up a budget of 1 GB, and other sessions failed.
+  Workers now fail at half of the budget.
+- A write without `RETURNING` runs on the short path that payments take, which starts no workers, though `EXPLAIN ANALYZE` of the same write does.
 - `DELETE` with three secondary indexes has a flat profile: searches, the index of own writes, and spilling. It needs its entries sorted first, which was not built.
