@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledgerline_host::{BoxFuture, Host, Instant};
+use ledgerline_log::page::Cell;
 use ledgerline_log::page::starts_afresh;
 use ledgerline_log::port::{Compute, Log, MAX_BATCH_BYTES, Pages, ReadError, Room, Tails};
 use ledgerline_log::{Epoch, Lsn, Page, PageId, ReadPoint, Record};
@@ -114,13 +115,18 @@ impl MemoryVolume {
         for (&id, stored) in
             self.store.pages.lock().iter_mut().filter(|(_, it)| has_marks(&it.newest))
         {
-            let (mut records, lsn) = (Records::default(), stored.newest.lsn());
-            records.format(id, stored.newest.tree(), 0, &[stored.newest.cell(0)]);
-            let change = records.iter().next().expect("just made").change.to_vec();
-            stored.newest = Page::zeroed();
-            stored.newest.apply(lsn, &change).expect("the record is sound");
-            stored.records = vec![(lsn, change)];
+            stored.rewrite(id, |cells| cells.truncate(1));
         }
+    }
+
+    /// Edits the cells of one of a tree's pages at `level`. Only engines that start later see that.
+    pub fn damage(&self, tree: crate::TreeId, level: u8, edit: fn(&mut Vec<Cell<'_>>)) {
+        let mut pages = self.store.pages.lock();
+        let fits = |page: &Page| page.tree() == tree.0 && page.level() == level && page.len() > 2;
+        let mut found: Vec<_> = pages.iter_mut().filter(|(_, it)| fits(&it.newest)).collect();
+        found.sort_by_cached_key(|(_, it)| it.newest.cell(1).key.to_vec());
+        let (&id, stored) = found.swap_remove(found.len() / 2);
+        stored.rewrite(id, edit);
     }
 
     /// Returns a ready writer, which deposes the one before it.
@@ -342,6 +348,17 @@ impl Log for EpochLog {
 }
 
 impl Stored {
+    fn rewrite(&mut self, id: PageId, edit: fn(&mut Vec<Cell<'_>>)) {
+        let old = std::mem::replace(&mut self.newest, Page::zeroed());
+        let mut cells = (0..old.len()).map(|slot| old.cell(slot)).collect();
+        edit(&mut cells);
+        let mut records = Records::default();
+        records.format(id, old.tree(), old.level(), &cells);
+        let change = records.iter().next().expect("just made").change.to_vec();
+        self.newest.apply(old.lsn(), &change).expect("the record is sound");
+        self.records = vec![(old.lsn(), change)];
+    }
+
     fn at(&self, point: Lsn) -> Page {
         if self.newest.lsn() <= point {
             return self.newest.clone();

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use ledgerline_catalog::{Catalog, CatalogCache};
 use ledgerline_engine::{Direction, Isolation, TreeId};
+use ledgerline_log::page::Cell;
 use tokio_postgres::Client;
 
-use crate::node::{Node, code};
+use crate::node::{Node, ask, code};
 
 /// `forged` has the layout of `t` and none of its rules, so its rows can be copied into `t`.
 const SCHEMA: &str = "
@@ -131,6 +132,32 @@ async fn a_sound_table_has_no_problems_and_each_entry_is_checked_once() {
         problems_in_steps(&db.client, 3000).await.1.iter().sum::<i64>(),
         3 * 10_003 + 10_001
     );
+}
+
+#[tokio::test]
+async fn workers_find_the_same_bad_pages_as_a_session_alone() {
+    let edits: [fn(&mut Vec<Cell<'_>>); 4] = [
+        |cells| cells[1..].reverse(),
+        |cells| cells[1..].rotate_left(1),
+        |cells| cells[2].key = cells[1].key,
+        |cells| cells.last_mut().unwrap().key = &[0xff],
+    ];
+    let sql = "SELECT object, detail FROM ledgerline_verify('t') WHERE kind = 'bad_page'";
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, name text);
+        INSERT INTO t SELECT i, repeat(md5(i::text), 3) FROM generate_series(1, 2000) i;
+        CREATE INDEX by_name ON t (name)";
+    for (name, level) in [("t", 0), ("t", 1), ("by_name", 0), ("by_name", 1)] {
+        for (number, edit) in edits.into_iter().enumerate() {
+            let db = Damaged::with(schema).await;
+            db.node.volume.damage(db.tree(name).await, level, edit);
+            let replica = db.node.replica();
+            let client = replica.client().await;
+            let alone = ask(&client, sql).await;
+            assert!(alone.starts_with(name), "{name}, level {level}, edit {number}");
+            client.batch_execute(crate::parallel::FORCE).await.unwrap();
+            assert_eq!(ask(&client, sql).await, alone, "level {level}, edit {number}");
+        }
+    }
 }
 
 #[tokio::test]
