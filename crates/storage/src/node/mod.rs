@@ -10,6 +10,7 @@ mod holes;
 mod intake;
 mod queues;
 mod requests;
+mod stamps;
 mod trials;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use ledgerline_protocol::message::{Ack, Boot, Health, ReplyBody, Report};
 use ledgerline_protocol::rollback::LostCommits;
 use ledgerline_protocol::roster::SLOW_FSYNC;
 use ledgerline_protocol::{BootNumber, DurablePoint};
+use stamps::StampSchedule;
 use trials::TrialSchedule;
 
 use crate::format::hard_state::{HardState, HardStateFiles};
@@ -42,9 +44,6 @@ const FRAMES_PER_JOURNAL: u64 = 32;
 /// A disk that was slow when last used is timed with an empty frame this often. Otherwise a node
 /// that is idle, or has been drained, would be taken for slow for ever.
 const RETIME_EVERY: Duration = Duration::from_millis(500);
-/// A durable point is journaled with the next slices, or after this long without any. It is what
-/// shows, after a restart, that a later cut lost the last commits (R13).
-const STAMP_DURABLE_AFTER: Duration = Duration::from_millis(200);
 
 /// Says why a boot is over.
 #[derive(Clone, Copy)]
@@ -93,8 +92,7 @@ pub struct StorageNode {
     /// These are the times at which the messages of slices were read, for those taken since the
     /// last try at saving.
     arrivals: Vec<Instant>,
-    /// The durable point in the last frame, or at boot.
-    stamped_durable: DurablePoint,
+    stamps: StampSchedule,
 }
 
 /// A new epoch starts afresh.
@@ -144,7 +142,11 @@ impl StorageNode {
             fsync: Duration::ZERO,
             last_save: store.host.now(),
             arrivals: Vec::new(),
-            stamped_durable: store.known().durable_point(),
+            stamps: StampSchedule::new(
+                store.host.now(),
+                store.identity.id,
+                store.known().durable_point(),
+            ),
             store,
             queues,
         }
@@ -247,8 +249,7 @@ impl StorageNode {
         // An empty frame is saved too, to time a slow disk again or to record the durable point.
         self.intake.unsaved |= idle && self.fsync > SLOW_FSYNC;
         self.intake.unsaved |= self.admitted
-            && started.since(self.last_save) > STAMP_DURABLE_AFTER
-            && store.known().durable_point() > self.stamped_durable
+            && self.stamps.is_due(started, self.last_save, store.known().durable_point())
             && self.intake.measure_room() > 0;
         if self.intake.unsaved {
             let Known { durable, digest, floor, .. } = store.known();
@@ -256,7 +257,8 @@ impl StorageNode {
             match self.intake.save(Stamp { durable, digest, floor, hard_state, manifest }).await {
                 Ok(()) => {
                     self.last_save = store.host.now();
-                    self.stamped_durable = DurablePoint { lsn: durable, digest };
+                    let point = DurablePoint { lsn: durable, digest };
+                    self.stamps.handle_saved(self.last_save, point, !self.arrivals.is_empty());
                     let took = self.last_save.since(started);
                     store.metrics.fsync.observe(took);
                     for &read in &self.arrivals {
