@@ -305,7 +305,7 @@ impl Suspicion {
 
     /// The groups to judge by: in a large fleet a sample, unless the rest could change the verdict.
     fn witnesses<'a>(&self, now: Instant, layout: &'a Layout) -> &'a [Members] {
-        let Some(sample) = layout.groups.get(..SAMPLE_GROUPS).filter(|_| is_large(layout)) else {
+        let Some(sample) = sample(layout) else {
             return &layout.groups;
         };
         let tallies = || sample.iter().map(|members| self.tally(now, members));
@@ -449,8 +449,10 @@ impl Suspicion {
     /// Whether the node answers us, and does not hear the leader.
     fn is_deaf(&self, now: Instant, node: NodeId) -> bool {
         let has_hung_up = || self.hang_ups.get(&node) == self.answers.get(&node).map(|it| &it.0);
+        // A survey reaches idle nodes, which get fewer heartbeats than the sample does.
+        let least = self.surveyed.map_or(Duration::ZERO, |_| SILENCE_WHEN_PUNCTUAL);
         self.answer(now, node)
-            .is_some_and(|it| it >= self.patience() || self.refused && has_hung_up())
+            .is_some_and(|it| it >= self.patience().max(least) || self.refused && has_hung_up())
     }
 
     /// How many of a group's voters answer us, and how many of those do not hear the leader.
@@ -462,6 +464,11 @@ impl Suspicion {
         let answering = nodes.iter().filter(|&&node| self.answer(now, node).is_some());
         (answering.count(), nodes.iter().filter(|&&node| self.is_deaf(now, node)).count())
     }
+}
+
+/// The groups whose voters a replica asks first about the leader, if the fleet is large.
+pub(crate) fn sample(layout: &Layout) -> Option<&[Members]> {
+    layout.groups.get(..SAMPLE_GROUPS).filter(|_| is_large(layout))
 }
 
 fn is_large(layout: &Layout) -> bool {

@@ -5,6 +5,7 @@
 
 mod ferry;
 mod panel;
+mod recipients;
 mod repeats;
 mod sending;
 mod status;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use ledgerline_host::Instant;
 use ledgerline_log::port::{MAX_BATCH_BYTES, Tails};
 use ledgerline_log::{GroupId, Lsn};
+use recipients::Recipients;
 use repeats::Repeats;
 
 use crate::archiving::Archiving;
@@ -115,8 +117,7 @@ pub struct Leader {
     assignments: Assignments,
     fan_out: FanOut,
     relays: Option<Relays>,
-    /// When new batches were last sent, and to which nodes.
-    last_shipped: (Instant, Vec<NodeId>),
+    recipients: Recipients,
     /// The durable point at each of the last few reviews, oldest first.
     recent: VecDeque<Tails>,
     /// Nodes whose acknowledgments were struck out when their disks went.
@@ -195,7 +196,7 @@ impl Leader {
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,
-            last_shipped: (now, Vec::new()),
+            recipients: Recipients::default(),
             recent: VecDeque::new(),
             forgotten: BTreeSet::new(),
             caught_up: BTreeMap::new(),

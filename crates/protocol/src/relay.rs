@@ -15,10 +15,10 @@ use crate::placement::scramble;
 use crate::roster::Roster;
 use crate::{Layout, NodeId, View, codec};
 
-/// The largest fleet that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
-const DIRECT_UP_TO_NODES: usize = 24;
+/// The most nodes that [`FanOut::Auto`] sends to directly; see `journal/fan-out.md`.
+pub(crate) const DIRECT_UP_TO_NODES: usize = 24;
 /// The most nodes that one relay sends to itself. A larger lane is shared among several relays, and a
-/// share that is still larger gets a second level of them.
+/// share that is still larger gets a second level of them, for what goes to many of its nodes.
 const FLAT_UP_TO_NODES: usize = 20;
 /// Bounds a lane's relays. With this many, a batch costs the writer no more messages than a fleet
 /// that it sends to directly.
@@ -36,10 +36,22 @@ const BYPASS_TURN: Duration = Duration::from_millis(250);
 pub enum FanOut {
     #[default]
     Auto,
-    /// As `Auto`, with another size for the largest fleet that is sent to directly.
+    /// As `Auto`, with another bound on the nodes that are sent to directly.
     RelaysAbove(usize),
     Direct,
     Relays,
+}
+
+impl FanOut {
+    /// Whether so many nodes are better reached through relays.
+    pub fn relays_to(self, nodes: usize) -> bool {
+        match self {
+            Self::Auto => nodes > DIRECT_UP_TO_NODES,
+            Self::RelaysAbove(most) => nodes > most,
+            Self::Direct => false,
+            Self::Relays => true,
+        }
+    }
 }
 
 /// An encoded request for each of some nodes.
@@ -68,11 +80,8 @@ pub struct Relays {
 impl Relays {
     /// Arranges the fleet into trees of relays, or returns `None` if it is better sent to directly.
     pub fn plan(now: Instant, fan_out: FanOut, layout: &Layout) -> Option<Self> {
-        match fan_out {
-            FanOut::Direct => return None,
-            FanOut::Auto if layout.nodes.len() <= DIRECT_UP_TO_NODES => return None,
-            FanOut::RelaysAbove(nodes) if layout.nodes.len() <= nodes => return None,
-            FanOut::Auto | FanOut::RelaysAbove(_) | FanOut::Relays => {}
+        if !fan_out.relays_to(layout.nodes.len()) {
+            return None;
         }
         let mut lanes: BTreeMap<(&str, u8), Vec<NodeId>> = BTreeMap::new();
         for (&id, node) in &layout.nodes {
@@ -174,7 +183,9 @@ impl Relays {
         expecting: Option<Instant>,
     ) -> Option<(NodeId, Bytes)> {
         let tree = &self.trees[index];
-        let parts: Vec<(NodeId, Bytes)> = if tree.subtrees.is_empty() {
+        let recipients = || tree.nodes.iter().filter(|node| frames.contains_key(node)).count();
+        let is_flat = tree.subtrees.is_empty() || recipients() <= tree.subtrees.len();
+        let parts: Vec<(NodeId, Bytes)> = if is_flat {
             tree.nodes.iter().filter_map(|node| frames.remove_entry(node)).collect()
         } else {
             let subtrees = tree.subtrees.clone().into_iter();

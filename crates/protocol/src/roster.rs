@@ -290,9 +290,7 @@ impl Roster {
 
     /// Whether the node has answered lately, so that it can be asked for its files.
     pub fn answers(&self, now: Instant, node: NodeId) -> bool {
-        self.get(node).is_some_and(|contact| {
-            !contact.condemned && contact.heard.is_some_and(|heard| now.since(heard) < UP_WITHIN)
-        })
+        self.has_answered_within(now, node, UP_WITHIN)
     }
 
     /// Whether another boot than `boot` still answers, so that the disk has been copied, not moved (R16).
@@ -319,8 +317,13 @@ impl Roster {
     }
 
     pub fn has_just_answered(&self, now: Instant, node: NodeId) -> bool {
-        let heard = self.get(node).and_then(|contact| contact.heard);
-        self.answers(now, node) && heard.is_some_and(|heard| now.since(heard) < JUST_NOW)
+        self.has_answered_within(now, node, JUST_NOW)
+    }
+
+    pub fn has_answered_within(&self, now: Instant, node: NodeId, time: Duration) -> bool {
+        self.get(node).is_some_and(|contact| {
+            !contact.condemned && contact.heard.is_some_and(|heard| now.since(heard) < time)
+        })
     }
 
     /// Whether the node is away, or has been silent for long enough to begin a copy in its place. That

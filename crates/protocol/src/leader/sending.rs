@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_host::{Backoff, Instant, MAX_MESSAGE_BYTES};
+use rustc_hash::FxHashSet;
 
 use super::{Action, Leader, Phase, is_due};
 use crate::archiving::Moment;
-use crate::failover::{STALL_NOTICE_EVERY, StallNotice};
+use crate::failover::{self, STALL_NOTICE_EVERY, StallNotice};
 use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
 use crate::relay::Frames;
@@ -21,6 +22,8 @@ const HEARTBEAT: Duration = Duration::from_millis(50);
 const FULL_HEARTBEAT: Duration = Duration::from_millis(250);
 /// A batch does all that a heartbeat does, so a node that was sent one this recently is spared it.
 const BATCH_SPARES_HEARTBEAT: Duration = Duration::from_millis(30);
+/// An idle node of a large fleet gets only the full heartbeats, until it has been silent for this long.
+const ANSWER_SPARES_HEARTBEAT: Duration = Duration::from_millis(240);
 const FENCE_AGAIN: Duration = Duration::from_millis(100);
 /// A shorter stall would lead no replica to take over, so it is not worth a message to every node.
 const ANNOUNCED_STALL: Duration = Duration::from_secs(1);
@@ -30,9 +33,9 @@ pub(super) const FENCES: Backoff = Backoff::new(FENCE_AGAIN, Duration::from_mill
 pub(super) const BYPASSES: Backoff = Backoff::new(FULL_HEARTBEAT, Duration::from_secs(2));
 /// How long a relay may be silent during recovery, when there are no commits to tell what is usual.
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
-/// Each batch costs a message and an fsync on nearly every node, so larger fleets get fewer.
+/// Each batch costs a message and an fsync on every node that it reaches, so wider batches are fewer.
 const PACE_PER_NODE: Duration = Duration::from_micros(120);
-/// A fleet's size alone justifies no more than this.
+/// A batch's width alone justifies no more than this.
 const SLOWEST_PACE_BY_SIZE: Duration = Duration::from_millis(5);
 /// Relays that are sent batches faster than they can pass them on queue them, and every commit waits
 /// in that queue. Keeping about this many in flight makes batches fewer and larger instead.
@@ -44,14 +47,18 @@ impl Leader {
     /// The shortest interval between batches that this fleet takes well under sustained load.
     /// It may change whenever a batch becomes durable.
     pub fn pace(&self) -> Duration {
-        let by_size =
-            SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.state.layout.nodes.len() as u32);
+        let by_size = SLOWEST_PACE_BY_SIZE.min(PACE_PER_NODE * self.recipients.width() as u32);
         match &self.phase {
-            Phase::Open(shipping) if self.relays.is_some() => {
+            Phase::Open(shipping) if self.relays_batches() => {
                 (shipping.mean_wait() / RELAYED_BATCHES_IN_FLIGHT).clamp(by_size, SLOWEST_PACE)
             }
             _ => by_size,
         }
+    }
+
+    /// Whether batches reach so many nodes that they go through relays.
+    pub(super) fn relays_batches(&self) -> bool {
+        self.relays.is_some() && self.fan_out.relays_to(self.recipients.width())
     }
 
     pub(super) fn ship_new(&mut self, now: Instant) {
@@ -59,9 +66,9 @@ impl Leader {
             && let Some(parcels) = shipping
                 .poll_new(now, &self.state.layout, |node| self.roster.takes_slices(now, node))
         {
-            self.last_shipped = (now, parcels.keys().copied().collect());
+            self.recipients.handle_sent(now, &parcels);
             let frames = self.appends(now, parcels, false);
-            self.send_by_relays(frames, Some(now));
+            self.send_slices(now, frames);
         }
     }
 
@@ -134,24 +141,24 @@ impl Leader {
         }
         tracing::debug!(nodes = parcels.len(), again, "resending slices");
         let frames = self.appends(now, parcels, false);
-        if again {
-            self.send_or_bypass(now, frames)
-        } else {
-            self.send_by_relays(frames, Some(now))
-        }
+        if again { self.send_or_bypass(now, frames) } else { self.send_slices(now, frames) }
     }
 
     pub(super) fn heartbeat(&mut self, now: Instant) {
         let full = is_due(&mut self.due.full_heartbeat, now, FULL_HEARTBEAT);
-        let everyone = self.state.layout.nodes.keys();
-        let mut parcels: Parcels = everyone.map(|&node| (node, Vec::new())).collect();
-        let (shipped, recipients) = &self.last_shipped;
-        if !full && now.since(*shipped) < BATCH_SPARES_HEARTBEAT {
-            for node in recipients {
-                parcels.remove(node);
-            }
-        }
+        let nodes = match full {
+            true => self.state.layout.nodes.keys().copied().collect(),
+            false => self.awaiting_heartbeat(now),
+        };
+        let parcels = nodes.into_iter().map(|node| (node, Vec::new())).collect();
         let mut frames = self.appends(now, parcels, full);
+        // A node answers by the route of its last message, and a relay would hold its acknowledgments up.
+        if self.relays.is_some() && !self.relays_batches() {
+            let direct = frames.extract_if(|&node, _| {
+                self.recipients.is_busy(now, node) && self.roster.has_just_answered(now, node)
+            });
+            self.actions.extend(direct.map(|(to, frame)| Action::Send { to, frame }));
+        }
         if let Some(relays) = &self.relays {
             let answers = |node| self.roster.answers(now, node);
             self.bypasses
@@ -165,6 +172,25 @@ impl Leader {
             frames.retain(|&node, _| full || self.roster.takes_slices(now, node));
         }
         self.send_by_relays(frames, Some(now));
+    }
+
+    /// The nodes that cannot wait for the next full heartbeat. Those that replicas ask about us always
+    /// hear from us this often, and their echoes renew the lease.
+    fn awaiting_heartbeat(&self, now: Instant) -> Vec<NodeId> {
+        let layout = &self.state.layout;
+        let needs_every_echo = !self.is_open() || !self.is_entitled();
+        let sampled: Option<FxHashSet<NodeId>> = failover::sample(layout)
+            .filter(|_| !needs_every_echo)
+            .map(|groups| groups.iter().flatten().map(|member| member.voter.node).collect());
+        let is_idle = |node| {
+            sampled.as_ref().is_some_and(|sampled| !sampled.contains(&node))
+                && !self.recipients.is_busy(now, node)
+                && self.roster.has_answered_within(now, node, ANSWER_SPARES_HEARTBEAT)
+        };
+        let is_spared = |node| {
+            is_idle(node) || self.recipients.was_sent_within(now, node, BATCH_SPARES_HEARTBEAT)
+        };
+        layout.nodes.keys().copied().filter(|&node| !is_spared(node)).collect()
     }
 
     fn assign(&mut self, now: Instant) {
@@ -251,6 +277,13 @@ impl Leader {
 
     pub(super) fn send_direct(&mut self, to: NodeId, ask: RequestBody) {
         self.send_frames([(to, self.frame(to, ask))]);
+    }
+
+    fn send_slices(&mut self, now: Instant, frames: Frames) {
+        match self.relays_batches() {
+            true => self.send_by_relays(frames, Some(now)),
+            false => self.send_frames(frames),
+        }
     }
 
     fn send_by_relays(&mut self, frames: Frames, expecting: Option<Instant>) {

@@ -69,7 +69,7 @@ impl Leader {
             Phase::Open(shipping) => (None, shipping.durable().lsn),
         };
         let floor = self.needed.floor();
-        let relays = self.relays.is_some();
+        let relays = self.relays_batches();
         let blockage = self.blockage(now);
         let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);
         let short_of_room = layout.groups.iter().any(|members| self.is_short_of_room(now, members));

@@ -366,3 +366,21 @@ fn a_sample_of_the_fleet_convicts_a_silent_leader_however_late() {
     assert!(suspicion.should_claim(at(9100), &layout));
     assert!(suspicion.poll_inquiry(at(9100), &layout, 0).len() <= 36);
 }
+
+#[test]
+fn a_replica_that_is_refused_does_not_take_idle_nodes_for_deaf_between_their_heartbeats() {
+    let (layout, mut suspicion) = (layout(300, 400), Suspicion::new(at(0), false));
+    suspicion.handle_refused();
+    let sample = suspicion.poll_inquiry(at(0), &layout, 0);
+    let mut has_surveyed = false;
+    for millis in (100..10_000).step_by(100) {
+        for node in suspicion.poll_inquiry(at(millis), &layout, millis) {
+            let is_idle = !sample.contains(&node);
+            let silence = Duration::from_millis(if is_idle { 280 } else { 40 });
+            suspicion.handle_hearing(node, at(millis), silence);
+            has_surveyed |= is_idle;
+        }
+        assert!(!suspicion.should_claim(at(millis), &layout));
+    }
+    assert!(has_surveyed);
+}
