@@ -182,7 +182,9 @@ def relay_silent(cluster, args):
 
 def zone_and_node(cluster, args, writer=()):
     """The disks are gone. The single node is replaced between the two runs, and the zone in the second."""
-    zone, node = cluster.nodes("storage", "c"), cluster.nodes("storage", "a")[:1]
+    # In a large fleet most nodes hold no page of a small volume, and no commit would miss them.
+    busiest = max(cluster.nodes("storage", "a"), key=lambda it: metric([it], "storage_live_bytes") + metric([it], "storage_record_bytes_total"))
+    zone, node = cluster.nodes("storage", "c"), [busiest]
     with Payments(cluster, args) as load:
         calm = load.during("healthy", args.seconds)
         struck = load.mark_next_second("fault")

@@ -97,7 +97,12 @@ impl Cluster {
             advertise,
             sql_address: String::new(),
             http_address: None,
-            creation: Creation { groups: 2, group_bytes: 1 << 30, storage_nodes: STORAGE.len() },
+            creation: Creation {
+                groups: 2,
+                stripe_groups: None,
+                group_bytes: 1 << 30,
+                storage_nodes: STORAGE.len(),
+            },
             fan_out: self.fan_out,
             last_resort: false,
             snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,

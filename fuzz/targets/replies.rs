@@ -91,7 +91,7 @@ impl Writer {
         let fleet: BTreeMap<_, _> =
             (0..NODES).map(|it| (it.to_string(), registration(it))).collect();
         let (layout, mut history) =
-            (placement::first_layout(GEOMETRY, &fleet).unwrap(), History::default());
+            (placement::first_layout(GEOMETRY, 2, &fleet).unwrap(), History::default());
         history.push(Cut { epoch: Epoch(1), at: Lsn::ZERO, ..Cut::default() });
         let (now, leader, marks) = Default::default();
         let state = VolumeState {

@@ -22,7 +22,7 @@ use ledgerline_protocol::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const GEOMETRY: Geometry = Geometry { stripe_groups: 400, group_pages: 1 << 20 };
+const GROUPS: u32 = 400;
 const BOOT: Boot =
     Boot { number: BootNumber(1), position: JournalPosition(0), author: BootNumber(0) };
 /// 5 ms of Farepath at 60,000 payments a second.
@@ -32,14 +32,22 @@ const RECORD: [u8; 34] = [0; 34];
 const BATCHES: usize = 1000;
 
 fn main() {
-    println!("nodes  us a batch  messages out  bytes out  bytes in");
-    for nodes in [12, 24, 48, 99, 300, 999] {
-        let mut writer = Writer::new(nodes);
-        let mut costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
-        costs.sort_by_key(|cost| cost.time);
-        let Cost { time, messages, sent, received } = costs[BATCHES / 2];
-        let micros = time.as_micros() / 2;
-        println!("{nodes:5} {micros:11} {:13} {:10} {:9}", messages / 2, sent / 2, received / 2);
+    println!(
+        "stripe  nodes  us a batch  us in the worst 1% of ticks  messages out  bytes out  bytes in"
+    );
+    for stripe_groups in [4, GROUPS] {
+        for nodes in [12, 24, 48, 99, 300, 999] {
+            let mut writer = Writer::new(Geometry { stripe_groups, group_pages: 1 << 20 }, nodes);
+            let mut costs: Vec<Cost> = (0..BATCHES).map(|_| writer.two_batches()).collect();
+            costs.sort_by_key(|cost| cost.time);
+            let Cost { time, messages, sent, received } = costs[BATCHES / 2];
+            let [messages, sent, received] = [messages, sent, received].map(|count| count / 2);
+            let (micros, worst) =
+                (time.as_micros() / 2, costs[BATCHES * 99 / 100].time.as_micros());
+            println!(
+                "{stripe_groups:6} {nodes:6} {micros:11} {worst:28} {messages:13} {sent:10} {received:9}"
+            );
+        }
     }
 }
 
@@ -60,7 +68,7 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(nodes: u64) -> Self {
+    fn new(geometry: Geometry, nodes: u64) -> Self {
         let registration = |node: u64| Registration {
             id: NodeId(node.wrapping_mul(0x9e37_79b9_7f4a_7c15)),
             zone: (node % 3).to_string(),
@@ -81,7 +89,8 @@ impl Writer {
             overruled_archive: None,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
-        let layout = placement::first_layout(GEOMETRY, &fleet).expect("there are three zones");
+        let layout =
+            placement::first_layout(geometry, GROUPS, &fleet).expect("there are three zones");
         let mut segments: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for member in layout.groups.iter().flatten() {
             segments.entry(member.voter.node).or_default().push(member.voter.id);
@@ -113,8 +122,9 @@ impl Writer {
             if let Some(tails) = &mut self.tails {
                 let lsn = tails.lsn.next().max(Lsn::first(Epoch(1)));
                 let record = |page| Record { page: PageId(page), change: &RECORD };
+                let geometry = self.leader.state().layout.geometry;
                 let batch =
-                    Batch::new(GEOMETRY, tails, lsn, &Vec::from_iter((0..RECORDS).map(record)));
+                    Batch::new(geometry, tails, lsn, &Vec::from_iter((0..RECORDS).map(record)));
                 self.timed(|leader, now| leader.append(now, batch));
             }
             self.exchange();

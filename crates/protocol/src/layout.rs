@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use ledgerline_log::{GroupId, PageId};
+use ledgerline_log::port::Tails;
+use ledgerline_log::{GroupId, Lsn, PageId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode_only_if_sound, is_default};
@@ -39,6 +40,7 @@ impl fmt::Debug for NodeId {
 
 /// How pages map to groups, which is fixed when the volume is made. Pages are striped over
 /// `stripe_groups` groups; when those are full, the next pages are striped over as many new ones.
+/// Pages are allocated from the lowest number up, so with narrow stripes those of like age share groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct Geometry {
@@ -136,6 +138,12 @@ impl Layout {
 
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Members)> {
         (0..).map(GroupId).zip(&self.groups)
+    }
+
+    /// The number of groups up to the end of the last stripe that has been written, or of the first.
+    pub fn groups_in_use(&self, tails: &Tails) -> usize {
+        let last = tails.groups.iter().rposition(|&lsn| lsn > Lsn::ZERO).unwrap_or(0);
+        (last + 1).next_multiple_of(self.geometry.stripe_groups as usize).min(self.groups.len())
     }
 
     /// The place of the other member in the zone of member `index`.

@@ -17,7 +17,7 @@ use ledgerline_log::{GroupId, Lsn};
 use serde::{Deserialize, Serialize};
 
 use crate::history::Cut;
-use crate::layout::{MAX_GROUPS, WRITE_QUORUM};
+use crate::layout::WRITE_QUORUM;
 use crate::metadata::{Claimant, Mark, Registration, VolumeState};
 use crate::{DurablePoint, Geometry, History, NodeId, placement};
 
@@ -89,10 +89,7 @@ impl Origin {
         registrations: &BTreeMap<String, Registration>,
         nonce: u64,
     ) -> Option<VolumeState> {
-        let mut layout = placement::first_layout(self.geometry, registrations)?;
-        while layout.groups.len() < self.groups.min(MAX_GROUPS) as usize {
-            placement::add_stripe(&mut layout, |_| true).then_some(())?;
-        }
+        let layout = placement::first_layout(self.geometry, self.groups, registrations)?;
         // The pages bear LSNs up to the origin's, and all new ones must be later.
         let epoch = self.lsn.epoch().next();
         let mut history = History::default();

@@ -4,18 +4,27 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::layout::{COPIES_PER_ZONE, Member, Members, Node, ZONES};
+use crate::layout::{COPIES, COPIES_PER_ZONE, MAX_GROUPS, Member, Members, Node, ZONES};
 use crate::metadata::Registration;
+use crate::relay::DIRECT_UP_TO_NODES;
 use crate::{Geometry, Layout, NodeId, SegmentId};
 
 /// A zone keeps to lanes only if it has this many nodes. In a smaller zone, keeping to lanes would
 /// leave too little choice to balance the load.
 const LANES_FROM_NODES: usize = 8;
 
-/// Makes a new volume's layout, or returns `None` unless there are three zones of at least two
-/// nodes.
+/// The most groups that a new volume on so many nodes fills at a time: as many as the writer can reach
+/// without relays. A narrower stripe would spare no message, and would leave a small volume's reads and
+/// repair to fewer disks. See `journal/narrow-stripes.md`.
+pub fn widest_usual_stripe(nodes: usize) -> u32 {
+    if nodes <= DIRECT_UP_TO_NODES { MAX_GROUPS } else { (DIRECT_UP_TO_NODES / COPIES) as u32 }
+}
+
+/// Makes a new volume's layout, of as many stripes as hold `groups`. Returns `None` unless there are
+/// three zones of at least two nodes.
 pub fn first_layout(
     geometry: Geometry,
+    groups: u32,
     registrations: &BTreeMap<String, Registration>,
 ) -> Option<Layout> {
     let mut layout = Layout {
@@ -28,7 +37,9 @@ pub fn first_layout(
     for (name, entry) in registrations.iter().filter(|(_, entry)| !entry.draining) {
         enrol(&mut layout, name, entry);
     }
-    add_stripe(&mut layout, |_| true).then_some(layout)
+    let stripes = groups.div_ceil(geometry.stripe_groups);
+    let stripes = stripes.min(MAX_GROUPS / geometry.stripe_groups).max(1);
+    add_stripes(&mut layout, stripes, |_| true).then_some(layout)
 }
 
 /// Adds a node to the emptier lane of its zone.
@@ -47,8 +58,8 @@ pub fn enrol(layout: &mut Layout, name: &str, entry: &Registration) {
     layout.nodes.insert(entry.id, node);
 }
 
-/// Adds one stripe's worth of empty groups, on `preferred` nodes where a zone has enough of them.
-pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bool {
+/// Adds stripes of empty groups, on `preferred` nodes where a zone has enough of them.
+pub fn add_stripes(layout: &mut Layout, stripes: u32, preferred: impl Fn(NodeId) -> bool) -> bool {
     let everyone = Placer::new(layout, |_| true);
     let mut placer = Placer::new(layout, preferred);
     for (zone, mut spares) in everyone.zones {
@@ -73,7 +84,7 @@ pub fn add_stripe(layout: &mut Layout, preferred: impl Fn(NodeId) -> bool) -> bo
         return false;
     }
     let zones: Vec<String> = placer.zones.keys().cloned().collect();
-    for _ in 0..layout.geometry.stripe_groups {
+    for _ in 0..stripes * layout.geometry.stripe_groups {
         let mut members: Vec<Member> = Vec::new();
         for zone in zones.iter().flat_map(|zone| [zone; COPIES_PER_ZONE]) {
             let node =
@@ -99,11 +110,16 @@ fn heir(member: &Member) -> NodeId {
 
 impl Placer {
     pub fn new(layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
+        Self::of_first(layout.groups.len(), layout, usable)
+    }
+
+    /// As [`Self::new`], but a node's load counts only its segments of the first so many groups.
+    pub fn of_first(groups: usize, layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
         let mut placer = Self { zones: BTreeMap::new(), loads: BTreeMap::new() };
         for (&id, node) in layout.nodes.iter().filter(|(id, _)| usable(**id)) {
             placer.zones.entry(node.zone.clone()).or_default().push((id, node.lane));
         }
-        for member in layout.groups.iter().flatten() {
+        for member in layout.groups.iter().take(groups).flatten() {
             placer.shift(None, heir(member));
         }
         placer
@@ -112,7 +128,7 @@ impl Placer {
     /// As [`Self::new`], but a node's load is its number of standbys. The copies that commits wait for
     /// are then spread evenly, whatever else the nodes hold.
     pub fn for_standbys(layout: &Layout, usable: impl Fn(NodeId) -> bool) -> Self {
-        let mut placer = Self { loads: BTreeMap::new(), ..Self::new(layout, usable) };
+        let mut placer = Self::of_first(0, layout, usable);
         for standby in layout.groups.iter().flatten().filter_map(|member| member.standby) {
             placer.shift(None, standby.node);
         }

@@ -2,10 +2,12 @@
 //! after a grace, so that a node that is briefly away is caught up rather than replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
 use ledgerline_log::GroupId;
+use ledgerline_log::port::Tails;
 
 use crate::layout::{Member, WRITE_QUORUM};
 use crate::membership::Changes;
@@ -112,12 +114,39 @@ impl Repair {
     }
 
     /// Adds learners to `next` where they are needed, and withdraws those that no longer are.
-    pub fn plan(&self, now: Instant, next: &mut Layout, roster: &Roster, changes: &Changes) {
+    ///
+    /// The groups that have pages, by `tails`, are spread evenly by themselves, or one node could get
+    /// all the data and another only empty segments. The empty groups then even out the totals.
+    pub fn plan(
+        &self,
+        now: Instant,
+        next: &mut Layout,
+        roster: &Roster,
+        changes: &Changes,
+        tails: &Tails,
+    ) {
+        let in_use = next.groups_in_use(tails);
+        for groups in [0..in_use, in_use..next.groups.len()] {
+            if !groups.is_empty() {
+                self.plan_groups(now, next, roster, changes, groups);
+            }
+        }
+    }
+
+    /// Plans for whole stripes. A node's load is its segments of these groups and of all before them.
+    fn plan_groups(
+        &self,
+        now: Instant,
+        next: &mut Layout,
+        roster: &Roster,
+        changes: &Changes,
+        groups: Range<usize>,
+    ) {
         let usurpers = roster.usurpers(now, next);
         let usable = |node| self.is_usable(now, roster, node) && !usurpers.contains(&node);
-        let mut placer = Placer::new(next, usable);
+        let mut placer = Placer::of_first(groups.end, next, usable);
         // Where commits are waiting, a slow or draining node is better than none.
-        let last_resort = Placer::new(next, |node| {
+        let last_resort = Placer::of_first(groups.end, next, |node| {
             roster.condition(now, node) == Condition::Up && !usurpers.contains(&node)
         });
         let settled = self.have_arrivals_settled(now);
@@ -125,10 +154,11 @@ impl Repair {
         let mut moves =
             next.groups.iter().flatten().filter(|member| member.learner.is_some()).count();
 
+        // A stripe's groups are busy at the same time, so a new node gets one of each stripe before two of any.
+        let width = next.geometry.stripe_groups as usize;
+        let across_stripes = (0..width).flat_map(|at| groups.clone().skip(at).step_by(width));
         // Go through the members of each group that is not in the middle of a change.
-        for group in
-            (0..next.groups.len()).filter(|&group| !changes.contains(GroupId(group as u32)))
-        {
+        for group in across_stripes.filter(|&group| !changes.contains(GroupId(group as u32))) {
             let conditions =
                 next.groups[group].map(|member| roster.condition(now, member.voter.node));
             let up = conditions.iter().filter(|&&condition| condition == Condition::Up).count();

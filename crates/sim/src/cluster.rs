@@ -370,7 +370,7 @@ impl World {
     }
 
     fn boot_database(self: &Arc<Self>, node: &Node, process: &Process) {
-        let Plan { groups, group_bytes, fan_out, repair, .. } = self.plan;
+        let Plan { groups, stripe_groups, group_bytes, fan_out, repair, .. } = self.plan;
         let config = ledgerline_volume::Config {
             name: node.configured_name(),
             zone: ZONES[node.zone()].to_owned(),
@@ -383,7 +383,12 @@ impl World {
                 .iter()
                 .take(self.plan.last_resorts)
                 .any(|it| it == node),
-            creation: Creation { groups, group_bytes, storage_nodes: self.plan.storage_nodes() },
+            creation: Creation {
+                groups,
+                stripe_groups,
+                group_bytes,
+                storage_nodes: self.plan.storage_nodes(),
+            },
             fan_out,
             repair,
             cache_bytes: usize::MAX,

@@ -24,7 +24,7 @@ pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SE
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for
 /// what it once found is run in the edition that found it.
-pub const EDITION: u32 = 5;
+pub const EDITION: u32 = 6;
 
 /// What runs above the volume on the database nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +86,8 @@ pub struct Plan {
     /// How many of those, from the first, are writers of last resort.
     pub last_resorts: usize,
     pub groups: u32,
+    /// How many groups are filled at a time. Most plans fill them all, whatever the fleet's size.
+    pub stripe_groups: Option<u32>,
     pub group_bytes: u64,
     pub fan_out: FanOut,
     pub repair: RepairPolicy,
@@ -118,6 +120,7 @@ impl Plan {
             databases: 3,
             last_resorts: 0,
             groups: 3,
+            stripe_groups: Some(u32::MAX),
             group_bytes: 10 << 30,
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
@@ -204,7 +207,26 @@ impl Plan {
         if edition >= 4 && rng.chance(PERMANENT_STANDBYS_CHANCE) {
             plan.repair.standbys = StandbyPolicy::Always;
         }
+        if edition >= 6 && rng.chance(NARROW_STRIPES_CHANCE) {
+            plan.narrow_stripes(rng);
+        }
         plan
+    }
+
+    /// Leaves most groups idle. Some of these seeds have a fleet so large that its idle nodes get fewer
+    /// heartbeats, and that batches go through relays only when they are wide.
+    fn narrow_stripes(&mut self, rng: &mut Rng) {
+        let width = *rng.pick(&[1, 2, 4]);
+        self.stripe_groups = Some(width);
+        self.groups = self.groups.max(8).next_multiple_of(width);
+        if rng.chance(0.5) {
+            self.group_bytes = *rng.pick(&[48, 192]) / u64::from(width) * PAGE_SIZE as u64;
+        }
+        if self.storage_nodes() < 39 && rng.chance(IDLE_NODES_CHANCE) {
+            self.nodes_by_zone = [13; 3];
+            self.groups = 16;
+            self.fan_out = *rng.pick(&[FanOut::Auto, FanOut::RelaysAbove(12)]);
+        }
     }
 
     pub fn storage_nodes(&self) -> usize {
@@ -216,6 +238,9 @@ const PAGES_CHANCE: f64 = 0.4;
 const PERMANENT_STANDBYS_CHANCE: f64 = 0.35;
 const COSTS_CHANCE: f64 = 0.2;
 const FEW_CUTS_CHANCE: f64 = 0.25;
+/// The other seeds spread their batches over all groups, which is harder for recovery.
+const NARROW_STRIPES_CHANCE: f64 = 0.35;
+const IDLE_NODES_CHANCE: f64 = 0.15;
 
 fn draw_limits(rng: &mut Rng) -> Limits {
     let tiny = Limits::tiny();

@@ -52,6 +52,9 @@ pub struct Options {
     fan_out: String,
     #[arg(long, default_value_t = 400)]
     groups: u32,
+    /// How many groups are filled at a time [default: all, so that every batch is spread widely]
+    #[arg(long)]
+    stripe_groups: Option<u32>,
     #[arg(long, default_value_t = 256)]
     cache_mb: u32,
     #[arg(long)]
@@ -291,6 +294,7 @@ fn configuration(options: &Options, nodes: &[Node]) -> String {
         "secrets = 'secrets'\ngroups = {groups}\ncache_mb = {cache_mb}\njournal_mb = {journal_mb}\n\
          threads = {threads}\nfan_out = '{fan_out}'\nrepair_grace_s = {repair_grace_s}\n"
     );
+    _ = writeln!(settings, "stripe_groups = {}", options.stripe_groups.unwrap_or(*groups));
     if let Some(megabytes) = options.client_memory_mb {
         _ = writeln!(settings, "client_memory_mb = {megabytes}");
     }

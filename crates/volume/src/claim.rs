@@ -178,7 +178,8 @@ pub async fn claim(
 fn first_layout(node: &VolumeNode, registrations: &Registrations) -> Option<Layout> {
     let creation = node.config.creation;
     let group_pages = (creation.group_bytes / PAGE_SIZE as u64).max(1);
-    let geometry = Geometry { stripe_groups: creation.groups.max(1), group_pages };
-    placement::first_layout(geometry, registrations)
+    let usual = placement::widest_usual_stripe(registrations.len());
+    let stripe_groups = creation.stripe_groups.unwrap_or(usual).min(creation.groups).max(1);
+    placement::first_layout(Geometry { stripe_groups, group_pages }, creation.groups, registrations)
         .filter(|_| registrations.len() >= creation.storage_nodes)
 }

@@ -75,8 +75,11 @@ pub struct Config {
 /// How to make the volume if the metadata store has none.
 #[derive(Clone, Copy, Debug)]
 pub struct Creation {
+    /// This is rounded up to whole stripes.
     pub groups: u32,
-    /// When its groups are this full, the volume gains as many again as it began with.
+    /// How many groups are filled at a time, if that is not left to the fleet's size.
+    pub stripe_groups: Option<u32>,
+    /// When a stripe's groups are this full, new pages go to the next stripe.
     pub group_bytes: u64,
     /// Waits until this many storage nodes have registered, so that the first layout uses them all.
     pub storage_nodes: usize,

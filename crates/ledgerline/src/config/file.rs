@@ -91,7 +91,11 @@ impl Cluster {
         if self.journal_mb.is_some_and(|megabytes| megabytes > MAX_JOURNAL_MB) {
             return at("journal_mb", format!("journal_mb must be at most {MAX_JOURNAL_MB}"));
         }
-        let sizes = [("group_mb", self.group_mb), ("journal_mb", self.journal_mb)];
+        let sizes = [
+            ("stripe_groups", self.stripe_groups.map(u64::from)),
+            ("group_mb", self.group_mb),
+            ("journal_mb", self.journal_mb),
+        ];
         for (key, value) in sizes.into_iter().chain([("threads", self.threads.map(u64::from))]) {
             if value == Some(0) {
                 return at(key, format!("{key} cannot be 0; remove the line to get the default"));

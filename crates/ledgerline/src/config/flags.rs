@@ -127,7 +127,10 @@ pub struct Tuning {
     /// A new volume's protection groups [default: 400]
     #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_GROUPS)))]
     pub groups: Option<u32>,
-    /// The size at which a new volume's groups are full, and it gains more [default: 10240]
+    /// How many of a new volume's groups are filled at a time [default: 4 on over 24 nodes, or else all]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_GROUPS)))]
+    pub stripe_groups: Option<u32>,
+    /// The size at which a new volume's groups are full, and the next are filled [default: 10240]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 30))]
     group_mb: Option<u64>,
     /// A database node's page cache [default: a share of the machine's memory]
@@ -165,6 +168,7 @@ pub struct Tuning {
 impl Tuning {
     pub fn apply(&self, cluster: &mut Cluster) {
         cluster.groups = self.groups.or(cluster.groups);
+        cluster.stripe_groups = self.stripe_groups.or(cluster.stripe_groups);
         cluster.group_mb = self.group_mb.or(cluster.group_mb);
         cluster.cache_mb = self.cache_mb.or(cluster.cache_mb);
         cluster.client_memory_mb = self.client_memory_mb.or(cluster.client_memory_mb);

@@ -44,8 +44,9 @@ pub struct Cluster {
     /// The embedded store. In a file it is the node whose role is `meta`.
     #[serde(skip)]
     pub meta: Option<Address>,
-    /// These three matter only when the volume is created.
+    /// These four matter only when the volume is created.
     pub groups: Option<u32>,
+    pub stripe_groups: Option<u32>,
     pub group_mb: Option<u64>,
     #[serde(skip)]
     pub storage_nodes: Option<usize>,
@@ -119,7 +120,7 @@ pub enum Role {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum FanOut {
-    /// Relays once the fleet is large
+    /// Relays once batches reach many nodes
     Auto,
     Direct,
     Relays,

@@ -383,6 +383,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         last_resort: node.last_resort,
         creation: Creation {
             groups: cluster.groups.unwrap_or(DEFAULT_GROUPS),
+            stripe_groups: cluster.stripe_groups,
             group_bytes: cluster.group_mb.unwrap_or(DEFAULT_GROUP_MB) << 20,
             storage_nodes: cluster.storage_nodes.unwrap_or(COPIES),
         },

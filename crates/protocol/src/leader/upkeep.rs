@@ -30,6 +30,8 @@ const PROMOTION_INTERVAL: Duration = Duration::from_secs(1);
 /// A volume of small groups keeps this much room recorded, if so many stripes hold it.
 const LEAST_HEADROOM_BYTES: u64 = 1 << 30;
 const MOST_SPARE_STRIPES: u64 = 4;
+/// A volume of many narrow stripes keeps this fraction of its groups ahead of its pages.
+const SPARE_SHARE: u64 = 16;
 /// Bounds the reserve. It is more than the writes that can be under way, unless one transaction has
 /// buffered that much.
 const MOST_RESERVE_BYTES: u64 = 2 << 30;
@@ -41,6 +43,11 @@ fn wanted_headroom(geometry: Geometry) -> u64 {
     let stripe = geometry.stripe_pages();
     let least = LEAST_HEADROOM_BYTES / PAGE_SIZE as u64;
     least.min(stripe.saturating_mul(MOST_SPARE_STRIPES)).max(stripe / 2)
+}
+
+/// The pages that the recorded groups hold.
+fn capacity(layout: &Layout) -> u64 {
+    (layout.groups.len() as u64).saturating_mul(layout.geometry.group_pages)
 }
 
 /// The last of the recorded pages do not count as headroom. Once the headroom is gone and the store
@@ -166,7 +173,7 @@ impl Leader {
                     self.due.promotion = now + PROMOTION_INTERVAL;
                 }
             }
-            self.repair.plan(now, &mut next, &self.roster, &self.changes);
+            self.repair.plan(now, &mut next, &self.roster, &self.changes, target);
             let VolumeState { layout, history, .. } = &self.state;
             let facts = Facts { layout, history, roster: &self.roster, quorum: &self.quorum };
             self.standbys.plan(now, &mut next, facts, &self.repair, &self.changes, recent);
@@ -174,8 +181,8 @@ impl Leader {
         let usurpers = self.roster.usurpers(now, &next);
         if self.is_open()
             && may_change_voters
-            && self.headroom() < wanted_headroom(next.geometry)
-            && placement::add_stripe(&mut next, |node| {
+            && self.headroom() < wanted_headroom(next.geometry).max(capacity(&next) / SPARE_SHARE)
+            && placement::add_stripes(&mut next, 1, |node| {
                 self.repair.is_usable(now, &self.roster, node) && !usurpers.contains(&node)
             })
         {
@@ -191,8 +198,7 @@ impl Leader {
     /// and the reserve.
     pub fn headroom(&self) -> u64 {
         let layout = &self.state.layout;
-        let capacity = (layout.groups.len() as u64).saturating_mul(layout.geometry.group_pages);
-        let capacity = capacity.saturating_sub(reserve(layout.geometry));
+        let capacity = capacity(layout).saturating_sub(reserve(layout.geometry));
         match &self.phase {
             Phase::Open(shipping) => capacity.saturating_sub(shipping.highest_page().0),
             Phase::Recovering(_) => capacity,

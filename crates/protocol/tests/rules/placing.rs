@@ -2,17 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledgerline_log::Lsn;
+use ledgerline_log::port::Tails;
 use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::Boot;
-use ledgerline_protocol::placement::Placer;
+use ledgerline_protocol::placement::{self, Placer};
 use ledgerline_protocol::repair::{Repair, RepairPolicy};
 use ledgerline_protocol::roster::Roster;
-use ledgerline_protocol::{BootNumber, JournalPosition, Layout, NodeId};
+use ledgerline_protocol::{BootNumber, Geometry, JournalPosition, Layout, NodeId};
 
+use crate::fleet::registrations;
 use crate::{at, layout};
 
 /// The layout that repair plans at `millis`, when the `silent` nodes have never answered.
 fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout {
+    planned_with(layout, &Tails::default(), millis, silent)
+}
+
+fn planned_with(
+    layout: &Layout,
+    tails: &Tails,
+    millis: u64,
+    silent: impl Fn(u64) -> bool,
+) -> Layout {
     let mut roster = Roster::new(at(0), &BTreeMap::new());
     roster.set_layout(layout);
     for &node in layout.nodes.keys().filter(|node| !silent(node.0)) {
@@ -29,6 +41,7 @@ fn planned(layout: &Layout, millis: u64, silent: impl Fn(u64) -> bool) -> Layout
         &mut next,
         &roster,
         &Changes::default(),
+        tails,
     );
     next
 }
@@ -87,4 +100,33 @@ fn after_a_zone_and_a_node_only_the_groups_that_cannot_commit_are_repaired_at_on
     let moves = moves(&planned(&layout, 2500, |node| node % 3 == 0 || node == 1));
     assert_eq!(moves.len(), 200);
     assert!(moves.iter().all(|&(from, to)| from == NodeId(1) && to.0 % 3 == 1), "never 3+3");
+}
+
+#[test]
+fn a_fleet_that_grows_spreads_the_groups_in_use_evenly_and_then_moves_nothing() {
+    let geometry = Geometry { stripe_groups: 4, group_pages: 1000 };
+    for (before, after, in_use) in [(6, 12, 4), (12, 15, 20), (24, 48, 40), (300, 303, 400)] {
+        let mut layout = placement::first_layout(geometry, 400, &registrations(before)).unwrap();
+        let tails = Tails { lsn: Lsn(1), groups: vec![Lsn(1); in_use] };
+        assert_eq!(moves(&planned_with(&layout, &tails, 5000, |_| false)), []);
+        for (name, entry) in registrations(after).iter().filter(|(_, it)| it.id.0 >= before) {
+            placement::enrol(&mut layout, name, entry);
+        }
+        let has_settled = (0..100).any(|_| {
+            layout = planned_with(&layout, &tails, 5000, |_| false);
+            let is_settled = moves(&layout).is_empty();
+            for member in layout.groups.iter_mut().flatten() {
+                member.voter = member.learner.take().unwrap_or(member.voter);
+            }
+            is_settled
+        });
+        assert!(has_settled, "{after} nodes");
+        for groups in [in_use, 400] {
+            assert_eq!(
+                Placer::of_first(groups, &layout, |_| true).overloaded(),
+                [],
+                "{after} nodes"
+            );
+        }
+    }
 }

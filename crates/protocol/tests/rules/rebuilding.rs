@@ -100,7 +100,7 @@ fn a_stripe_that_lay_wholly_on_lost_disks_is_not_forgotten() {
         placement::enrol(&mut layout, &name, &registration);
     }
     let newest: Vec<_> = (6..12).map(NodeId).collect();
-    assert!(placement::add_stripe(&mut layout, |node| newest.contains(&node)));
+    assert!(placement::add_stripes(&mut layout, 1, |node| newest.contains(&node)));
     assert_eq!(rebuild_without(&layout, &newest[..3]), Ok(8));
     let outcome = rebuild_without(&layout, &newest);
     assert!(outcome.is_err(), "{outcome:?} of 8 groups");
@@ -137,7 +137,7 @@ fn lost_nodes_that_could_have_committed_alone_need_an_operators_word() {
 fn disks_that_missed_a_stripe_are_given_its_segments_empty() {
     let before = layout(6, 2);
     let mut after = Layout { version: 2, ..before.clone() };
-    assert!(placement::add_stripe(&mut after, |_| true));
+    assert!(placement::add_stripes(&mut after, 1, |_| true));
     let witnesses =
         [(&before, 2), (&before, 5), (&after, 4)].map(|(it, id)| witness(it, NodeId(id)));
     let lost = [0, 3, 1].map(|id| declare(&after, NodeId(id)));
@@ -184,7 +184,7 @@ fn a_lost_newcomer_is_no_fourth_lost_voter() {
 fn a_group_that_only_lost_disks_had_heard_of_is_made_anew() {
     let before = layout(12, 2);
     let mut after = Layout { version: 2, ..before.clone() };
-    assert!(placement::add_stripe(&mut after, |_| true));
+    assert!(placement::add_stripes(&mut after, 1, |_| true));
     let voters = nodes_of(&after, GroupId(3));
     let left = after.nodes.keys().filter(|id| !voters[..3].contains(id));
     let account = |&id| witness(if voters.contains(&id) { &before } else { &after }, id);

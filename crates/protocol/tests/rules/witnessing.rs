@@ -63,7 +63,7 @@ fn no_write_takes_the_metadata_back_or_changes_voters_unannounced() {
         |next| next.generation.number -= 1,
         |next| next.generation.claim += 1,
         |next| next.layout.groups[0][0].voter = next.layout.new_segment(NodeId(0)),
-        |next| _ = placement::add_stripe(&mut next.layout, |_| true),
+        |next| _ = placement::add_stripes(&mut next.layout, 1, |_| true),
     ];
     assert_eq!(before.check_follows(&before), Ok(()));
     for (index, fault) in faults.into_iter().enumerate() {

@@ -38,4 +38,5 @@ mod stage;
 mod standbys;
 mod stewardship;
 mod storms;
+mod stripes;
 mod witnesses;

@@ -149,7 +149,12 @@ fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
         sql_address: String::new(),
         http_address: None,
         last_resort: false,
-        creation: Creation { groups: 3, group_bytes: 1 << 30, storage_nodes: 6 },
+        creation: Creation {
+            groups: 3,
+            stripe_groups: None,
+            group_bytes: 1 << 30,
+            storage_nodes: 6,
+        },
         fan_out: FanOut::Auto,
         repair: Default::default(),
         cache_bytes: usize::MAX,

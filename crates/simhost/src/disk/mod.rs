@@ -105,6 +105,8 @@ struct State {
     unsynced_names: VecDeque<NameChange>,
     /// Changes of names ever made, so that a sync covers only those made before it began.
     name_changes: u64,
+    /// Syncs of files ever made.
+    syncs: u64,
     /// Removed files that are being freed in steps. Each takes room while its handle is open.
     claimed: Vec<Weak<Claim>>,
     /// In the machine's memory, so no image has them.
@@ -142,6 +144,7 @@ impl Drive {
             durable_names: Names::new(),
             unsynced_names: VecDeque::new(),
             name_changes: 0,
+            syncs: 0,
             claimed: Vec::new(),
             memos: BTreeMap::new(),
             neighbour: None,
@@ -155,6 +158,11 @@ impl Drive {
 
     pub fn change_conditions(&self, change: impl FnOnce(&mut DiskConditions)) {
         change(&mut self.state.lock().conditions);
+    }
+
+    /// How often a file has been synced.
+    pub fn syncs(&self) -> u64 {
+        self.state.lock().syncs
     }
 
     /// The least that a power cut would leave.

@@ -218,6 +218,7 @@ impl File for Handle {
     fn sync(&self) -> BoxFuture<'_, io::Result<()>> {
         let changes = self.inode.lock().changes;
         let sync = move |state: &mut State| {
+            state.syncs += 1;
             let mut inode = self.inode.lock();
             let Some(failure) = state.conditions.failed_sync else {
                 inode.sync(changes);

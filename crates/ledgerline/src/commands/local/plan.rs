@@ -79,9 +79,10 @@ impl Shape {
         origin: &Origin,
         read_only: bool,
     ) -> anyhow::Result<Cluster> {
-        let groups = Some(origin.geometry.stripe_groups);
+        let (groups, stripe_groups) = (Some(origin.groups), Some(origin.geometry.stripe_groups));
         let origin = Some(origin.clone());
-        self.apply(Cluster { groups, origin, read_only, ..self.saved_or_blank(dir)? }, dir)
+        let saved = self.saved_or_blank(dir)?;
+        self.apply(Cluster { groups, stripe_groups, origin, read_only, ..saved }, dir)
     }
 
     fn saved_or_blank(&self, dir: &Path) -> anyhow::Result<Cluster> {
@@ -95,6 +96,10 @@ impl Shape {
         ensure!(
             self.tuning.groups.is_none_or(|it| it == groups),
             "this volume was made with --groups {groups}"
+        );
+        ensure!(
+            self.tuning.stripe_groups.is_none_or(|it| Some(it) == cluster.stripe_groups),
+            "this volume was not made with that --stripe-groups, and its stripes cannot change"
         );
         if !self.etcd.is_empty() {
             ensure!(!cluster.etcd.is_empty(), "this cluster was made without --etcd");
@@ -149,6 +154,7 @@ impl Shape {
             etcd: self.etcd.clone(),
             etcd_prefix: (!self.etcd.is_empty()).then_some(prefix),
             groups: Some(self.tuning.groups.unwrap_or(DEFAULT_GROUPS)),
+            stripe_groups: self.tuning.stripe_groups,
             ..Cluster::default()
         })
     }
