@@ -133,6 +133,7 @@ pub struct Space {
 /// What it takes to merge every segment in turn.
 #[derive(Clone, Copy)]
 pub struct Upkeep {
+    /// How many segments grow along with the largest, which is one of them.
     pub segments: u64,
     pub largest_segment: u64,
     /// The live bytes of the fullest file that segments share.

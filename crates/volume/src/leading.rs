@@ -62,6 +62,9 @@ const SLOWEST_CLAIM: Duration = Duration::from_secs(30);
 /// A writer that has heard from neither storage nor the metadata store for this long is about to
 /// have a successor, and nobody will be able to tell it so.
 const CUT_OFF_AFTER: Duration = Duration::from_millis(1500);
+/// With room for fewer batches than this, a commit that fits one may be refused, as it must find room for
+/// its rows and for their leaves too.
+const SHORTAGE_BATCHES: u64 = 3;
 
 pub enum Input {
     /// A storage node's reply, with the time at which it was read.
@@ -499,7 +502,7 @@ impl LeaderDriver<'_> {
         let room = self.leader.room(now);
         self.room.set(room);
         // A commit is refused before it would take the last of the room, so that may never be zero.
-        if room.for_growth < self.leader.batch_bytes() as u64 {
+        if room.for_growth < SHORTAGE_BATCHES * self.leader.batch_bytes() as u64 {
             self.leader.handle_shortage(now);
         }
         let epoch = self.leader.state().epoch;

@@ -113,6 +113,24 @@ fn a_commit_that_is_larger_than_the_disks_is_refused_and_leaves_nothing_on_them(
 }
 
 #[test]
+fn the_segments_of_empty_stripes_do_not_make_a_disk_seem_to_have_more_room() {
+    let usable_bytes = |groups| {
+        let usable = std::cell::Cell::new(0);
+        let narrow = |plan: &mut Plan| {
+            small_journals(plan);
+            (plan.groups, plan.stripe_groups) = (groups, Some(1));
+        };
+        play_times(1, narrow, async |stage| {
+            tree_on_small_disks(stage).await;
+            usable.set(begin(stage).room_for_growth());
+        });
+        usable.get()
+    };
+    let (alone, beside_empty) = (usable_bytes(1), usable_bytes(8));
+    assert!((alone / 2..=alone).contains(&beside_empty), "{beside_empty} against {alone}");
+}
+
+#[test]
 fn a_large_deletion_on_nearly_full_disks_is_refused_and_a_drop_then_gives_the_room_back() {
     play_times(1, small_journals, async |stage| {
         let tree = tree_on_small_disks(stage).await;
@@ -437,6 +455,15 @@ fn scattered_deletions_make_room_for_a_large_insert_while_small_commits_go_on() 
 /// Writes are refused before they would take the last spare byte, so no disk calls itself short.
 #[test]
 fn log_that_is_held_for_an_absent_archive_gives_way_once_writes_are_refused() {
+    overwrite_without_the_archive(400);
+}
+
+#[test]
+fn log_that_is_held_for_an_absent_archive_gives_way_to_commits_that_nearly_fill_a_batch() {
+    overwrite_without_the_archive(900);
+}
+
+fn overwrite_without_the_archive(rows: u32) {
     let archived = |plan: &mut Plan| {
         small_journals(plan);
         // The limit is never reached. A plan that has one expects gaps.
@@ -447,7 +474,7 @@ fn log_that_is_held_for_an_absent_archive_gives_way_once_writes_are_refused() {
         let tree = tree_on_small_disks(stage).await;
         stage.site().bucket.set_conditions(BucketConditions { down: true, ..FAIR_WEATHER });
         // Each round writes other values over almost the same rows.
-        let overwrite = async |round: u32| insert(stage, tree, round..round + 400, 1000).await;
+        let overwrite = async |round: u32| insert(stage, tree, round..round + rows, 1000).await;
         let (mut round, mut refusals) = (0, 0);
         while refusals < 4 {
             match overwrite(round).await {

@@ -59,9 +59,13 @@ fn upkeep(store: &Store) -> Upkeep {
         }
     }
     let segments = store.segments();
+    let largest = segments.values().map(|it| (it.stack().bytes(), it.group)).max();
+    // Only the segments of its own stripe share the log that makes the largest grow.
+    let stripe_groups = store.stripe_groups.load(Relaxed);
+    let stripe = largest.map(|(_, group)| group.0 / stripe_groups);
     Upkeep {
-        segments: segments.len() as u64,
-        largest_segment: segments.values().map(|it| it.stack().bytes()).max().unwrap_or(0),
+        segments: segments.keys().filter(|it| Some(it.0 / stripe_groups) == stripe).count() as u64,
+        largest_segment: largest.map_or(0, |(bytes, _)| bytes),
         to_move,
         new_files: segments.len().saturating_sub(with_own_file.len()) as u64,
     }

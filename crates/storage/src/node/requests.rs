@@ -334,6 +334,7 @@ impl StorageNode {
         self.store.stacks_changed.notify_one();
         self.intake.follow_segments();
         self.holes.assign(&assign);
+        self.store.stripe_groups.store(assign.geometry.stripe_groups, Relaxed);
         self.admitted = true;
         self.store.is_admitted.store(true, Relaxed);
     }

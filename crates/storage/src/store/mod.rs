@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -125,6 +125,8 @@ pub struct Store {
     pub layer_writes: Throughput,
     /// A leader has given this boot an assignment.
     pub is_admitted: AtomicBool,
+    /// How many groups are filled together. All count so until this boot has an assignment.
+    pub stripe_groups: AtomicU32,
     /// Set by every request that arrives, for whichever disk.
     pub was_called: AtomicBool,
     pub room: Room,
@@ -185,6 +187,7 @@ impl Store {
             urgent_copies: Throughput::default(),
             layer_writes: Throughput::default(),
             is_admitted: AtomicBool::new(false),
+            stripe_groups: AtomicU32::new(u32::MAX),
             was_called: AtomicBool::new(false),
             journal_inode: None,
             flush_wanted: Notify::new(),
