@@ -158,6 +158,8 @@ struct Due {
     review: Instant,
     marks: Instant,
     promotion: Instant,
+    /// Until then even narrow batches go through relays.
+    direct_batches: Instant,
 }
 
 impl Leader {

@@ -19,7 +19,7 @@ pub const UP_WITHIN: Duration = Duration::from_secs(1);
 /// from taking over. So a leader that can send but not receive is replaced this much later than a
 /// silent one.
 const JUST_NOW: Duration = Duration::from_millis(300);
-/// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the fleet's median.
+/// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the median of the fleet and of its busy nodes.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
 
@@ -215,11 +215,14 @@ impl Roster {
         contact.full_since = ack.health.disk_full.then(|| contact.full_since.unwrap_or(now));
     }
 
-    pub fn judge_speeds(&mut self, now: Instant) {
-        let mut times: Vec<u32> =
-            self.contacts.values().map(|contact| contact.health.fsync_micros).collect();
-        times.sort_unstable();
-        let median = times.get(times.len() / 2).copied().unwrap_or(0);
+    pub fn judge_speeds(&mut self, now: Instant, is_busy: impl Fn(NodeId) -> bool) {
+        let mut all: Vec<_> =
+            self.contacts.iter().map(|(&node, it)| (it.health.fsync_micros, node)).collect();
+        all.sort_unstable();
+        // Load slows any disk, so the few that take batches are not held to the speed of the idle ones.
+        let busy: Vec<_> = all.iter().copied().filter(|&(_, node)| is_busy(node)).collect();
+        let medians = [all.get(all.len() / 2), busy.get(busy.len().saturating_sub(1) / 2)];
+        let median = medians.into_iter().flatten().map(|&(micros, _)| micros).max().unwrap_or(0);
         let limit = median.saturating_mul(SLOW_FACTOR).max(SLOW_FSYNC.as_micros() as u32);
         for contact in self.contacts.values_mut() {
             contact.slow_since =

@@ -33,6 +33,10 @@ pub(super) const FENCES: Backoff = Backoff::new(FENCE_AGAIN, Duration::from_mill
 pub(super) const BYPASSES: Backoff = Backoff::new(FULL_HEARTBEAT, Duration::from_secs(2));
 /// How long a relay may be silent during recovery, when there are no commits to tell what is usual.
 const RECOVERY_PATIENCE: Duration = Duration::from_millis(100);
+/// Nodes that only relays reach count as up, so nothing replaces them, and every direct batch would wait to
+/// be resent. Once one has waited this long, batches go through relays for [`DIRECT_AGAIN`].
+const DIRECT_PATIENCE: Duration = Duration::from_millis(250);
+const DIRECT_AGAIN: Duration = Duration::from_secs(10);
 /// Each batch costs a message and an fsync on every node that it reaches, so wider batches are fewer.
 const PACE_PER_NODE: Duration = Duration::from_micros(120);
 /// A batch's width alone justifies no more than this.
@@ -56,9 +60,10 @@ impl Leader {
         }
     }
 
-    /// Whether batches reach so many nodes that they go through relays.
+    /// Whether batches reach so many nodes that they go through relays, or do not arrive otherwise.
     pub(super) fn relays_batches(&self) -> bool {
-        self.relays.is_some() && self.fan_out.relays_to(self.recipients.width())
+        let is_wide = self.fan_out.relays_to(self.recipients.width());
+        self.relays.is_some() && (is_wide || self.due.last_tick < self.due.direct_batches)
     }
 
     pub(super) fn ship_new(&mut self, now: Instant) {
@@ -138,6 +143,9 @@ impl Leader {
         let (parcels, again) = shipping.poll_late(now, &self.state.layout, &self.quorum, takes);
         if parcels.is_empty() {
             return;
+        }
+        if again && self.waited(now) > DIRECT_PATIENCE && !self.relays_batches() {
+            self.due.direct_batches = now + DIRECT_AGAIN;
         }
         tracing::debug!(nodes = parcels.len(), again, "resending slices");
         let frames = self.appends(now, parcels, false);

@@ -92,7 +92,7 @@ impl Leader {
     }
 
     fn review(&mut self, now: Instant) {
-        self.roster.judge_speeds(now);
+        self.roster.judge_speeds(now, |node| self.recipients.is_busy(now, node));
         if let Phase::Open(shipping) = &mut self.phase {
             shipping.set_smallest_journal(self.roster.smallest_journal());
         }
