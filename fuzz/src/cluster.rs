@@ -100,7 +100,7 @@ impl Cluster {
             creation: Creation {
                 groups: 2,
                 stripe_groups: None,
-                group_bytes: 1 << 30,
+                group_bytes: Some(1 << 30),
                 storage_nodes: STORAGE.len(),
             },
             fan_out: self.fan_out,

@@ -87,6 +87,7 @@ impl Writer {
             applicant: None,
             archive: None,
             overruled_archive: None,
+            room_bytes: 0,
         };
         let fleet = (0..nodes).map(|node| (node.to_string(), registration(node))).collect();
         let layout =

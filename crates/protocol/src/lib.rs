@@ -13,6 +13,7 @@ mod boot;
 pub mod catch_up;
 pub mod codec;
 pub mod confirmation;
+pub mod creation;
 pub mod cut;
 pub mod demand;
 pub mod doubt;

@@ -194,6 +194,10 @@ pub struct Registration {
     /// across starts.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub overruled_archive: Option<ArchiveEnd>,
+    /// The disk's room for segments, if the node last started before there was a volume. It decides the
+    /// size of the groups.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub room_bytes: u64,
 }
 
 impl Registration {

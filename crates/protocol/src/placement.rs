@@ -4,21 +4,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::layout::{COPIES, COPIES_PER_ZONE, MAX_GROUPS, Member, Members, Node, ZONES};
+use crate::layout::{COPIES_PER_ZONE, MAX_GROUPS, Member, Members, Node, ZONES};
 use crate::metadata::Registration;
-use crate::relay::DIRECT_UP_TO_NODES;
 use crate::{Geometry, Layout, NodeId, SegmentId};
 
 /// A zone keeps to lanes only if it has this many nodes. In a smaller zone, keeping to lanes would
 /// leave too little choice to balance the load.
 const LANES_FROM_NODES: usize = 8;
-
-/// The most groups that a new volume on so many nodes fills at a time: as many as the writer can reach
-/// without relays. A narrower stripe would spare no message, and would leave a small volume's reads and
-/// repair to fewer disks. See `journal/narrow-stripes.md`.
-pub fn widest_usual_stripe(nodes: usize) -> u32 {
-    if nodes <= DIRECT_UP_TO_NODES { MAX_GROUPS } else { (DIRECT_UP_TO_NODES / COPIES) as u32 }
-}
 
 /// Makes a new volume's layout, of as many stripes as hold `groups`. Returns `None` unless there are
 /// three zones of at least two nodes.

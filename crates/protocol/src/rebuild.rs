@@ -361,5 +361,6 @@ fn registration(id: NodeId, zone: &str, address: &str, layout: &Layout) -> Regis
         applicant: None,
         archive: None,
         overruled_archive: None,
+        room_bytes: 0,
     }
 }

@@ -8,6 +8,7 @@ use ledgerline_engine::Engine;
 use ledgerline_host::{Disk, Host, Metrics};
 use ledgerline_log::port::Compute;
 use ledgerline_meta::{Patience, Store, Versioned, embedded};
+use ledgerline_protocol::creation::USUAL_GROUP_BYTES;
 use ledgerline_protocol::metadata::VolumeState;
 use ledgerline_protocol::trust::name;
 use ledgerline_simhost::{Fate, Machine, MachineId, Process, Processor, Sim};
@@ -386,7 +387,7 @@ impl World {
             creation: Creation {
                 groups,
                 stripe_groups,
-                group_bytes,
+                group_bytes: (group_bytes != USUAL_GROUP_BYTES).then_some(group_bytes),
                 storage_nodes: self.plan.storage_nodes(),
             },
             fan_out,

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use ledgerline_log::PAGE_SIZE;
+use ledgerline_protocol::creation::USUAL_GROUP_BYTES;
 use ledgerline_protocol::history::KEPT_CUTS;
 use ledgerline_simhost::{Rng, Scheduling};
 use ledgerline_storage::Limits;
@@ -121,7 +122,7 @@ impl Plan {
             last_resorts: 0,
             groups: 3,
             stripe_groups: Some(u32::MAX),
-            group_bytes: 10 << 30,
+            group_bytes: USUAL_GROUP_BYTES,
             fan_out: FanOut::Auto,
             repair: RepairPolicy::default(),
             snapshot_log_bytes: ledgerline_protocol::retention::DEFAULT_LIMIT_BYTES,
@@ -222,8 +223,9 @@ impl Plan {
         if rng.chance(0.5) {
             self.group_bytes = *rng.pick(&[48, 192]) / u64::from(width) * PAGE_SIZE as u64;
         }
-        if self.storage_nodes() < 39 && rng.chance(IDLE_NODES_CHANCE) {
-            self.nodes_by_zone = [13; 3];
+        if self.storage_nodes() < 48 && rng.chance(IDLE_NODES_CHANCE) {
+            // Two whole groups are then on nodes that replicas do not sample.
+            self.nodes_by_zone = [16; 3];
             self.groups = 16;
             self.fan_out = *rng.pick(&[FanOut::Auto, FanOut::RelaysAbove(12)]);
         }

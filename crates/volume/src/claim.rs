@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_log::{Epoch, PAGE_SIZE};
+use ledgerline_log::Epoch;
 use ledgerline_meta::{self as meta, Put, Store, Unavailable, Version};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Claimant, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
 use ledgerline_protocol::origin::RESTORE_KEY;
 use ledgerline_protocol::rollback::{OldMetadata, Revision};
-use ledgerline_protocol::{
-    DurablePoint, Generation, Geometry, History, Layout, NodeId, failover, placement,
-};
+use ledgerline_protocol::{DurablePoint, Generation, History, Layout, NodeId, failover};
 
 use crate::failed_writes::Write;
 use crate::node::VolumeNode;
@@ -140,7 +138,9 @@ pub async fn claim(
                 }
             }
             None if is_new => {
-                let Some(layout) = first_layout(node, &registrations) else { return Ok(None) };
+                let Some(layout) = node.config.creation.first_layout(&registrations) else {
+                    return Ok(None);
+                };
                 let (history, marks) = (History::default(), BTreeMap::new());
                 VolumeState {
                     epoch: Epoch(1),
@@ -173,13 +173,4 @@ pub async fn claim(
         }
     }
     Ok(None)
-}
-
-fn first_layout(node: &VolumeNode, registrations: &Registrations) -> Option<Layout> {
-    let creation = node.config.creation;
-    let group_pages = (creation.group_bytes / PAGE_SIZE as u64).max(1);
-    let usual = placement::widest_usual_stripe(registrations.len());
-    let stripe_groups = creation.stripe_groups.unwrap_or(usual).min(creation.groups).max(1);
-    placement::first_layout(Geometry { stripe_groups, group_pages }, creation.groups, registrations)
-        .filter(|_| registrations.len() >= creation.storage_nodes)
 }

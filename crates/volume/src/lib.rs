@@ -40,6 +40,7 @@ use std::time::Duration;
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::port::{Compute, Pages};
 use ledgerline_meta::Store;
+pub use ledgerline_protocol::creation::Creation;
 pub use ledgerline_protocol::relay::FanOut;
 pub use ledgerline_protocol::repair::RepairPolicy;
 pub use ledgerline_protocol::standby::StandbyPolicy;
@@ -70,19 +71,6 @@ pub struct Config {
     pub kept_cuts: usize,
     /// The size of the node's page cache, which bounds the log that it keeps for replicas.
     pub cache_bytes: usize,
-}
-
-/// How to make the volume if the metadata store has none.
-#[derive(Clone, Copy, Debug)]
-pub struct Creation {
-    /// This is rounded up to whole stripes.
-    pub groups: u32,
-    /// How many groups are filled at a time, if that is not left to the fleet's size.
-    pub stripe_groups: Option<u32>,
-    /// When a stripe's groups are this full, new pages go to the next stripe.
-    pub group_bytes: u64,
-    /// Waits until this many storage nodes have registered, so that the first layout uses them all.
-    pub storage_nodes: usize,
 }
 
 /// A replica whose link to the writer has just broken still counts as healthy for a second (P4), and

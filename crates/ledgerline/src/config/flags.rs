@@ -127,10 +127,10 @@ pub struct Tuning {
     /// A new volume's protection groups [default: 400]
     #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_GROUPS)))]
     pub groups: Option<u32>,
-    /// How many of a new volume's groups are filled at a time [default: 4 on over 24 nodes, or else all]
+    /// How many of a new volume's groups are filled at a time [default: 4 on over 24 nodes if they fit, or else all]
     #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_GROUPS)))]
     pub stripe_groups: Option<u32>,
-    /// The size at which a new volume's groups are full, and the next are filled [default: 10240]
+    /// The size at which a new volume's groups are full, and the next are filled [default: 10240, or what fits the disks]
     #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 30))]
     group_mb: Option<u64>,
     /// A database node's page cache [default: a share of the machine's memory]

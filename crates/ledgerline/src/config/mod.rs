@@ -22,7 +22,6 @@ pub const LOCAL_FILE: &str = "cluster.toml";
 pub const DEFAULT_GROUPS: u32 = 400;
 pub const MAX_GROUPS: u32 = 10_000;
 pub const MAX_JOURNAL_MB: u64 = ledgerline_storage::Limits::MAX_JOURNAL_BYTES >> 20;
-pub const DEFAULT_GROUP_MB: u64 = 10_240;
 pub const MIN_CACHE_MB: u32 = 1;
 pub const MAX_REPLICAS: usize = 15;
 const DEFAULT_SQL_PORT: u16 = 5432;

@@ -30,7 +30,7 @@ use super::health::{self, CommitAges};
 use super::traffic::{self, History, Stages};
 use crate::config::metadata;
 use crate::config::secrets::SUPERUSER;
-use crate::config::{Cluster, DEFAULT_GROUP_MB, DEFAULT_GROUPS, FanOut, Node, Standbys};
+use crate::config::{Cluster, DEFAULT_GROUPS, FanOut, Node, Standbys};
 use crate::status::{DbReport, Observer};
 
 /// Each step of a graceful stop gets this long. Failover covers for one that does not finish.
@@ -384,7 +384,7 @@ fn volume_config(cluster: &Cluster, node: &Node, url: String) -> volume::Config 
         creation: Creation {
             groups: cluster.groups.unwrap_or(DEFAULT_GROUPS),
             stripe_groups: cluster.stripe_groups,
-            group_bytes: cluster.group_mb.unwrap_or(DEFAULT_GROUP_MB) << 20,
+            group_bytes: cluster.group_mb.map(|megabytes| megabytes << 20),
             storage_nodes: cluster.storage_nodes.unwrap_or(COPIES),
         },
         fan_out: match cluster.fan_out {

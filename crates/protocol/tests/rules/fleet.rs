@@ -25,6 +25,7 @@ pub fn registrations(nodes: u64) -> BTreeMap<String, Registration> {
         applicant: None,
         archive: None,
         overruled_archive: None,
+        room_bytes: 0,
     };
     (0..nodes).map(|node| (format!("store-{node}"), registration(node))).collect()
 }

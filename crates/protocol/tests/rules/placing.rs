@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_log::Lsn;
 use ledgerline_log::port::Tails;
+use ledgerline_log::{Lsn, PAGE_SIZE};
+use ledgerline_protocol::creation::Creation;
 use ledgerline_protocol::membership::Changes;
 use ledgerline_protocol::message::Boot;
 use ledgerline_protocol::placement::{self, Placer};
@@ -128,5 +129,33 @@ fn a_fleet_that_grows_spreads_the_groups_in_use_evenly_and_then_moves_nothing() 
                 "{after} nodes"
             );
         }
+    }
+}
+
+#[test]
+fn stripes_are_narrow_by_default_only_if_whole_groups_fit_every_disk() {
+    // Each case has the nodes, their room and the two settings, and then the stripe and the groups' size, in MB.
+    for (nodes, room, stripe_groups, group_mb, wanted) in [
+        (24, 1_000_000, None, None, (400, 10_240)),
+        (27, 1_000_000, None, None, (4, 10_240)),
+        (999, 80_000, None, None, (4, 10_240)),
+        (300, 8_000, None, None, (4, 500)),
+        (300, 2_000, None, None, (400, 10_240)),
+        (300, 0, None, None, (400, 10_240)),
+        (300, 8_000, None, Some(4_096), (400, 4_096)),
+        (300, 8_000, None, Some(64), (4, 64)),
+        (12, 8_000, Some(4), None, (4, 500)),
+        (300, 8_000, Some(400), None, (400, 10_240)),
+        (300, 8_000, Some(4), Some(4_096), (4, 4_096)),
+    ] {
+        let mut fleet = registrations(nodes);
+        for entry in fleet.values_mut() {
+            entry.room_bytes = room << 20;
+        }
+        let group_bytes = group_mb.map(|megabytes: u64| megabytes << 20);
+        let creation = Creation { groups: 400, stripe_groups, group_bytes, storage_nodes: 6 };
+        let geometry = creation.first_layout(&fleet).unwrap().geometry;
+        let found = (geometry.stripe_groups, (geometry.group_pages * PAGE_SIZE as u64) >> 20);
+        assert_eq!(found, wanted, "{nodes} nodes of {room} MB, {creation:?}");
     }
 }

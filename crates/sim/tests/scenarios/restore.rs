@@ -152,7 +152,7 @@ fn start_database(sim: &Sim) -> (Volume, Arc<Opening>) {
         creation: Creation {
             groups: 3,
             stripe_groups: None,
-            group_bytes: 1 << 30,
+            group_bytes: Some(1 << 30),
             storage_nodes: 6,
         },
         fan_out: FanOut::Auto,

@@ -49,6 +49,9 @@ const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duratio
 /// A process whose name another has taken waits this long for it to listen, and only then asks whether it runs.
 const NAMESAKE_STARTS_WITHIN: Duration = Duration::from_secs(5);
 
+/// About this many journals' worth of a disk is never free for segments.
+const RESERVED_JOURNALS: u64 = 3;
+
 /// Says why a node will not run. Each needs an operator, and leaves the folder as it was.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -472,6 +475,7 @@ impl Process {
             applicant: None,
             archive: self.config.archive.as_ref().map(|it| it.location.fingerprint()),
             overruled_archive: None,
+            room_bytes: 0,
         }
     }
 
@@ -485,6 +489,7 @@ impl Process {
         // A registration that the writer put back may have missed the last start.
         let marked_boot =
             volume.and_then(|it| it.marks.get(&id)).map_or(BootNumber::ZERO, |mark| mark.boot);
+        let room_bytes = if volume.is_none() { self.room_for_segments().await } else { 0 };
         let next = |old: Option<Registration>| {
             let first = self.first_registration(id, volume);
             let old = old.unwrap_or_else(|| first.clone());
@@ -500,10 +505,17 @@ impl Process {
                 accepted_digest: old.accepted_digest,
                 machine: first.machine.or(old.machine),
                 overruled_archive: old.overruled_archive,
+                room_bytes,
                 ..first
             })
         };
         self.update(next).await
+    }
+
+    /// A disk that cannot tell has none, which leads to the geometry that needs least.
+    async fn room_for_segments(&self) -> u64 {
+        let free_bytes = self.disk.free_bytes().await.unwrap_or(0);
+        free_bytes.saturating_sub(RESERVED_JOURNALS * self.config.limits.journal_bytes)
     }
 
     /// As the configuration would have it.
