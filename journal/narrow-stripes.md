@@ -1,8 +1,8 @@
 # A batch's cost in a large fleet
 
 **Decision.** A volume that is made on more than 24 nodes fills four of its groups at a time. The route and the pace of batches follow the nodes that they reach, and not
-the fleet. Idle nodes get a fifth of the heartbeats, and seldom sync. **This makes a thousand nodes cost little more than two dozen while the pages being written lie in one stripe, which is 40 GB.
-It does not at 4 TB,** and nor does any placement that keeps small disks even. Placing pages by heat was modelled and not built. No stored format changes.
+the fleet. Idle nodes get a fifth of the heartbeats, and seldom sync. **This makes a thousand nodes cost little more than two dozen while the pages being written lie in one stripe, which is up to 40 GB.
+It does not at 4 TB,** and nor does any placement that keeps small disks even. Placing pages by heat was modelled and not built.
 
 **Problem.** A page's group was its number modulo 400, so every busy batch cost every node a message and an fsync. [Better relays](relay-designs.md) gained little.
 
@@ -65,10 +65,22 @@ Both loaded it in 11 s. So two busy segments on a node are enough for this load,
 **Wrong guess:** that fewer slices would cut a small fleet's CPU. A node's cost is in the message and the fsync, and a few large segments are merged sooner than many small ones.
 So a fleet of up to 24 nodes keeps its one wide stripe.
 
+## What had relied on an even load
+A second reader found these, and showed each in the simulator.
+
+| With narrow stripes | Before the mend | Now |
+|---|---|---|
+| Disks smaller than a group | A disk of 8 GB was given groups of 10 GB, so the first stripe could never be filled. | Nodes register their room until the volume exists. A group is at most a sixteenth of the least, or more if twice the disk's share of groups fits. |
+| The writer's own links to the busy nodes fail | They still answered through relays, so nothing was repaired, and each commit took 863 ms to be resent twice. | After a wait of 250 ms, batches take the relays for 10 s. |
+| Load makes all 24 busy disks sync in 30 ms | They were drained as slow, against the median of an idle fleet. | The busy nodes' median counts too. |
+| A node estimates its room | It took empty segments to share the log, and offered 36 MB where it could merge 19. | Only the segments of the largest one's stripe count. |
+
+Shrinking groups without a bound would be a trap of its own: their size is fixed for good, and the metadata grows with their number. So below 256 MB a volume gets one wide stripe.
+
 ## What it costs
 - **Repair of a small volume.** After a zone and a busy node, commits wait for a copy of a quarter of the volume, up to 10 GB, where it was a four-hundredth. At 4 TB it is 10 GB either way.
   A zone and an idle node now stop no commit.
-- **Disks.** They fill by whole groups, 24 at a time, so each must hold one. A small volume's page reads have those 24 disks.
+- **Disks.** They fill by whole groups, 24 at a time, so those that join later, or take a restore, must hold one too. A small volume's page reads have those 24 disks.
 - **Balance.** Counting segments is no longer enough: new nodes would take the first groups, and so all the data. Repair evens out the groups in use by themselves, and then the totals with the empty ones.
 - **Suspicion.** A replica that the writer refuses believed any node that had not heard it for 200 ms. Idle nodes often have not, so a survey of the whole fleet now asks for 750 ms.
 - **Old volumes** open as they are, keep their wide stripe, also through a restore, and gain nothing. Their rows must be copied to a new volume.

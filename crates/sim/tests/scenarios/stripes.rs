@@ -10,7 +10,7 @@ use ledgerline_sim::costs::Costs;
 use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
 
-use crate::stage::{MILLISECOND, SECOND, Stage, play_times};
+use crate::stage::{MILLISECOND, SECOND, Stage, play_from_the_start, play_times};
 
 const STRIPE_GROUPS: u32 = 4;
 const GROUP_PAGES: u64 = 100;
@@ -120,8 +120,74 @@ fn commits_go_on_through_relays_when_the_writer_reaches_no_busy_node_itself() {
             sent.from == writer && matches!(sent.ask(), Some(RequestBody::Append(_)))
         });
         stage.commit_many(20).await;
+        let start = stage.sim.now();
+        stage.commit_many(100).await;
+        let mean = (stage.sim.now() - start) / 100;
+        assert!(mean < 30 * MILLISECOND, "each commit waits {mean:?} to be resent");
         stage.heal_and_audit().await;
+        stage.until("batches go directly again", || !uses_relays(stage)).await;
     });
+}
+
+#[test]
+fn a_busy_disk_is_slow_only_beside_the_other_busy_ones() {
+    let impatient = |plan: &mut Plan| {
+        fleet([20; 3], 40)(plan);
+        plan.repair.slow_grace = 3 * SECOND;
+    };
+    play_times(1, impatient, async |stage| {
+        let slow_down = |node: &Node, time: Duration| {
+            node.drive().change_conditions(|it| it.sync_latency = time..time + MILLISECOND);
+        };
+        let busy = nodes_of_stripe(stage, 0);
+        for node in &busy {
+            slow_down(node, 30 * MILLISECOND);
+        }
+        stage.longest_commit(10 * SECOND).await;
+        assert!(nodes_of_stripe(stage, 0) == busy, "nodes were drained for their load");
+
+        slow_down(&busy[0], 400 * MILLISECOND);
+        stage.longest_commit(20 * SECOND).await;
+        assert_eq!(stage.segments_on(&busy[0]), 0);
+    });
+}
+
+#[test]
+fn a_batch_that_begins_a_stripe_as_the_writer_dies_is_kept_or_cut_whole() {
+    for reaches_new_stripe in [false, true] {
+        play_times(2, fleet([20; 3], 40), async |stage| {
+            let before = stage.commit().await;
+            let (old, new) = (stage.voters(0), stage.voters(STRIPE_GROUPS));
+            let reached = [&old[..], if reaches_new_stripe { &new[2..] } else { &[] }].concat();
+            let sent = stage.crash_with(&[(&[0, STRIPE_PAGES], &reached)]).await;
+            stage.wipe(&[stage.storage_in(0), vec![new[3].clone()]].concat());
+            stage.commit().await;
+            assert_eq!(stage.last_cut(), if reaches_new_stripe { sent[0] } else { before });
+            let lsn = stage.append([0, STRIPE_PAGES]);
+            stage.until("the new stripe takes commits", || stage.is_kept(lsn)).await;
+            stage.heal_and_audit().await;
+        });
+    }
+}
+
+#[test]
+fn a_new_volume_has_groups_that_fit_the_smallest_disk() {
+    let by_default = |plan: &mut Plan| {
+        (plan.nodes_by_zone, plan.groups, plan.stripe_groups) = ([9; 3], 40, None);
+    };
+    for (disk_bytes, stripe_groups) in [(8 << 30, 4), (1 << 30, 40)] {
+        play_from_the_start(1, by_default, async |stage| {
+            stage.storage_in(1)[0].drive().change_conditions(|it| it.capacity = Some(disk_bytes));
+            stage.commit().await;
+            let geometry = stage.recorded().unwrap().layout.geometry;
+            let group_bytes = geometry.group_pages * PAGE_SIZE as u64;
+            assert_eq!(geometry.stripe_groups, stripe_groups);
+            match stripe_groups {
+                4 => assert!((disk_bytes / 20..=disk_bytes / 16).contains(&group_bytes)),
+                _ => assert_eq!(group_bytes, 10 << 30),
+            }
+        });
+    }
 }
 
 #[test]
