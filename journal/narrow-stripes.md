@@ -73,6 +73,7 @@ A second reader found these, and showed each in the simulator.
 | Disks smaller than a group | A disk of 8 GB was given groups of 10 GB, so the first stripe could never be filled. | Nodes register their room until the volume exists. A group is at most a sixteenth of the least, or more if twice the disk's share of groups fits. |
 | The writer's own links to the busy nodes fail | They still answered through relays, so nothing was repaired, and each commit took 863 ms to be resent twice. | After a wait of 250 ms, batches take the relays for 10 s. |
 | Load makes all 24 busy disks sync in 30 ms | They were drained as slow, against the median of an idle fleet. | The busy nodes' median counts too. |
+| A zone is out, and an idle node answers 50 ms late | That made 300 ms of silence, which begins an urgent copy. | Silence counts from the last heartbeat that it was spared. |
 | A node estimates its room | It took empty segments to share the log, and offered 36 MB where it could merge 19. | Only the segments of the largest one's stripe count. |
 
 Shrinking groups without a bound would be a trap of its own: their size is fixed for good, and the metadata grows with their number. So below 256 MB a volume gets one wide stripe.

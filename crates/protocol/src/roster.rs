@@ -36,6 +36,8 @@ pub struct Contact {
     /// Nothing has yet rested on what the node has said in this epoch.
     is_uncounted: bool,
     pub heard: Option<Instant>,
+    /// When it was last left out of a heartbeat for being idle. Its silence until then means nothing.
+    spared: Option<Instant>,
     pub round: u64,
     pub assignment: Option<AssignmentId>,
     pub health: Health,
@@ -329,10 +331,16 @@ impl Roster {
         })
     }
 
+    pub fn handle_spared(&mut self, now: Instant, node: NodeId) {
+        if let Some(contact) = self.contacts.get_mut(&node) {
+            contact.spared = Some(now);
+        }
+    }
+
     /// Whether the node is away, or has been silent for long enough to begin a copy in its place. That
     /// changes no seat, so a wrong suspicion costs only the copy.
     pub fn is_suspect(&self, now: Instant, node: NodeId) -> bool {
-        let heard = self.get(node).and_then(|contact| contact.heard).unwrap_or_default();
+        let heard = self.get(node).and_then(|it| it.heard.max(it.spared)).unwrap_or_default();
         match self.condition(now, node) {
             Condition::Up => now.since(heard.max(self.attentive_since)) > JUST_NOW,
             Condition::Away(time) => time > JUST_NOW,

@@ -184,7 +184,7 @@ impl Leader {
 
     /// The nodes that cannot wait for the next full heartbeat. Those that replicas ask about us always
     /// hear from us this often, and their echoes renew the lease.
-    fn awaiting_heartbeat(&self, now: Instant) -> Vec<NodeId> {
+    fn awaiting_heartbeat(&mut self, now: Instant) -> Vec<NodeId> {
         let layout = &self.state.layout;
         let needs_every_echo = !self.is_open() || !self.is_entitled();
         let sampled: Option<FxHashSet<NodeId>> = failover::sample(layout)
@@ -195,10 +195,13 @@ impl Leader {
                 && !self.recipients.is_busy(now, node)
                 && self.roster.has_answered_within(now, node, ANSWER_SPARES_HEARTBEAT)
         };
-        let is_spared = |node| {
-            is_idle(node) || self.recipients.was_sent_within(now, node, BATCH_SPARES_HEARTBEAT)
-        };
-        layout.nodes.keys().copied().filter(|&node| !is_spared(node)).collect()
+        let (idle, mut others): (Vec<_>, Vec<_>) =
+            layout.nodes.keys().copied().partition(|&node| is_idle(node));
+        for node in idle {
+            self.roster.handle_spared(now, node);
+        }
+        others.retain(|&node| !self.recipients.was_sent_within(now, node, BATCH_SPARES_HEARTBEAT));
+        others
     }
 
     fn assign(&mut self, now: Instant) {

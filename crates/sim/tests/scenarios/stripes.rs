@@ -11,6 +11,7 @@ use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
 
 use crate::stage::{MILLISECOND, SECOND, Stage, play_from_the_start, play_times};
+use crate::standbys::standbys;
 
 const STRIPE_GROUPS: u32 = 4;
 const GROUP_PAGES: u64 = 100;
@@ -216,6 +217,21 @@ fn a_zone_and_an_idle_node_stop_only_the_commits_that_need_them() {
         stage.always("three copies are too few", SECOND, || !stage.is_kept(lsn)).await;
         stage.until("the group has a fourth copy", || stage.is_kept(lsn)).await;
         stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn the_pause_between_an_idle_nodes_heartbeats_begins_no_copy_while_a_zone_is_out() {
+    play_times(2, fleet([20; 3], 40), async |stage| {
+        // Replicas do not sample this group, and no batch reaches it.
+        for node in stage.voters(9) {
+            node.drive().change_conditions(|it| it.sync_latency = SECOND / 10..SECOND / 8);
+        }
+        stage.power_off(&stage.storage_in(0));
+        for _ in 0..10 {
+            stage.commit().await;
+            stage.always("there is no standby", SECOND, || standbys(stage).is_empty()).await;
+        }
     });
 }
 
