@@ -25,7 +25,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Reading pages | [A small cache](page-misses.md); [what the cache keeps](cache-admission.md); [its size](cache-size.md); [one disk read for a page](one-read-a-page.md); [scheduling reads](scheduling-reads.md); [keeping to fewer copies](spilling-reads.md); [leaves that are read once](reads-of-split-leaves.md); [cold keys side by side](cold-keys.md) |
 | Inserts beyond memory | [Blind writes](blind-writes.md); [filters of evicted leaves](key-filters.md); [probes](probes.md); [storage's filters](storage-filters.md); [splitting ahead](splitting-ahead.md); [the fill of new indexes](index-fill.md); [keys that drift](drift.md); [the applier's waits](applier-waits.md); [a cheaper applier](cheaper-applier.md); [the applier at the peak](applier-at-the-peak.md) |
 | Snapshots | [Fresh reads in one round trip](fresh-reads.md); [reading a page that has changed](old-snapshots.md); [a version of each changed page](pinned-versions.md); [ending old snapshots](snapshot-horizon.md); [a statement's own log](own-log.md); [exported snapshots](exported-snapshots.md) |
-| Hot rows | [Handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
+| Hot rows | [Dependence by column](dependence-by-column.md); [handing a row on](busy-rows.md); [following a changed key](following-rows.md); [increments that do not queue](escrow.md); [early results](early-results.md); [seniority for retries](seniority.md); [what a round trip costs](round-trips.md) |
 | Large transactions | [a million rows](large-transactions.md); [staging leaves](staging-leaves.md); [spilling to disk](spilling-transactions.md); [linking parents](shadow-parents.md); [one way to log pages ahead](logging-ahead.md); [a leaf at a time](large-updates.md); [locks on runs](loading.md); [a large `COPY`](large-loads.md); [sparing the neighbours](neighbours.md) |
 | Planning and running SQL | [Three crates](three-sql-crates.md); [plans without statistics](plans-without-statistics.md); [statistics from the trees](statistics.md); [the cost of functions](function-costs.md); [composite keys](composite-keys.md); [one row at a time](running-ahead.md); [where a function may write](writing-calls.md); [literals](literals.md); [decimals](numeric.md); [enum ranks](enum-ranks.md); [notifications](notifications.md) |
 | The catalog and DDL | [Stored SQL](stored-sql.md); [more databases than one](databases.md); [which catalog a statement sees](stale-catalogs.md); [concurrent DDL](concurrent-ddl.md); [DDL in an old snapshot](ddl-in-old-snapshots.md); [temporary tables](temporary-tables.md) |
@@ -44,7 +44,6 @@ The code of each is in commit 75bfca7.
 |---|---|
 | [Temporary objects as an overlay](temporary-overlays.md) | It would misread a volume whose counter of OIDs has passed 2³⁰ |
 | [Plans checked by their look-ups](plan-dependencies.md) | It gains nothing without DDL, and replaces a check that had since been mended |
-| [Dependence by column](dependence-by-column.md) | It narrows R2, and payments gain nothing |
 | [Long keys](long-keys.md) | It adds a format of rows without a version |
 | Reusing a key that the snapshot still has, which has no entry | It reverses tests of isolation |
 | [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |

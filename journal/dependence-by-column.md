@@ -1,6 +1,6 @@
 # A reply waits only for the columns that it uses
 
-**Not in the product.** It narrows R2 where five fixes had just widened it, and payments gain nothing from it. The code is in commit 75bfca7.
+**Only reads by key are in the product,** [with their gain](tracing-a-read.md#dependence-by-column). The whole design, which this entry describes, is in commit 75bfca7.
 
 **Decision.** An update notes which columns it assigns, and a read which it uses. Under R2 the read then depends on the
 last commit that assigned one of those, or that made or removed the row, and no longer on the row's last commit.

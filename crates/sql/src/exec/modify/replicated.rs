@@ -151,7 +151,8 @@ impl ReplicatedTable {
         if let Some(store) = from.filter(|from| to.is_some_and(|to| to.leaf == from.leaf)) {
             let target = columns.compiled(run.cx, &mut self.update, Command::Update)?.beside(store);
             prepare_row(target, run, Some(old), new).await?;
-            return update_row(target, run, writing, old, new).await;
+            return update_row(target, run, writing, old, new, ledgerline_engine::Columns::ALL)
+                .await;
         }
         if let Some(store) = from {
             let target = columns.compiled(run.cx, &mut self.delete, Command::Delete)?.beside(store);
