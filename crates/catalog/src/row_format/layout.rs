@@ -28,6 +28,8 @@ pub struct Layout {
     from_value: Vec<(ColumnId, Option<Type>)>,
     /// What the value holds if it ends early, by the same positions, up to the last that is not null.
     missing: Vec<Value>,
+    /// Once it is renumbered, the id that each column has in the partition itself.
+    own_ids: Vec<ColumnId>,
 }
 
 impl Layout {
@@ -57,6 +59,7 @@ impl Layout {
             from_key: from_key.collect(),
             from_value,
             missing,
+            own_ids: Vec::new(),
             key,
         })
     }
@@ -69,7 +72,18 @@ impl Layout {
         for id in in_key.chain(self.from_value.iter_mut().map(|(id, _)| id)) {
             *id = columns.get(*id);
         }
-        Layout { width, ..self }
+        let mut own_ids = vec![0; width];
+        for own in (0..self.width).filter(|&own| columns.get(own) < width) {
+            own_ids[columns.get(own)] = own;
+        }
+        Layout { width, own_ids, ..self }
+    }
+
+    /// Names columns to the engine, which compares those that are read with those that are written (R2).
+    /// So a partition's must be the same through whichever table a statement reaches them.
+    #[inline]
+    pub fn columns(&self, ids: impl Iterator<Item = ColumnId>) -> Columns {
+        ids.map(|id| self.own_ids.get(id).copied().unwrap_or(id)).collect()
     }
 
     /// Returns the columns that a value holds, in order, dropped ones included.
@@ -157,7 +171,7 @@ impl Layout {
             steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         }
         let missing = self.missing.clone();
-        let columns = given.iter().copied().collect();
+        let columns = self.columns(given.iter().copied());
         (
             Decoder { table: self.tree, columns, index, key, value, missing, with_key, leaf: None },
             given,

@@ -104,6 +104,62 @@ async fn a_column_of_an_own_update_waits_for_what_it_was_copied_or_computed_from
     }
 }
 
+/// A statement numbers a partition's columns as the table that it names does.
+#[tokio::test]
+async fn a_column_is_the_same_through_a_partition_and_through_its_parent() {
+    let tables = "CREATE TABLE parent (id int PRIMARY KEY, a int, b int) PARTITION BY LIST (id);
+        CREATE TABLE leaf (gone int, b int, a int, id int PRIMARY KEY); ALTER TABLE leaf DROP gone;
+        ALTER TABLE parent ATTACH PARTITION leaf DEFAULT; INSERT INTO parent VALUES (1, 1, 2)";
+    for written in ["parent", "leaf"] {
+        for read in ["parent", "leaf"] {
+            let mut stalled = Stalled::after(tables, 4).await;
+            let update = format!("UPDATE {written} SET a = 5 WHERE id = 1");
+            stalled.clients[0].send(&query(&update)).await;
+            until(async || stalled.node.engine.stats().commits_in_flight == 2).await;
+            let own = format!("UPDATE {written} SET b = (SELECT n FROM t WHERE id = 1)");
+            stalled.clients[3].query(&format!("BEGIN; {own} WHERE id = 1")).await;
+            for (client, column, waits) in [(1, "a", true), (2, "b", false), (3, "b", true)] {
+                let select = format!("SELECT {column} FROM {read} WHERE id = 1");
+                let is_held = stalled.is_held(client, &query(&select)).await;
+                assert_eq!(is_held, waits, "{update}; client {client}: {select}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_own_update_hides_no_commit_behind_savepoints_cursors_or_changes_of_the_table() {
+    let set_a = "UPDATE w SET a = 0 WHERE id = 2";
+    let from_t = "UPDATE w SET b = (SELECT n FROM t WHERE id = 1) WHERE id = 1";
+    let (first, second) = ("SELECT b FROM w WHERE id = 1", "SELECT b FROM w WHERE id = 2");
+    let cases = [
+        (format!("SAVEPOINT s; {set_a}; ROLLBACK TO s"), second),
+        (format!("SAVEPOINT s; {set_a}; ROLLBACK TO s; {set_a}"), second),
+        (format!("{set_a}; SAVEPOINT s; UPDATE w SET b = 0 WHERE id = 2; ROLLBACK TO s"), second),
+        (format!("{from_t}; SAVEPOINT s; DELETE FROM w; ROLLBACK TO s; UPDATE w SET a = 0"), first),
+        (format!("{set_a}; DECLARE c CURSOR FOR {second}; {set_a}"), "FETCH c"),
+        (format!("{set_a}; INSERT INTO w SELECT generate_series(10, 400); {set_a}"), second),
+        ("UPDATE w SET c = c + 1 WHERE id = 2".to_owned(), second),
+        (set_a.to_owned(), "ALTER TABLE w DROP c, ADD e int; SELECT b FROM w WHERE id = 2"),
+    ];
+    for (writes, read) in cases {
+        let mut stalled = Stalled::with_wide_table(&["UPDATE w SET b = 5 WHERE id = 2"]).await;
+        stalled.clients[0].query("BEGIN").await;
+        let mut is_held = false;
+        for statement in writes.split("; ").chain(read.split("; ")) {
+            is_held = stalled.is_held(0, &query(statement)).await;
+            if is_held {
+                println!("HELD {writes} AT {statement}");
+                break;
+            }
+            let replies = stalled.clients[0].replies().await;
+            assert!(replies.ends_with("ready T"), "{statement}: {replies}");
+            stalled.clients[0].replies().await;
+        }
+        assert!(is_held, "{writes}; {read}");
+    }
+}
+
 #[tokio::test]
 async fn a_serialization_failure_waits_for_the_commit_that_caused_it_in_any_column() {
     let mut stalled = Stalled::with_wide_table(&[]).await;

@@ -583,8 +583,9 @@ impl<'a> Writer<'a> {
         {
             return Ok(());
         } else {
+            let assigned = assignments.iter().chain(&target.generated).map(|(id, _)| *id);
             let computed = match target.before_row.is_empty() {
-                true => assignments.iter().chain(&target.generated).map(|(id, _)| *id).collect(),
+                true => target.layout.columns(assigned),
                 false => Columns::ALL,
             };
             update_row(target, run, writing, &old[..width], new, computed).await?;
