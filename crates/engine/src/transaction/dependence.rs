@@ -9,7 +9,8 @@
 //! **Which columns.** A read by key may say which columns it uses, and an update which it assigns. The
 //! read then passes over the updates that changed none of those, and depends on the last write that did,
 //! or that made or removed the row. It would have given the same at that commit. It passes over the
-//! transaction's own updates likewise, so those bring back no deferred reads.
+//! transaction's own updates likewise, so those bring back no deferred reads. All this ends once a write
+//! may have chosen its rows or columns by deferred reads.
 //!
 //! **Which reads a reply depends on.** The transaction's end, and any error, waits for all of them.
 //! A reply with rows waits for all but the *deferred* ones:
@@ -48,6 +49,8 @@ pub(super) struct Dependence {
     deferred: Seen,
     /// What may have left a trace outside the transaction's writes, and so is never deferred.
     kept: Seen,
+    /// See [`Transaction::depend_on_whole_rows`].
+    whole_rows: bool,
     /// The newest of the pages from which `rows` and `ranges` were read.
     lsn: Lsn,
     rows: SmallVec<[RowRead; MAX_ROWS]>,
@@ -91,6 +94,13 @@ impl Transaction {
         self.dependence.deferred.add(std::mem::take(&mut self.seen));
     }
 
+    /// Makes its later reads count as of all columns. Call after a write that may have chosen its rows or
+    /// columns by what it read, since a column that it left alone shows that choice.
+    #[inline]
+    pub fn depend_on_whole_rows(&mut self) {
+        self.dependence.whole_rows = true;
+    }
+
     /// Makes all later rows wait for the reads since the last [`Transaction::defer_reads`].
     pub fn keep_reads(&mut self) {
         self.settle_reads();
@@ -124,8 +134,9 @@ impl Transaction {
     /// Notes that these columns of the row were read from `source`.
     #[inline]
     pub(super) fn depend_on_columns(&mut self, row: RowKey<'_>, columns: Columns, source: Source) {
+        let Dependence { early_results, deferred, whole_rows, .. } = self.dependence;
+        let columns = if whole_rows { Columns::ALL } else { columns };
         let read = RowRead { hash: row.hash, columns };
-        let Dependence { early_results, deferred, .. } = self.dependence;
         let commit = match source {
             Source::Pages(lsn) => {
                 let most = if early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
@@ -251,5 +262,6 @@ impl Transaction {
     pub(super) fn forget_reads(&mut self) {
         self.settle_reads_broadly();
         (self.seen, self.dependence.deferred, self.dependence.kept) = Default::default();
+        self.dependence.whole_rows = false;
     }
 }

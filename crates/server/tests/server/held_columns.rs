@@ -127,36 +127,21 @@ async fn a_column_is_the_same_through_a_partition_and_through_its_parent() {
     }
 }
 
+/// Without the commits in flight, each of these writes would have set the column that is then read.
 #[tokio::test]
-async fn an_own_update_hides_no_commit_behind_savepoints_cursors_or_changes_of_the_table() {
-    let set_a = "UPDATE w SET a = 0 WHERE id = 2";
-    let from_t = "UPDATE w SET b = (SELECT n FROM t WHERE id = 1) WHERE id = 1";
-    let (first, second) = ("SELECT b FROM w WHERE id = 1", "SELECT b FROM w WHERE id = 2");
-    let cases = [
-        (format!("SAVEPOINT s; {set_a}; ROLLBACK TO s"), second),
-        (format!("SAVEPOINT s; {set_a}; ROLLBACK TO s; {set_a}"), second),
-        (format!("{set_a}; SAVEPOINT s; UPDATE w SET b = 0 WHERE id = 2; ROLLBACK TO s"), second),
-        (format!("{from_t}; SAVEPOINT s; DELETE FROM w; ROLLBACK TO s; UPDATE w SET a = 0"), first),
-        (format!("{set_a}; DECLARE c CURSOR FOR {second}; {set_a}"), "FETCH c"),
-        (format!("{set_a}; INSERT INTO w SELECT generate_series(10, 400); {set_a}"), second),
-        ("UPDATE w SET c = c + 1 WHERE id = 2".to_owned(), second),
-        (set_a.to_owned(), "ALTER TABLE w DROP c, ADD e int; SELECT b FROM w WHERE id = 2"),
+async fn a_column_that_an_own_write_passed_over_waits_for_its_whole_row() {
+    let writes = [
+        "UPDATE w SET b = 0 WHERE a = 1",
+        "UPDATE w SET b = 0 WHERE id = (SELECT n - 9 FROM t WHERE id = 1)",
+        "WITH others AS (UPDATE w SET b = 0 WHERE a = 1) UPDATE w SET d = 7 WHERE id = 1",
+        "MERGE INTO w USING (SELECT 1) s (id) ON w.id = s.id
+            WHEN MATCHED AND a = 1 THEN UPDATE SET b = 0 WHEN MATCHED THEN UPDATE SET a = 0",
     ];
-    for (writes, read) in cases {
-        let mut stalled = Stalled::with_wide_table(&["UPDATE w SET b = 5 WHERE id = 2"]).await;
-        stalled.clients[0].query("BEGIN").await;
-        let mut is_held = false;
-        for statement in writes.split("; ").chain(read.split("; ")) {
-            is_held = stalled.is_held(0, &query(statement)).await;
-            if is_held {
-                println!("HELD {writes} AT {statement}");
-                break;
-            }
-            let replies = stalled.clients[0].replies().await;
-            assert!(replies.ends_with("ready T"), "{statement}: {replies}");
-            stalled.clients[0].replies().await;
-        }
-        assert!(is_held, "{writes}; {read}");
+    for write in writes {
+        let mut stalled = Stalled::with_wide_table(&["UPDATE w SET a = 5 WHERE id = 1"]).await;
+        let replies = stalled.clients[0].query(&format!("BEGIN; {write}")).await;
+        assert!(replies.ends_with("ready T"), "{write}: {replies}");
+        assert!(stalled.is_held(0, &query("SELECT b FROM w WHERE id = 1")).await, "{write}");
     }
 }
 

@@ -60,9 +60,12 @@ impl Session {
     /// once, which is R2's exception. Later rows need not wait for what the write read either,
     /// provided that it went nowhere but into the transaction's own writes.
     #[inline]
-    pub(super) fn note_bare_tag(&mut self) {
+    pub(super) fn note_bare_tag(&mut self, names_all_it_writes: bool) {
         if self.block != Block::Open {
             return;
+        }
+        if !names_all_it_writes {
+            self.cx.txn.depend_on_whole_rows();
         }
         // A reply that has not taken its ticket yet needs the reads so far.
         let is_contained = self.reveals == Reveals::Nothing
