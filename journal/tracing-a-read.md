@@ -1,7 +1,7 @@
 # Where a fresh read's time goes
 
 **Decision.** One thread, `urgent`, reads the answers to echoes and the replicas' questions, and stays awake between a round's answers. That makes a round a quarter shorter.
-A read by key waits only for the columns that it uses, which gains TPC-C a fifth to a third.
+A read by key waits only for the columns that it uses, which gained TPC-C a fifth to a third in two samples of a second or two.
 
 **No target is met.** `sysbench` and the look-ups on fifteen replicas showed no gain, and confirmations take as much CPU as before.
 
@@ -71,6 +71,13 @@ A replica now counts as busy only once it has asked twice within 4 ms. That shou
 ## Dependence by column
 [The shelved design](dependence-by-column.md) returns in its least form. A read by key names the columns that it decodes, and an `UPDATE` those that it assigns or generates.
 Scans, locks, increments, tables with a `BEFORE` trigger and updates that may change partition all count as whole rows. That covers the three reads for which TPC-C waited.
+
+A review then found two replies that left too early. TPC-C was not run again after the mends, which leave those three reads as they were.
+- **A partition's columns had two sets of numbers,** its own and its parent's. Where the orders differed, a read through one showed an undurable update through the other. Both now use the partition's.
+- **A column that a write passed over showed why.** `UPDATE … SET b = 0 WHERE a = 1` skips a row whose `a` an undurable commit has changed, and that row's old `b` then left at once. So did the column of a `MERGE` clause that was not chosen.
+  After any write but a plain change of one row by its key, a transaction's reads now count as whole rows.
+
+One such hint is older than this design, and remains. A write may pass over a row because of an undurable commit to *another* row, and the row that it passed over is still shown at once, as its count is.
 
 ## Not built
 - **No confirmation for `INSERT … RETURNING id`,** which is a third of a millisecond of each `orm-hot` holder's turn. A deposed writer would show a number below its successor's, and a sequence is promised never to go back.
