@@ -9,9 +9,11 @@ use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::frees_page;
 use ledgerline_log::port::{Load, Log};
-use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
+use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, prefetch};
 use tokio::sync::Mutex;
 
+use super::costs::Costs;
+use super::history::History;
 use super::progress::Shipped;
 use super::sharing::{Grain, Sample};
 use super::splits::SMALL_ROUND_ROWS;
@@ -42,15 +44,6 @@ const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 /// A record's page and length, at most.
 const RECORD_HEADER_BYTES: usize = 8;
-/// Bounds the applied commits that are kept for old snapshots to check for conflicts.
-const MAX_HISTORY_BYTES: usize = 128 << 20;
-/// How many old chunks one round may free. Freeing all that a long snapshot held at once would stop
-/// commits for tens of milliseconds.
-const BACKLOG_FREED_PER_ROUND: usize = 8;
-/// The applier has one more apply worker for so many cores, up to a bound.
-const CORES_PER_WORKER_THREAD: usize = 2;
-const MAX_WORKER_THREADS: usize = 3;
-const MIN_CORES_FOR_WORKER_THREADS: usize = 4;
 
 pub(super) struct Applier {
     writer: Arc<Writer>,
@@ -70,9 +63,10 @@ pub(super) struct Applier {
     /// A sample of the last round's keys, which is the best guess at how to share out the next
     /// round.
     samples: Vec<Sample>,
-    /// Applied chunks with their sizes, oldest first.
-    history: VecDeque<(Arc<Chunk>, usize)>,
-    history_bytes: usize,
+    costs: Costs,
+    history: History,
+    /// Whether the applier had no share of the last round.
+    was_spared: bool,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
@@ -115,10 +109,6 @@ impl Applier {
     ) -> Self {
         let host = &writer.host.clone();
         let cache = &cut.cache;
-        let threads = match host.runtime.cores() {
-            ..MIN_CORES_FOR_WORKER_THREADS => 0,
-            cores => (cores / CORES_PER_WORKER_THREAD).min(MAX_WORKER_THREADS),
-        };
         Self {
             notes: writer.notes.clone(),
             space: Arc::new(Mutex::new(Space::new(cache.clone(), writer.unerased.clone()))),
@@ -131,14 +121,15 @@ impl Applier {
             last_close: Instant::default(),
             last_commits: 0,
             samples: Vec::new(),
-            history: VecDeque::new(),
-            history_bytes: 0,
+            costs: Costs::default(),
+            history: History::default(),
+            was_spared: false,
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
             loads: Vec::new(),
             change_log: Appender::default(),
-            threads: Threads::start(host, threads),
+            threads: Threads::start(host),
             grain: Grain::of(config),
             shadowers: Vec::new(),
             replaced: None,
@@ -216,7 +207,11 @@ impl Applier {
         for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
             drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
         }
-        self.remember(closed.chunks, closed.pending.bytes);
+        self.history.add(closed.chunks, closed.pending.bytes);
+        // If the next round is due, and like this one, the applier has time for this while that is planned.
+        if !(self.was_spared && self.writer.has_full_batch()) {
+            self.history.recycle(&self.writer.spares);
+        }
         Ok(())
     }
 
@@ -256,8 +251,11 @@ impl Applier {
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
         let rows = closed.pending.rows;
         let threads = self.threads.len();
-        let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
+        let ranges =
+            self.grain.divide(&mut merger, (&self.samples, &self.costs), rows, threads).await?;
+        self.was_spared = ranges.spares_applier();
         let round = Arc::new(Round {
+            runtime: self.writer.host.runtime.clone(),
             cache: self.cache.clone(),
             space: self.space.clone(),
             notes: self.notes.clone(),
@@ -269,8 +267,11 @@ impl Applier {
             ranges,
             grain: self.grain,
         });
-        let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn)).await?;
+        let recycle = || self.history.recycle(&self.writer.spares);
+        let mut shares =
+            self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
         let plans = || shares.iter().map(|share| &*share.planned);
+        self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
         let lifts: Vec<_> = plans().map(|planned| &planned.lifts).collect();
@@ -305,8 +306,7 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
-        let (lifts, samples) = Default::default();
-        shares.push(Share::of_applier(Planned { plan: chores, lifts, samples }));
+        shares.push(Share::of_applier(Planned { plan: chores, ..Planned::default() }));
         Ok(shares)
     }
 
@@ -468,34 +468,14 @@ impl Applier {
             self.log.note_loads(lsn, &self.loads);
         }
         let bytes: usize = records.iter().map(|record| record.change.len()).sum();
+        // The workers wrote these on other cores, and the log reads them in the order of their groups.
+        records.iter().for_each(|record| prefetch::start_of(record.change, 1));
         check_batch(&records)?;
         self.point = self.log.append(lsn, &records);
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(bytes as u64);
         Ok(lsn)
-    }
-
-    /// Keeps each chunk while a snapshot holds it or an earlier one, within the bound.
-    fn remember(&mut self, chunks: Vec<Arc<Chunk>>, mut commit_bytes: usize) {
-        // The round's commits are charged to its last chunk, which is the last to go.
-        let start = self.history.len();
-        for chunk in chunks.iter().rev().map(|chunk| chunk.in_history().clone()) {
-            let bytes = chunk.memory() + std::mem::take(&mut commit_bytes);
-            self.history_bytes += bytes;
-            self.history.insert(start, (chunk, bytes));
-        }
-        drop(chunks);
-        let keep = start.saturating_sub(BACKLOG_FREED_PER_ROUND);
-        while let Some((oldest, bytes)) = self.history.front()
-            && (Arc::strong_count(oldest) == 1 && self.history.len() > keep
-                || self.history_bytes > MAX_HISTORY_BYTES)
-        {
-            self.history_bytes -= bytes;
-            if let Some(chunk) = self.history.pop_front().and_then(|it| Arc::into_inner(it.0)) {
-                self.writer.spares.recycle(chunk.into_commits());
-            }
-        }
     }
 }
 

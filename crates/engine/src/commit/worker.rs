@@ -4,7 +4,9 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use ledgerline_host::Runtime;
 use ledgerline_log::page::compare_keys;
 use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
@@ -24,6 +26,7 @@ use crate::{Result, TreeId};
 const LOOK_AHEAD: usize = 6;
 
 pub(super) struct Round {
+    pub runtime: Arc<dyn Runtime>,
     pub cache: Arc<Cache>,
     pub space: Arc<Mutex<Space>>,
     pub notes: Arc<LeafNotes>,
@@ -40,11 +43,13 @@ pub(super) struct Round {
 }
 
 /// What one worker made of a round.
+#[derive(Default)]
 pub(super) struct Planned {
     pub plan: Plan,
     /// What its parents of leaves ask of the pages above them.
     pub lifts: Lifts,
     pub samples: Vec<Sample>,
+    pub took: Duration,
 }
 
 /// What was prepared ahead and has turned out to be of no use.
@@ -65,10 +70,11 @@ impl Spoiled<'_> {
 
 impl Round {
     pub async fn plan(&self, worker: usize) -> Result<Planned> {
+        let began = self.runtime.now();
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
-        let merger =
-            Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, self.shares);
+        let shares = self.shares.among(self.ranges.workers());
+        let merger = Merger::new(&self.cache, &self.space, &self.notes, self.last_batch, shares);
         let mut spoiled = Spoiled::default();
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
@@ -94,7 +100,7 @@ impl Round {
             });
             let samples = self.grain.sample(&work.rows);
             let (plan, lifts) = merger.merge(work).await?;
-            return Ok(Planned { plan, lifts, samples });
+            return Ok(Planned { plan, lifts, samples, took: self.runtime.now().since(began) });
         }
     }
 

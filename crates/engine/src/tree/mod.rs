@@ -84,7 +84,7 @@ const SPACE_HEADER: PageId = PageId(6);
 /// Page 8 is unused, but is not empty in every volume.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
-const NO_TREE: u64 = 0;
+pub(crate) const NO_TREE: u64 = 0;
 
 const BAD_TREE: Malformed = Malformed("tree");
 

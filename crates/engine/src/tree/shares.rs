@@ -6,6 +6,8 @@ use crate::{Error, Result};
 
 /// What a page that is made, moved or changed ahead still costs the batch that publishes it.
 const BYTES_PER_PUBLISHED_PAGE: usize = 16;
+/// A batch has room for this many times [`Shares::changes_of_worker`], beside the applier's own.
+const WHOLE_SHARES: usize = 4;
 
 /// Holds what [`ledgerline_log::port::Log::batch_bytes`] gave.
 #[derive(Clone, Copy)]
@@ -22,6 +24,11 @@ impl Shares {
     #[inline]
     pub fn changes_of_worker(self) -> usize {
         self.0 / 10
+    }
+
+    /// What each of so many workers merges by, so that more workers make no larger a batch.
+    pub fn among(self, workers: usize) -> Self {
+        Self(self.0 * WHOLE_SHARES / workers.max(WHOLE_SHARES))
     }
 
     /// Bounds what the staged leaves of a round's commits add to its batch.
@@ -58,5 +65,23 @@ impl Shares {
         let most = 2 * self.0 / BYTES_PER_PUBLISHED_PAGE;
         let what = "for the storage nodes' journal_mb, the size of the pages that this transaction changes";
         if pages > most { Err(Error::TooLarge { what, limit: most * PAGE_SIZE }) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_log::port::MAX_BATCH_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn all_the_shares_fit_a_message_however_many_workers_there_are() {
+        let all = Shares(MAX_BATCH_BYTES);
+        let (link, upper_levels) = (MAX_BATCH_BYTES / 3, all.changes_of_worker());
+        let others = all.staged_in_round() + link + upper_levels + all.early_batch();
+        for workers in 1..=16 {
+            let changes = workers * all.among(workers).changes_of_worker();
+            assert!(changes + others < ledgerline_host::MAX_MESSAGE_BYTES, "{workers} workers");
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Many clients at once, with readers checking an invariant.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_engine::{Error, RowLock, Wait};
@@ -116,4 +117,35 @@ async fn that_holds_when_every_round_is_shared_among_the_workers() {
     let writer = volume.replica_with(Config { always_shares: true, ..TINY_CACHE });
     volume.promote(&writer);
     run(volume, writer).await;
+}
+
+/// Long keys give each parent few leaves, so the ranges end inside the trees, at parents that come and go.
+#[tokio::test(flavor = "multi_thread")]
+async fn rounds_that_are_cut_between_changing_parents_lose_no_row() {
+    let volume = MemoryVolume::new();
+    let writer = volume.replica_with(Config { always_shares: true, ..Config::default() });
+    volume.promote(&writer);
+    let trees = [tree_with(&writer, &[]).await, tree_with(&writer, &[]).await];
+    let key = |number: u16| [&[0; 900][..], &number.to_be_bytes()].concat();
+    let mut expected = [BTreeMap::new(), BTreeMap::new()];
+    let mut rng = StdRng::seed_from_u64(1);
+    for round in 0..200_u8 {
+        let mut transaction = begin(&writer);
+        for (tree, rows) in trees.into_iter().zip(&mut expected) {
+            let (first, deletes) = (rng.random_range(0..300), rng.random_bool(0.4));
+            for key in (first..first + rng.random_range(0..120)).map(key) {
+                if deletes {
+                    transaction.delete(tree, &key).await.unwrap();
+                    rows.remove(&key);
+                } else {
+                    transaction.put(tree, &key, &[round]).await.unwrap();
+                    rows.insert(key, vec![round]);
+                }
+            }
+        }
+        commit(transaction).await;
+    }
+    for (tree, rows) in trees.into_iter().zip(expected) {
+        assert!(all_rows(&mut begin(&writer), tree).await.unwrap() == Vec::from_iter(rows));
+    }
 }
