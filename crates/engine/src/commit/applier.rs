@@ -83,6 +83,10 @@ pub(super) struct Applier {
 }
 
 impl Closed {
+    fn has_large_commit(&self) -> bool {
+        self.chunks.iter().any(|chunk| chunk.is_large())
+    }
+
     fn is_small(&self, cache: &Cache, limits: Shares) -> bool {
         let Pending { tasks, rows, rows_by_tree, bytes, .. } = &self.pending;
         let root_level = |tree: TreeId| {
@@ -93,7 +97,7 @@ impl Closed {
         tasks.is_empty()
             && *rows <= SMALL_ROUND_ROWS
             && *bytes <= SMALL_ROUND_BYTES
-            && !self.chunks.iter().any(|chunk| chunk.is_large())
+            && !self.has_large_commit()
             && rows_by_tree
                 .splits_at_most(limits.splits(SMALL_ROUND_BYTES + SPLITS_AHEAD_BYTES), root_level)
     }
@@ -250,7 +254,9 @@ impl Applier {
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
         let rows = closed.pending.rows;
-        let threads = self.threads.len();
+        // A large commit may fall to one worker, and its need of room assumes that one has a whole share.
+        let most_threads = if closed.has_large_commit() { Shares::WHOLE - 1 } else { usize::MAX };
+        let threads = self.threads.len().min(most_threads);
         let ranges =
             self.grain.divide(&mut merger, (&self.samples, &self.costs), rows, threads).await?;
         self.was_spared = ranges.spares_applier();

@@ -6,14 +6,15 @@ use crate::{Error, Result};
 
 /// What a page that is made, moved or changed ahead still costs the batch that publishes it.
 const BYTES_PER_PUBLISHED_PAGE: usize = 16;
-/// A batch has room for this many times [`Shares::changes_of_worker`], beside the applier's own.
-const WHOLE_SHARES: usize = 4;
 
 /// Holds what [`ledgerline_log::port::Log::batch_bytes`] gave.
 #[derive(Clone, Copy)]
 pub(crate) struct Shares(pub usize);
 
 impl Shares {
+    /// A batch has room for this many times [`Self::changes_of_worker`], beside the applier's own.
+    pub const WHOLE: usize = 4;
+
     /// When a round makes more new pages than this, they go ahead in batches of this size.
     pub fn early_batch(self) -> usize {
         (self.0 / 4).clamp(2 * PAGE_SIZE, 2 << 20)
@@ -28,7 +29,7 @@ impl Shares {
 
     /// What each of so many workers merges by, so that more workers make no larger a batch.
     pub fn among(self, workers: usize) -> Self {
-        Self(self.0 * WHOLE_SHARES / workers.max(WHOLE_SHARES))
+        Self(self.0 * Self::WHOLE / workers.max(Self::WHOLE))
     }
 
     /// Bounds what the staged leaves of a round's commits add to its batch.

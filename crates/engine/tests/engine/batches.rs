@@ -136,3 +136,33 @@ async fn commit_on_small_journals(spill_bytes: usize) {
     assert!(matches!(refusal, Some(ledgerline_engine::Error::TooLarge { .. })), "{refusal:?}");
     assert!(all_rows(&mut begin(&volume.replica()), tree).await.unwrap().into_iter().eq(model));
 }
+
+/// The ranges follow the round before, so one worker gets all of this commit, however many there are.
+#[tokio::test]
+async fn a_large_commit_within_one_workers_share_copies_no_leaf() {
+    const BATCH_BYTES: usize = 1 << 20;
+    let volume = MemoryVolume::new();
+    volume.set_batch_bytes(BATCH_BYTES);
+    let writer = volume.writer();
+    let mut trees = Vec::new();
+    for _ in 0..16 {
+        trees.push(tree_with(&writer, &[]).await);
+    }
+    let write = async |trees: &[TreeId], rows: u16, parity: u16, value: &[u8]| {
+        let mut transaction = begin(&writer);
+        for &tree in trees {
+            for key in (0..rows).map(|row| (2 * row + parity).to_be_bytes()) {
+                transaction.put(tree, &key, value).await.unwrap();
+            }
+        }
+        commit(transaction).await;
+    };
+    write(&trees[..1], 3000, 0, &noise(0, 300)).await;
+    write(&trees[..1], 3000, 1, &noise(1, 24)).await;
+    write(&trees, 100, 1, &noise(2, 24)).await;
+
+    let before = writer.stats().log_bytes;
+    write(&trees[..1], 3000, 1, &noise(3, 24)).await;
+    let logged = writer.stats().log_bytes - before;
+    assert!(logged < BATCH_BYTES as u64 / 10, "{logged} bytes");
+}
