@@ -259,7 +259,7 @@ impl World {
         if self.plan.clocks_drift {
             node.set_clock_drift(*rng.pick(&[-MAX_DRIFT_PPM, -100, 0, 100, MAX_DRIFT_PPM]));
         }
-        node.set_cores(*rng.pick(&[1, 2, 8, 8]));
+        node.set_cores(*rng.pick(&[1, 2, 8, 32]));
         self.nodes.write().push(node.clone());
         self.give_core(&node);
         self.boot(&node);
