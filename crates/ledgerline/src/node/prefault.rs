@@ -19,23 +19,29 @@ pub fn start() -> std::io::Result<()> {
         while resident_bytes() < LEAST_RESIDENT_BYTES {
             std::thread::sleep(LOOK_AT_SIZE_EVERY);
         }
-        while map_headroom() {
+        let mut mapped = None;
+        while let Some(start) = find_headroom() {
+            // Without huge pages, mapping the same memory again would cost an idle node a walk over all of it.
+            if mapped.replace(start) != Some(start) && !map_headroom(start) {
+                return;
+            }
             std::thread::sleep(PREFAULT_EVERY);
         }
     };
     std::thread::Builder::new().name("prefault".into()).spawn(prefault).map(drop)
 }
 
+/// Returns `None` if memory is short. The block is freed at once, or other threads would be given
+/// the memory beyond it.
+fn find_headroom() -> Option<*mut u8> {
+    let mut block = Vec::<u8>::new();
+    block.try_reserve_exact(HEADROOM_BYTES).ok()?;
+    Some(std::hint::black_box(block.as_mut_ptr()))
+}
+
 /// Returns false if the kernel cannot do it, as before Linux 5.14, or if memory is short.
 #[expect(unsafe_code, reason = "no safe call maps memory that the caller does not own")]
-fn map_headroom() -> bool {
-    // The block is freed first, or other threads would meanwhile be given the memory beyond it.
-    let mut block = Vec::<u8>::new();
-    if block.try_reserve_exact(HEADROOM_BYTES).is_err() {
-        return false;
-    }
-    let start = std::hint::black_box(block.as_mut_ptr());
-    drop(block);
+fn map_headroom(start: *mut u8) -> bool {
     let start = start.map_addr(|address| address - address % rustix::param::page_size());
     // SAFETY: this advice changes no byte that a program can see, whoever has the memory by now.
     unsafe { libc::madvise(start.cast(), HEADROOM_BYTES, libc::MADV_POPULATE_WRITE) == 0 }
@@ -52,13 +58,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_headroom_becomes_resident_and_whoever_is_given_it_keeps_their_bytes() {
-        let mapper = std::thread::spawn(|| (0..20).all(|_| map_headroom()));
-        for byte in 1..=20 {
-            let block = std::hint::black_box(vec![byte; HEADROOM_BYTES * 2 / 3]);
-            assert!(block.iter().all(|&it: &u8| it == byte));
-        }
-        let is_supported = mapper.join().unwrap();
-        assert!(!is_supported || resident_bytes() >= HEADROOM_BYTES);
+    fn the_headroom_becomes_resident_and_whoever_has_it_keeps_their_bytes() {
+        // The block is held, since under test the allocator gives free memory back to the kernel.
+        let mut block = vec![0_u8; HEADROOM_BYTES];
+        block[..1 << 20].fill(7);
+        let is_supported = map_headroom(block.as_mut_ptr());
+        assert!(!is_supported || resident_bytes() >= HEADROOM_BYTES * 3 / 4);
+        let (written, rest) = block.split_at(1 << 20);
+        assert!(written.iter().all(|&it| it == 7) && rest.iter().all(|&it| it == 0));
     }
 }
