@@ -87,3 +87,37 @@ At 250,000 a second, on a machine that had just started, the p99 was **30 and 27
 
 At 26 cores, 600,000 a second allows 43 µs for a payment. Flat out on the faster machine, the loops take 37, the applier and workers 8.5, shipping 2.2, storage 9 to 14, two replicas 3.4 and the generator 2.9.
 At a fixed rate the loops and the generator each take 4 µs more. So the loops must halve, and their profile is [flat](writer-loops.md). The slowest seconds are those in which storage takes 20 µs or more.
+
+## What a second reader found
+- **A large commit could get a seventh of the batch's room.** The ranges follow the round before, so one worker often has all of such a commit. It then copied leaves that four workers
+  would have changed in place, and that the commit's need of storage may not have counted. A round with a large commit now has at most four workers.
+- No simulated node had more than eight cores, so no seed had more than four workers. A quarter of the nodes now have 32.
+- An idle node mapped the same headroom twenty times a second, for 1.6 ms of CPU in each second with huge pages. It now does so only when the allocator has moved on.
+
+## Against dc51cbb9
+Release builds took turns on one quiet machine, three runs each, with the later load generator for both. *After* has all of the above, and the new statement counters, planner statistics and several databases.
+It lacks [pinned versions](pinned-versions.md) and [the ids that follow another server's](transaction-ids.md). Each run loaded a new ledger with
+`scripts/benchmark.py --riders 10000000 --warmup 2 --seconds 6 --lookups 50000 --skip-check steady`, and went on with the options `-c 500 -p 16`, first with `-R 250000` and then flat out.
+All payments agreed with those acknowledged, and the host withheld at most 0.2 cores. Waits are in ms, and CPU in µs for a payment.
+
+| | dc51cbb9 | After |
+|---|---|---|
+| **60,000 plain:** payments a second | 59,932; 60,112; 59,950 | 60,055; 60,059; 60,052 |
+| Their p99 | 18.4; 6.9; 7.1 | 8.0; 6.8; 8.1 |
+| The p99 of 50,000 look-ups a second | 8.1; 4.9; 4.4 | 4.9; 4.7; 5.1 |
+| The writer's CPU | 109; 106; 107 | 118; 107; 113 |
+| Storage's | 59; 57; 57 | 58; 55; 57 |
+| The replicas' | 57; 58; 58 | 69; 59; 64 |
+| **250,000 pipelined:** payments a second | 249,802; 250,155; 250,349 | 250,046; 249,917; 249,563 |
+| Their p99 | 96.3; 19.2; 14.5 | 14.5; 14.1; 15.7 |
+| The writer's CPU | 54; 54; 54 | 58; 58; 58 |
+| Storage's | 17; 16; 17 | 18; 18; 18 |
+| **Flat out:** payments a second | 295,150; 319,527; 333,511 | 349,552; 364,359; 354,444 |
+| Their p99 | 52.5; 38.4; 36.4 | 41.2; 38.1; 37.6 |
+| The writer's CPU | 48; 48; 47 | 51; 49; 50 |
+| Storage's | 13; 11; 10 | 15; 13; 14 |
+| Cores busy | 20; 20; 21 | 25; 25; 25 |
+| **200,000 pipelined, under `perf`,** in the second runs: p99, and the writer's CPU | 27.0, and 62 | 13.8, and 66 |
+
+**The peak is 11% higher, and a payment costs the writer 4 to 7% more CPU.** In the profiles, 4 s of the writer had 49,176 samples before and 53,252 after. Of the difference, about 1,000 are the kernel's switches and wake-ups,
+700 are in four of the workers' functions, 240 in the spin for a row, and 220 in the statement counters' `after_run`. The rest is scattered. So the further workers probably cost the most, and they buy the peak.
