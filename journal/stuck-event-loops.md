@@ -42,3 +42,16 @@ on large inputs they run on another thread, which a cancel leaves to finish.
 **What remains.** One linear pass over one value, such as `md5` or `upper` of 256 MB, runs to its end, as it
 does in PostgreSQL. It holds up nobody else. Threads that have lost their loop run at normal priority, so
 enough computing statements still take the processors from everyone.
+
+## Loops taken from threads that only lost their cores
+[On separate machines](a-thousand-machines.md) four loops ran on eleven threads. So commit 2432fcad raced the 2 ms against 50 ms, on a quiet 32-core machine with 4 million riders.
+Each of three runs took turns of 3 s in the order 50, 2, 2, 50. Cells are each turn's p99 in ms. The host withheld most in the first run.
+
+| Payments a second | After 2 ms | After 50 ms |
+|---|---|---|
+| 140,000, plain | 39, 28; 15, 26; 18, 14 | 21, 19; 14, 12; 13, 11 |
+| 250,000, pipelined | 65, 49; 16, 12; 13, 39 | 340, 58; 14, 12; 14, 13 |
+| 90,000, pipelined, with the writer on seven cores | 13, 15; 8, 8; 8, 8 | 12, 22; 8, 8; 9, 8 |
+| 60,000, plain, the same | 11, 12; 9, 16; 9, 10 | 15, 12; 8, 17; 10, 12 |
+
+With 2 ms the sixteen loops had 21 to 56 threads. Patience won every comparison in the first row, and shows no gain in the others, so it does not explain the separate machines' tail.
