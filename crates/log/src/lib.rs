@@ -23,3 +23,4 @@ pub use port::ReadPoint;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed {0}")]
 pub struct Malformed(pub &'static str);
+pub mod race;

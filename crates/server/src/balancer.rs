@@ -89,6 +89,8 @@ impl Balancer {
             nap = naps::adjust(nap, used);
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
             self.review.fetch_add(1, Relaxed);
+            governor.most = ledgerline_log::race::knob_or('l', 16).min(self.loops.len());
+            governor.width = governor.width.min(governor.most);
             let width = governor.review(ran, waited);
             if self.width.swap(width, Relaxed) != width {
                 self.plan.fetch_add(1, Relaxed);

@@ -12,6 +12,7 @@ use ledgerline_log::port::{Load, Log};
 use ledgerline_log::tally::Tally;
 use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, tally};
 use tokio::sync::Mutex;
+use ledgerline_log::race;
 
 use super::progress::Shipped;
 use super::sharing::{Grain, Sample};
@@ -50,7 +51,7 @@ const MAX_HISTORY_BYTES: usize = 128 << 20;
 const BACKLOG_FREED_PER_ROUND: usize = 8;
 /// The applier has one more apply worker for so many cores, up to a bound.
 const CORES_PER_WORKER_THREAD: usize = 2;
-const MAX_WORKER_THREADS: usize = 3;
+const MAX_WORKER_THREADS: usize = 11;
 const MIN_CORES_FOR_WORKER_THREADS: usize = 4;
 
 pub(super) struct Applier {
@@ -117,6 +118,7 @@ impl Applier {
     ) -> Self {
         let host = &writer.host.clone();
         let cache = &cut.cache;
+        race::start();
         let threads = match host.runtime.cores() {
             ..MIN_CORES_FOR_WORKER_THREADS => 0,
             cores => (cores / CORES_PER_WORKER_THREAD).min(MAX_WORKER_THREADS),
@@ -197,6 +199,7 @@ impl Applier {
     /// Turns all the commits that have been ordered into one batch of the log, and into new pages
     /// for readers.
     async fn round(&mut self) -> Result<()> {
+        let mut watch = race::Watch::start();
         let mut closed = self.writer.close_batch(Chunk::for_small(self.last_commits * 2));
         self.last_commits = closed.chunks.iter().map(|chunk| chunk.len()).sum();
         self.writer.counters.commits.inc_by(self.last_commits as u64);
@@ -205,12 +208,16 @@ impl Applier {
         self.cache.turn_round();
         let own = self.rows_of_change_log(&mut closed).await?;
         let is_small = closed.is_small(&self.cache, self.writer.shares());
+        watch.lap(2);
+        race::add(0, 1);
+        race::add(1, self.last_commits as u64);
         let mut shares = self.plan(&mut closed, own, is_small).await?;
         let Writer { host, counters, .. } = &*self.writer;
         counters.stages.record_round(&closed.pending.sampled, self.last_close, host.now());
         let last_commit = closed.last_commit;
         let weight = closed.weight;
         self.ship(&mut shares, |lsn| Shipped { lsn, last_commit, weight }).await?;
+        let mut watch = race::Watch::start();
         self.cache.turn_round();
         self.note_changes(&shares);
 
@@ -219,7 +226,10 @@ impl Applier {
         for commit in closed.chunks.iter().filter_map(|chunk| chunk.large_commit()) {
             drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
         }
+        watch.lap(10);
         self.remember(closed.chunks, closed.pending.bytes);
+        drop(shares);
+        watch.lap(11);
         Ok(())
     }
 
@@ -258,7 +268,8 @@ impl Applier {
         let (last_batch, limits) = (self.point.lsn(), self.writer.shares());
         let mut merger = Merger::new(&self.cache, &self.space, &self.notes, last_batch, limits);
         let rows = closed.pending.rows;
-        let threads = self.threads.len();
+        let mut watch = race::Watch::start();
+        let threads = self.threads.len().min(race::knob_or('w', 3));
         let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
         let round = Arc::new(Round {
             cache: self.cache.clone(),
@@ -273,6 +284,7 @@ impl Applier {
             grain: self.grain,
         });
         let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn)).await?;
+        watch.lap(3);
         let plans = || shares.iter().map(|share| &*share.planned);
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
@@ -310,6 +322,7 @@ impl Applier {
         space.finish(&emptied, &mut chores.changes).await?;
         let (lifts, samples) = Default::default();
         shares.push(Share::of_applier(Planned { plan: chores, lifts, samples }));
+        watch.lap(4);
         Ok(shares)
     }
 
@@ -385,6 +398,7 @@ impl Applier {
 
     /// Logs the plans and applies them.
     async fn ship(&mut self, shares: &mut [Share], shipped: impl Fn(Lsn) -> Shipped) -> Result<()> {
+        let mut watch = race::Watch::start();
         let plans: Vec<_> = shares.iter().map(|share| share.planned.clone()).collect();
         let all = || plans.iter().map(|planned| &planned.plan);
         let has_early_batches = self.marks_ahead.is_some();
@@ -414,15 +428,20 @@ impl Applier {
         }
         let (upper, shares) = shares.split_last_mut().expect("the applier has a share");
         shares.iter_mut().for_each(|share| share.start_applying(lsn));
+        watch.lap(5);
         self.append(records)?;
+        watch.lap(6);
         for share in shares.iter().filter(|share| share.is_own()) {
             share.planned.plan.apply(&self.cache, lsn);
         }
+        watch.lap(7);
         for share in shares {
             share.applied().await?;
         }
         // This may lead readers to the workers' new pages, so it comes last.
+        watch.lap(8);
         upper.planned.plan.apply(&self.cache, lsn);
+        watch.lap(9);
         Ok(())
     }
 

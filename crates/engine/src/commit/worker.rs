@@ -65,6 +65,7 @@ impl Spoiled<'_> {
 
 impl Round {
     pub async fn plan(&self, worker: usize) -> Result<Planned> {
+        let (mut watch, mut whole) = (ledgerline_log::race::Watch::start(), ledgerline_log::race::Watch::start());
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
         let merger =
@@ -73,6 +74,7 @@ impl Round {
         // The rows of whatever is spoiled join the others, and may spoil something else in turn.
         loop {
             let mut work = self.gather(worker, &commits, &spoiled);
+            watch.lap(12);
             let known = spoiled.len();
             for &anchored in &work.prebuilt_runs {
                 if !ends_are_adjacent(&work.rows, anchored) || !merger.is_gap(anchored).await? {
@@ -94,6 +96,8 @@ impl Round {
             });
             let samples = self.grain.sample(&work.rows);
             let (plan, lifts) = merger.merge(work).await?;
+            watch.lap(14);
+            whole.lap(32 + worker);
             return Ok(Planned { plan, lifts, samples });
         }
     }
@@ -195,7 +199,9 @@ impl Round {
         self.own.all().iter().for_each(|write| add(&self.own, write));
 
         // The sort is stable, so of the writes to one key the last comes last.
+        let mut watch = ledgerline_log::race::Watch::start();
         rows.sort_by(Sortable::compare);
+        watch.lap(13);
         rows.dedup_by(|later, earlier| {
             let same = later.compare(earlier).is_eq();
             if same {

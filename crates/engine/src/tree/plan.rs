@@ -61,9 +61,11 @@ impl Plan {
     /// Applies the records to the cache. New pages come first, so that a reader that is led to one
     /// finds it.
     pub fn apply(&self, cache: &Cache, lsn: Lsn) {
+        let mut watch = ledgerline_log::race::Watch::start();
         cache.apply(lsn, &self.fresh.iter().collect::<Vec<_>>());
         cache.apply_unheld(lsn, &self.prebuilt.iter().collect::<Vec<_>>());
         self.apply_to_old_pages(cache, lsn);
+        watch.lap(15);
     }
 
     pub fn apply_to_old_pages(&self, cache: &Cache, lsn: Lsn) {
