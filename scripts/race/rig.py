@@ -46,15 +46,15 @@ def describe(d):
         out += " ms " + " ".join(f"{stage(s):.1f}" for s in ["batching", "planning", "shipping", "quorum", "counting", "waking"])
     if "r" in V and d[1]:
         ns = lambda r: " ".join(f"{d[i]/d[1]/10:.0f}" for i in r if d[i])
-        out += f" rd {ns(range(2,12))}|{ns(range(12,32))}|{ns(range(32,48))}"
+        out += f" rd {ns(range(2,12))}|{ns(range(12,32))}|{ns(range(32,48))} tb{d[48]/d[0]:.1f}"
     return out
 def turn(s, spec):
     load, _, settings = spec.partition(":"); settings = settings.split("/")
-    options = {"p": "-c 500 -p 16", "d": "-c 500 -p 40", "c": "-c 3000", "s": "-c 100 -p 16"}[load[0]].split() + (["-R", load[1:] + "000"] if int(load[1:]) else [])
+    options = {"p": "-c 500 -p 16", "d": "-c 500 -p 40", "c": "-c 3000", "h": "-c 500 -p 16 --hot one", "s": "-c 100 -p 16"}[load[0]].split() + (["-R", load[1:] + "000"] if int(load[1:]) else [])
     switch(settings[0])
     seconds = T * len(settings)
     first = snap(s, 0)["engine_commits_total"]
-    p = sp.Popen([G, "bench", "--dsn", s["dsn"], "--quiet", "--json", "-", "--check", "payments", "--warmup", "1", "-T", str(seconds), *options], stdout=sp.PIPE, text=True)
+    p = sp.Popen([G, "bench", "--dsn", s["dsn"], "--quiet", "--json", "-", "--check", "payments", "--warmup", "1", "-T", str(seconds), *options], stdout=sp.PIPE, stderr=sp.DEVNULL, text=True)
     while p.poll() is None and snap(s, 0)["engine_commits_total"] < first + 500:
         time.sleep(.05)
     ends = time.time() + seconds + .8

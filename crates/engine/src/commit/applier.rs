@@ -14,6 +14,8 @@ use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, tally};
 use tokio::sync::Mutex;
 use ledgerline_log::race;
 
+use super::costs::Costs;
+use super::history::History;
 use super::progress::Shipped;
 use super::sharing::{Grain, Sample};
 use super::splits::SMALL_ROUND_ROWS;
@@ -44,11 +46,6 @@ const SPLITS_AHEAD_BYTES: usize = 1 << 20;
 const MAX_CARRIED_BYTES: usize = MAX_MESSAGE_BYTES - (4 << 20);
 /// A record's page and length, at most.
 const RECORD_HEADER_BYTES: usize = 8;
-/// Bounds the applied commits that are kept for old snapshots to check for conflicts.
-const MAX_HISTORY_BYTES: usize = 128 << 20;
-/// How many old chunks one round may free. Freeing all that a long snapshot held at once would stop
-/// commits for tens of milliseconds.
-const BACKLOG_FREED_PER_ROUND: usize = 8;
 /// The applier has one more apply worker for so many cores, up to a bound.
 const CORES_PER_WORKER_THREAD: usize = 2;
 const MAX_WORKER_THREADS: usize = 11;
@@ -73,9 +70,10 @@ pub(super) struct Applier {
     /// A sample of the last round's keys, which is the best guess at how to share out the next
     /// round.
     samples: Vec<Sample>,
-    /// Applied chunks with their sizes, oldest first.
-    history: VecDeque<(Arc<Chunk>, usize)>,
-    history_bytes: usize,
+    costs: Costs,
+    history: History,
+    /// Whether the applier had no share of the last round.
+    was_spared: bool,
     /// One for each transaction that is staging leaves.
     watches: Vec<Weak<Watch>>,
     /// How many free pages the round may erase.
@@ -136,8 +134,9 @@ impl Applier {
             last_close: Instant::default(),
             last_commits: 0,
             samples: Vec::new(),
-            history: VecDeque::new(),
-            history_bytes: 0,
+            costs: Costs::default(),
+            history: History::default(),
+            was_spared: false,
             watches: Vec::new(),
             to_erase: 0,
             marks_ahead: None,
@@ -189,6 +188,7 @@ impl Applier {
             durable >= self.point.lsn()
                 || progress.has_urgent_commit() && durable.next() >= self.point.lsn()
         };
+        if race::on('m') { host.runtime.sleep_until(self.last_close + Duration::from_micros(100 * race::knob('m') as u64)).await; }
         let wait = (self.last_close + self.log.pace()).since(host.now());
         if !wait.is_zero() && !caught_up() {
             host.timeout(wait, progress.until(caught_up)).await;
@@ -227,7 +227,11 @@ impl Applier {
             drop(commit.large.as_ref().and_then(|large| large.unstaged_memory.lock().take()));
         }
         watch.lap(10);
-        self.remember(closed.chunks, closed.pending.bytes);
+        self.history.add(closed.chunks, closed.pending.bytes);
+        // If the next round is due, and like this one, the applier has time for this while that is planned.
+        if !(self.was_spared && self.writer.has_full_batch()) {
+            self.history.recycle(&self.writer.spares);
+        }
         drop(shares);
         watch.lap(11);
         Ok(())
@@ -270,8 +274,10 @@ impl Applier {
         let rows = closed.pending.rows;
         let mut watch = race::Watch::start();
         let threads = self.threads.len().min(race::knob_or('w', 3));
-        let ranges = self.grain.divide(&mut merger, &self.samples, rows, threads).await?;
+        let ranges = self.grain.divide(&mut merger, (&self.samples, &self.costs), rows, threads).await?;
+        self.was_spared = ranges.spares_applier();
         let round = Arc::new(Round {
+            runtime: self.writer.host.runtime.clone(),
             cache: self.cache.clone(),
             space: self.space.clone(),
             notes: self.notes.clone(),
@@ -283,9 +289,12 @@ impl Applier {
             ranges,
             grain: self.grain,
         });
-        let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn)).await?;
+        let recycle = || self.history.recycle(&self.writer.spares);
+        let mut shares = self.threads.plan(round, is_small.then_some(self.next_lsn), recycle).await?;
         watch.lap(3);
         let plans = || shares.iter().map(|share| &*share.planned);
+        self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
+        if !race::on('c') { self.costs = Costs::default(); }
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());
         let lifts: Vec<_> = plans().map(|planned| &planned.lifts).collect();
@@ -320,8 +329,7 @@ impl Applier {
             space.erase(std::mem::take(&mut self.to_erase), &mut chores.unheld).await?;
         }
         space.finish(&emptied, &mut chores.changes).await?;
-        let (lifts, samples) = Default::default();
-        shares.push(Share::of_applier(Planned { plan: chores, lifts, samples }));
+        shares.push(Share::of_applier(Planned { plan: chores, ..Planned::default() }));
         watch.lap(4);
         Ok(shares)
     }
@@ -494,7 +502,10 @@ impl Applier {
         let tallied = self.tally.add(lsn.epoch(), with_headers as u64);
         let tally = tallied.as_ref().map(|change| Record { page: tally::PAGE, change });
         records.extend(tally);
+        if race::on('k') { records.iter().for_each(|it| ledgerline_log::prefetch::start_of(it.change, 1)); }
+        let mut watch = race::Watch::start();
         check_batch(&records)?;
+        watch.lap(16);
         self.point = self.log.append(lsn, &records);
         if let Some(tally) = tally {
             self.cache.apply_unheld(lsn, &[tally]);
@@ -503,28 +514,6 @@ impl Applier {
         counters.batches.inc();
         counters.log_bytes.inc_by(bytes as u64);
         Ok(lsn)
-    }
-
-    /// Keeps each chunk while a snapshot holds it or an earlier one, within the bound.
-    fn remember(&mut self, chunks: Vec<Arc<Chunk>>, mut commit_bytes: usize) {
-        // The round's commits are charged to its last chunk, which is the last to go.
-        let start = self.history.len();
-        for chunk in chunks.iter().rev().map(|chunk| chunk.in_history().clone()) {
-            let bytes = chunk.memory() + std::mem::take(&mut commit_bytes);
-            self.history_bytes += bytes;
-            self.history.insert(start, (chunk, bytes));
-        }
-        drop(chunks);
-        let keep = start.saturating_sub(BACKLOG_FREED_PER_ROUND);
-        while let Some((oldest, bytes)) = self.history.front()
-            && (Arc::strong_count(oldest) == 1 && self.history.len() > keep
-                || self.history_bytes > MAX_HISTORY_BYTES)
-        {
-            self.history_bytes -= bytes;
-            if let Some(chunk) = self.history.pop_front().and_then(|it| Arc::into_inner(it.0)) {
-                self.writer.spares.recycle(chunk.into_commits());
-            }
-        }
     }
 }
 

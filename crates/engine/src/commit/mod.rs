@@ -4,8 +4,10 @@
 
 mod ahead;
 mod applier;
+mod costs;
 mod departures;
 mod gate;
+mod history;
 mod key_updates;
 mod loads;
 mod number;

@@ -236,6 +236,16 @@ impl Chunk {
         self.len() < self.commits.len() && writes < self.buckets.len()
     }
 
+    /// Prefetches all that `push` changes for the commit that follows `last`.
+    #[inline]
+    pub fn prefetch_push(&self, last: CommitNumber, writes: &Writes) {
+        prefetch::for_writing(&self.len);
+        if let Some(slot) = self.commits.get(last.next().since(self.first) as usize) {
+            prefetch::for_writing(slot);
+            writes.all().iter().for_each(|write| prefetch::for_writing(self.bucket(write.hash)));
+        }
+    }
+
     /// Appends a commit, and makes it visible to readers. The caller must hold the writer's lock on
     /// the order.
     #[inline]
@@ -326,6 +336,7 @@ impl Chunk {
         std::iter::from_fn(move || {
             let place = link.checked_sub(1)? as usize;
             let writes = &self.commit(place >> 16).writes;
+            if ledgerline_log::race::on('h') { writes.prefetch_bytes(); }
             let write = &writes.all()[place & 0xffff];
             link = write.next.load(Relaxed);
             Some((place >> 16, writes, write))

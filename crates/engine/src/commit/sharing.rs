@@ -2,15 +2,19 @@
 //!
 //! Each worker takes one range of all keys, in order of tree and key. A range ends between two parents of
 //! leaves, so no two workers share a leaf or a parent. The few changes above the parents are left to the
-//! applier. The ranges are chosen so that the last round would have been shared evenly.
+//! applier. The ranges are chosen so that the last round would have been shared evenly (`costs.rs`).
 
 use ledgerline_log::page::compare_keys;
 
-use crate::tree::{AsRow, Merger, Row};
+use super::costs::Costs;
+use crate::tree::{AsRow, Merger, NO_TREE, Row};
 use crate::{Config, Key, Result, TreeId};
 
 /// A blind row costs a record for its parent too, and now and then a split.
 const BLIND_WEIGHT: usize = 3;
+/// With more workers than this, the applier is not one of them. Its own steps then take about as long as a
+/// share, and it makes them while the others plan and apply.
+const MAX_WORKERS_WITH_APPLIER: usize = 4;
 
 /// How finely rounds are divided.
 #[derive(Clone, Copy)]
@@ -30,6 +34,9 @@ pub(super) struct Sample {
 
 /// Where each worker thread's range begins. Worker zero, which is the applier itself, has all before the first.
 pub(super) struct Ranges(Vec<(TreeId, Key)>);
+
+/// It is below every tree, so a thread whose range begins there leaves the applier nothing.
+const BELOW_ALL: TreeId = TreeId(NO_TREE);
 
 impl Grain {
     pub fn of(config: &Config) -> Self {
@@ -53,21 +60,24 @@ impl Grain {
     pub async fn divide(
         self,
         merger: &mut Merger<'_>,
-        samples: &[Sample],
+        (samples, costs): (&[Sample], &Costs),
         rows: usize,
         threads: usize,
     ) -> Result<Ranges> {
         let total: usize = samples.iter().map(|sample| sample.weight).sum();
         let weight = (rows * total).checked_div(samples.len()).unwrap_or(0);
-        let workers = (weight / self.least_share).min(1 + threads);
-        let mut starts = Vec::new();
-        let mut before = 0;
-        for Sample { tree, key, weight } in samples {
-            let worker = starts.len() + 1;
-            if worker < workers && before * workers >= total * worker {
+        let wanted = weight / ledgerline_log::race::knob_or('s', self.least_share);
+        let spares_applier = wanted.min(threads) > MAX_WORKERS_WITH_APPLIER && ledgerline_log::race::on('a');
+        let workers = wanted.min(threads + usize::from(!spares_applier));
+        let mut starts = Vec::from_iter(spares_applier.then(|| (BELOW_ALL, Key::new())));
+        let share = costs.of_samples(samples.len()).sum::<f32>() / workers as f32;
+        let (mut worker, mut before) = (1, 0.0);
+        for (Sample { tree, key, .. }, cost) in samples.iter().zip(costs.of_samples(samples.len())) {
+            if worker < workers && before >= share * worker as f32 {
                 starts.push((*tree, merger.start_of_parent(*tree, key).await?));
+                worker += 1;
             }
-            before += weight;
+            before += cost;
         }
         starts.dedup();
         assert!(starts.is_sorted(), "the workers' ranges do not overlap");
@@ -78,6 +88,10 @@ impl Grain {
 impl Ranges {
     pub fn threads(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn spares_applier(&self) -> bool {
+        self.0.first().is_some_and(|(tree, _)| *tree == BELOW_ALL)
     }
 
     /// The key is looked at only in a tree that is divided.

@@ -4,6 +4,7 @@
 //! its thread has not begun goes back to the applier.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_host::{Host, Priority};
 use ledgerline_log::Lsn;
@@ -12,6 +13,9 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::worker::{Planned, Round};
 use crate::{Error, Result};
+
+/// A thread that has a core to run on has begun its share by then.
+const TIME_TO_WAKE: Duration = Duration::from_micros(150);
 
 /// An apply worker on a thread of its own. The thread ends when this is dropped.
 struct WorkerThread {
@@ -55,11 +59,19 @@ impl Threads {
     }
 
     /// Plans all of a round's shares, and returns them in order of their keys. If the batch's `lsn`
-    /// is known already, each thread goes straight on to apply its share.
-    pub async fn plan(&self, round: Arc<Round>, lsn: Option<Lsn>) -> Result<Vec<Share>> {
+    /// is known already, each thread goes straight on to apply its share. `meanwhile` is called
+    /// once the threads have been woken.
+    pub async fn plan(&self, round: Arc<Round>, lsn: Option<Lsn>, meanwhile: impl FnOnce()) -> Result<Vec<Share>> {
         let threads = &self.0[..round.ranges.threads()];
         let jobs: Vec<_> = threads.iter().map(|thread| thread.offer(round.clone(), lsn)).collect();
-        let mut shares = vec![Share::of_applier(round.plan(0).await?)];
+        let woken_by = round.runtime.now() + TIME_TO_WAKE;
+        meanwhile();
+        let mut shares = Vec::new();
+        if !round.ranges.spares_applier() {
+            shares.push(Share::of_applier(round.plan(0).await?));
+        } else if threads.iter().any(|thread| thread.offered.lock().is_some()) {
+            round.runtime.sleep_until(woken_by).await;
+        }
         if threads.is_empty() {
             return Ok(shares);
         }
@@ -69,6 +81,7 @@ impl Threads {
         let mut taken_back = Vec::new();
         for (worker, thread) in (1..).zip(threads) {
             let is_unbegun = thread.offered.lock().take().is_some();
+            ledgerline_log::race::add(48, is_unbegun as u64);
             taken_back.push(if is_unbegun { Some(round.plan(worker).await?) } else { None });
         }
         for (taken_back, (planned, applying)) in taken_back.into_iter().zip(jobs) {

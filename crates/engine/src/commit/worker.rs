@@ -4,7 +4,9 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use ledgerline_host::Runtime;
 use ledgerline_log::page::compare_keys;
 use ledgerline_log::{Lsn, PageId, prefetch};
 use rustc_hash::FxHashSet;
@@ -24,6 +26,7 @@ use crate::{Result, TreeId};
 const LOOK_AHEAD: usize = 6;
 
 pub(super) struct Round {
+    pub runtime: Arc<dyn Runtime>,
     pub cache: Arc<Cache>,
     pub space: Arc<Mutex<Space>>,
     pub notes: Arc<LeafNotes>,
@@ -40,11 +43,13 @@ pub(super) struct Round {
 }
 
 /// What one worker made of a round.
+#[derive(Default)]
 pub(super) struct Planned {
     pub plan: Plan,
     /// What its parents of leaves ask of the pages above them.
     pub lifts: Lifts,
     pub samples: Vec<Sample>,
+    pub took: Duration,
 }
 
 /// What was prepared ahead and has turned out to be of no use.
@@ -66,6 +71,7 @@ impl Spoiled<'_> {
 impl Round {
     pub async fn plan(&self, worker: usize) -> Result<Planned> {
         let (mut watch, mut whole) = (ledgerline_log::race::Watch::start(), ledgerline_log::race::Watch::start());
+        let began = self.runtime.now();
         let chunks = self.chunks.iter();
         let commits: Vec<&Commit> = chunks.flat_map(|chunk| chunk.commits(chunk.len())).collect();
         let merger =
@@ -98,7 +104,7 @@ impl Round {
             let (plan, lifts) = merger.merge(work).await?;
             watch.lap(14);
             whole.lap(32 + worker);
-            return Ok(Planned { plan, lifts, samples });
+            return Ok(Planned { plan, lifts, samples, took: self.runtime.now().since(began) });
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_host::{Host, Instant, Priority, STAGE_SAMPLE};
 use ledgerline_log::port::Log;
-use ledgerline_log::{Epoch, Lsn};
+use ledgerline_log::{Epoch, Lsn, prefetch};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
@@ -405,7 +405,15 @@ impl Writer {
         };
         let changes_catalog = commit.changes_catalog;
 
+        if ledgerline_log::race::on('p') { prefetch::whole(&self.order); }
         let mut order = self.order.lock_spinning();
+        // The last commit left these lines on another core. Each would cost a wait of its own.
+        if ledgerline_log::race::on('o') {
+        prefetch::whole(&*order);
+        if let Some(open) = order.chunks.last().filter(|_| !large) {
+            open.prefetch_push(order.last_commit, &commit.writes);
+        }
+        }
         if order.refusing {
             return Err(Error::Deposed);
         }

@@ -164,6 +164,12 @@ impl Writes {
     #[inline]
     pub fn prefetch(&self) {
         prefetch::start_of(&self.writes, 16);
+        self.prefetch_bytes();
+    }
+
+    /// Prefetches the first keys and values.
+    #[inline]
+    pub fn prefetch_bytes(&self) {
         prefetch::start_of(&self.bytes, 8);
     }
 

@@ -3,10 +3,10 @@
 //! A row leads to a bucket, and the bucket to a page. So each stride of rows has its own memory
 //! prefetched two strides early, its buckets one stride early, and its pages just before its turn.
 
-use ledgerline_log::prefetch::PrefetchBatch;
+use ledgerline_log::prefetch::{self, PrefetchBatch};
 use smallvec::SmallVec;
 
-use super::{AsRow, Hint};
+use super::{AsRow, Hint, Row};
 use crate::cache::Cache;
 
 const STRIDE: usize = 16;
@@ -42,7 +42,8 @@ impl LookAhead {
     fn prefetch_stride(&mut self, cache: &Cache, rows: &[impl AsRow], next: usize) -> bool {
         let [first, second, third] = [1, 2, 3].map(|nth| rows.len().min(next + nth * STRIDE));
         rows[second..third].iter().for_each(AsRow::prefetch);
-        for hint in rows[self.buckets_done.max(next)..second].iter().map(|row| row.as_row().hint) {
+        for Row { key, hint, .. } in rows[self.buckets_done.max(next)..second].iter().map(AsRow::as_row) {
+            if ledgerline_log::race::on('k') { prefetch::start_of(key, 1); }
             let pages = [hint.leaf(), hint.parent().map(|parent| parent.id)];
             pages.into_iter().flatten().for_each(|page| cache.prefetch_bucket(page));
         }

@@ -77,7 +77,7 @@ const SPACE_HEADER: PageId = PageId(6);
 /// The first bitmap, the roots of the built-in trees, the two pages above, the log's clock and tally, and spares.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
-const NO_TREE: u64 = 0;
+pub(crate) const NO_TREE: u64 = 0;
 
 const BAD_TREE: Malformed = Malformed("tree");
 

@@ -59,6 +59,9 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         Role::Storage => (cores / 2).clamp(1, 2),
         Role::Meta => 1,
     };
+    if node.role == Role::Db {
+        crate::allocator::prefault_in_background()?;
+    }
     block_on(threads, serve(cluster, node))
 }
 
@@ -273,11 +276,7 @@ fn measure_process(metrics: &Metrics, data: Option<PathBuf>) {
     }
     let help = "Lines that were dropped because the log was not being read";
     metrics.sampled_counter("log_lines_dropped", help, logging::dropped_lines);
-    metrics.sampled("process_resident_bytes", "Memory in use", || {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap_or_default();
-        line.trim_end_matches("kB").trim().parse().unwrap_or(0.0) * 1024.0
-    });
+    metrics.sampled("process_resident_bytes", "Memory in use", || crate::allocator::resident_bytes() as f64);
     metrics.sampled_counter("process_cpu_microseconds", "Processor time, user and system", || {
         let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         (time.tv_sec * 1_000_000 + time.tv_nsec / 1000) as u64
