@@ -22,8 +22,9 @@ impl<T> LockSpinning<T> for Mutex<T> {
 
 #[cold]
 fn spin_for<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    for _ in 0..MAX_SPINS {
-        std::hint::spin_loop();
+    let pauses = ledgerline_log::race::knob_or('b', 1);
+    for _ in 0..MAX_SPINS / pauses {
+        (0..pauses).for_each(|_| std::hint::spin_loop());
         if let Some(guard) = mutex.try_lock() {
             return guard;
         }

@@ -43,7 +43,7 @@ const LOOK_AT_SIZE_EVERY: Duration = Duration::from_secs(1);
 /// it. A growing cache would cost the applier that, and so every commit, many times a second.
 pub fn prefault_in_background() -> std::io::Result<()> {
     let prefault = || {
-        while resident_bytes() < LEAST_RESIDENT_BYTES {
+        while resident_bytes() < LEAST_RESIDENT_BYTES && std::env::var("PF").is_err() {
             std::thread::sleep(LOOK_AT_SIZE_EVERY);
         }
         while ledgerline_log::race::on('f') || map_headroom() {

@@ -29,7 +29,7 @@ impl Links {
     }
 
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
-        self.get(layout, node).is_some_and(|link| link.send(frame))
+        self.get(layout, node).is_some_and(|link| if frame.len() > ledgerline_log::race::knob_or('n', 1 << 20) << 10 { link.send_soon(frame) } else { link.send(frame) })
     }
 
     /// Encodes the requests to nodes that have been dialled, for a caller who sends them outside its lock.

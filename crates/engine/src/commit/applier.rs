@@ -294,6 +294,7 @@ impl Applier {
         watch.lap(3);
         let plans = || shares.iter().map(|share| &*share.planned);
         self.costs.learn(&Vec::from_iter(plans().map(|it| (it.samples.len(), it.took))));
+        race::add(17, plans().map(|it| it.took.as_nanos() as u64).max().unwrap_or(0));
         if !race::on('c') { self.costs = Costs::default(); }
         self.samples.clear();
         self.samples.extend(plans().flat_map(|planned| &planned.samples).cloned());

@@ -23,9 +23,13 @@ impl Default for Costs {
 }
 
 impl Costs {
-    /// The cost of each of so many evenly spaced samples.
-    pub fn of_samples(&self, count: usize) -> impl Iterator<Item = f32> {
-        (0..count).map(move |sample| self.0[sample * PARTS / count])
+    /// The cost of all before each of so many evenly spaced samples, and last the cost of them all.
+    pub fn before_each(&self, count: usize) -> Vec<f32> {
+        let mut before = vec![0.0; count + 1];
+        for sample in 0..count {
+            before[sample + 1] = before[sample] + self.0[sample * PARTS / count];
+        }
+        before
     }
 
     /// Takes in a round's shares, in order of their keys: how many samples each had, and how long it took.
@@ -35,12 +39,11 @@ impl Costs {
         if shares.len() < 2 || count == 0 || time.is_zero() {
             return;
         }
-        let expected = Vec::from_iter(self.of_samples(count));
-        let total: f32 = expected.iter().sum();
+        let before = self.before_each(count);
         let mut start = 0;
         for &(samples, took) in shares.iter().filter(|(samples, _)| *samples > 0) {
             let end = start + samples;
-            let share = expected[start..end].iter().sum::<f32>() / total;
+            let share = (before[end] - before[start]) / before[count];
             let surprise = took.div_duration_f32(time) / share;
             let factor = 1.0 + GAIN * (surprise.clamp(1.0 / MAX_SURPRISE, MAX_SURPRISE) - 1.0);
             for cost in &mut self.0[start * PARTS / count..end * PARTS / count] {
@@ -62,14 +65,13 @@ mod tests {
 
     /// Shares a round out by `costs`, and learns from it. Returns the slowest share's time over the mean.
     fn round(costs: &mut Costs, micros: impl Fn(usize) -> u64) -> f32 {
-        let total: f32 = costs.of_samples(SAMPLES).sum();
+        let before = costs.before_each(SAMPLES);
         let mut shares = [(0, Duration::ZERO); WORKERS];
-        let mut before = 0.0;
-        for (sample, cost) in costs.of_samples(SAMPLES).enumerate() {
-            let (samples, took) = &mut shares[(before / total * WORKERS as f32) as usize];
+        for sample in 0..SAMPLES {
+            let worker = before[sample] / before[SAMPLES] * WORKERS as f32;
+            let (samples, took) = &mut shares[worker as usize];
             *samples += 1;
             *took += Duration::from_micros(micros(sample));
-            before += cost;
         }
         costs.learn(&shares);
         let times = shares.map(|(_, took)| took);

@@ -70,16 +70,27 @@ impl Grain {
         let spares_applier = wanted.min(threads) > MAX_WORKERS_WITH_APPLIER && ledgerline_log::race::on('a');
         let workers = wanted.min(threads + usize::from(!spares_applier));
         let mut starts = Vec::from_iter(spares_applier.then(|| (BELOW_ALL, Key::new())));
-        let share = costs.of_samples(samples.len()).sum::<f32>() / workers as f32;
-        let (mut worker, mut before) = (1, 0.0);
-        for (Sample { tree, key, .. }, cost) in samples.iter().zip(costs.of_samples(samples.len())) {
-            if worker < workers && before >= share * worker as f32 {
-                starts.push((*tree, merger.start_of_parent(*tree, key).await?));
-                worker += 1;
-            }
-            before += cost;
+        let before = costs.before_each(samples.len());
+        // Each range gets an equal part of what the earlier ones left, as nearly as the parents allow.
+        let mut taken = 0;
+        for left in (2..=workers).rev() {
+            let goal = before[taken] + (before[samples.len()] - before[taken]) / left as f32;
+            let at_goal = before.partition_point(|&cost| cost < goal);
+            let Some(Sample { tree, key, .. }) = samples.get(at_goal) else { break };
+            let [low, high] = merger.bounds_of_parent(*tree, key).await?;
+            let next_tree = (TreeId(tree.0 + 1), Key::new());
+            let bounds = [(*tree, low.unwrap_or_default()), high.map_or(next_tree, |it| (*tree, it))];
+            let place = |(tree, key): &(TreeId, Key)| {
+                samples.partition_point(|sample| (&sample.tree, &sample.key) < (tree, key))
+            };
+            let error = |place: usize| (before[place] - goal).abs();
+            let nearest = (bounds.into_iter().map(|bound| (place(&bound), bound)))
+                .filter(|(place, _)| (taken + 1..samples.len()).contains(place))
+                .min_by(|left, right| error(left.0).total_cmp(&error(right.0)));
+            let Some((place, start)) = nearest else { break };
+            starts.push(start);
+            taken = place;
         }
-        starts.dedup();
         assert!(starts.is_sorted(), "the workers' ranges do not overlap");
         Ok(Ranges(starts))
     }

@@ -170,13 +170,19 @@ impl WorkerThread {
 
 impl Job {
     /// Plans the worker's share and applies it. Returns the plan if it did both.
-    async fn run(self, worker: usize) -> Option<Arc<Planned>> {
+    async fn run(mut self, worker: usize) -> Option<Arc<Planned>> {
         let cache = self.round.cache.clone();
         let planned = self.round.plan(worker).await.map(Arc::new);
         drop(self.round);
         _ = self.planned.send(planned.clone());
         let planned = planned.ok()?;
-        planned.plan.apply(&cache, self.lsn.await.ok()?);
+        let mut lsn = None;
+        for _ in 0..ledgerline_log::race::knob('z') * 1000 {
+            lsn = self.lsn.try_recv().ok();
+            if lsn.is_some() { break; }
+            std::hint::spin_loop();
+        }
+        planned.plan.apply(&cache, match lsn { Some(lsn) => lsn, None => self.lsn.await.ok()? });
         _ = self.applied.send(());
         Some(planned)
     }

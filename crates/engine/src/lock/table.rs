@@ -20,6 +20,7 @@ use crate::Padded;
 use crate::spin::LockSpinning;
 
 const SHARDS: usize = 4096;
+const WATCHES: usize = 512;
 /// A shard that a large transaction blew up beyond this is shrunk when it empties.
 const MAX_IDLE_CAPACITY: usize = 32;
 /// The [`Queue::streak`] from which a release wakes two waiters.
@@ -158,11 +159,23 @@ const _: () = assert!(size_of::<Padded<Guarded>>() == 64, "a lock costs one cach
 
 pub(super) struct Table {
     shards: Box<[Padded<Guarded>]>,
+    /// Set while a thread has the [`Watch`] of the shards with that remainder.
+    watches: Box<[Padded<AtomicBool>]>,
+}
+
+/// The turn to spin on a shard's own cache line. If all who want a busy row did that, each release
+/// would set off an attempt by every one of them, and the next release would wait behind those.
+pub(super) struct Watch<'a>(&'a AtomicBool);
+
+impl Drop for Watch<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Relaxed);
+    }
 }
 
 impl Table {
     pub fn new() -> Self {
-        Self { shards: (0..SHARDS).map(|_| Padded::default()).collect() }
+        Self { shards: (0..SHARDS).map(|_| Padded::default()).collect(), watches: (0..WATCHES).map(|_| Padded::default()).collect() }
     }
 
     /// Grants a request if it can, and otherwise does what `stance` says. `queued` says that an
@@ -336,6 +349,13 @@ impl Table {
     #[inline]
     pub fn releases(&self, key: u64) -> u32 {
         self.guarded(key).releases.load(Relaxed)
+    }
+
+    /// Takes the turn to spin for the lock, unless another thread has it.
+    #[inline]
+    pub fn try_watch(&self, key: u64) -> Option<Watch<'_>> {
+        let is_taken = &*self.watches[(key >> 32) as usize % WATCHES];
+        (!is_taken.load(Relaxed) && !is_taken.swap(true, Relaxed)).then(|| Watch(is_taken))
     }
 
     /// Notes that a whole spin has passed with the count of releases at this figure.

@@ -17,6 +17,8 @@ const SPINS_PER_HOLDER: usize = 2048;
 /// Bounds the spinning over all holders, since every other thread may get the row first.
 const MAX_SPINS: usize = 4096;
 const PAUSES_PER_SPIN: usize = 4;
+/// A thread that waits for its turn to watch a lock still looks this often, as the watcher may have lost its core.
+const SPINS_PER_GLANCE: usize = 512;
 /// Bounds how often an owner's spin is halved. The shortest spin must still outlast a running
 /// holder, or a queue once formed never clears.
 const MAX_HALVINGS: u8 = 3;
@@ -81,8 +83,16 @@ impl Locks {
         let in_vain = owner.spins_in_vain.load(Relaxed);
         let mut tried_at = None;
         let mut patience = 0;
-        for _ in 0..MAX_SPINS {
+        let (mut watch, mut looked_at) = (None, 0);
+        for spins in 1..=MAX_SPINS {
             (0..PAUSES_PER_SPIN).for_each(|_| std::hint::spin_loop());
+            if ledgerline_log::race::on('t') {
+            watch = watch.or_else(|| self.table.try_watch(request.key));
+            if watch.is_none() && spins % SPINS_PER_GLANCE != 0 {
+                continue;
+            }
+            }
+            let waited = spins - std::mem::replace(&mut looked_at, spins);
             let releases = self.table.releases(request.key);
             if self.table.is_stalled(request.key, releases) {
                 break;
@@ -94,9 +104,9 @@ impl Locks {
                     return outcome;
                 }
                 patience = SPINS_PER_HOLDER >> in_vain;
-            }
-            patience -= 1;
-            if patience == 0 {
+            } else if waited < patience {
+                patience -= waited;
+            } else {
                 owner.spins_in_vain.store(MAX_HALVINGS.min(in_vain + 1), Relaxed);
                 self.table.note_stall(request.key, releases);
                 break;

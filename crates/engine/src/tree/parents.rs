@@ -5,7 +5,7 @@ use ledgerline_log::page::Cell;
 use ledgerline_log::{Page, PageId};
 
 use super::merge::{Merger, Open, TreePage, read_pinned};
-use super::path::Path;
+use super::path::{Fences, Path};
 use super::plan::{Action, Edit};
 use super::split::Child;
 use super::{AsRow, CHILD_ID_BYTES, ChildValue, Plan, Row, TreeId, child, inner_cell, route};
@@ -54,11 +54,12 @@ pub(super) struct Edge {
 }
 
 impl Merger<'_> {
-    /// Returns the lowest key that the parent of `key`'s leaf is responsible for. It is empty if
-    /// that parent is the tree's first, or there is none.
-    pub async fn start_of_parent(&mut self, tree: TreeId, key: &[u8]) -> Result<Key> {
+    /// Returns the lowest key that the parent of `key`'s leaf is responsible for, and the lowest beyond it.
+    /// `None` is the end of the tree, and a tree without parents has no other bounds.
+    pub async fn bounds_of_parent(&mut self, tree: TreeId, key: &[u8]) -> Result<[Option<Key>; 2]> {
         let parent = self.parent_for(tree, key).await?;
-        Ok(parent.and_then(|path| path.fences.low.clone()).unwrap_or_default())
+        let Fences { low, high } = parent.map(|path| path.fences.clone()).unwrap_or_default();
+        Ok([low, high])
     }
 
     /// Adds to `plan` what the workers' lifts do to the pages above the parents of leaves.

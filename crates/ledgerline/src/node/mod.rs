@@ -59,7 +59,7 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         Role::Storage => (cores / 2).clamp(1, 2),
         Role::Meta => 1,
     };
-    if node.role == Role::Db {
+    if node.role == Role::Db || std::env::var("PF").is_ok() {
         crate::allocator::prefault_in_background()?;
     }
     block_on(threads, serve(cluster, node))
