@@ -87,6 +87,7 @@ impl Balancer {
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             nap = naps::adjust(nap, used);
+            if ledgerline_log::race::on('u') { nap = Duration::from_micros(600); }
             self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
             self.review.fetch_add(1, Relaxed);
             governor.most = ledgerline_log::race::knob_or('l', 16).min(self.loops.len());

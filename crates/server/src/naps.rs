@@ -63,7 +63,7 @@ impl Naps {
         let (visitors, requests) = (self.visitors.swap(0, Relaxed), self.requests.swap(0, Relaxed));
         let bearable = match self.left_transaction_open.swap(false, Relaxed) {
             true => Duration::ZERO,
-            false => interval * visitors / requests.max(1) / TURNAROUND_SHARE,
+            false => interval * visitors / requests.max(1) / ledgerline_log::race::knob_or('u', TURNAROUND_SHARE as usize) as u32,
         };
         self.micros.store(wanted.min(bearable).as_micros() as u32, Relaxed);
     }

@@ -258,7 +258,7 @@ impl Chunk {
                 let old = bucket.load(Relaxed);
                 write.next.store(old as u32, Relaxed);
                 let link = (index << 16 | at) as u64 + 1;
-                bucket.store(old >> 32 << 32 | filter_bit(write.hash) | link, Release);
+                bucket.store(old >> 32 << 32 | filter_bits(write.hash) | link, Release);
             }
         }
         self.len.store(index + 1, Release);
@@ -332,7 +332,8 @@ impl Chunk {
     #[inline]
     fn chain(&self, hash: u64) -> impl Iterator<Item = (usize, &Writes, &Write)> {
         let bucket = self.bucket(hash).load(Acquire);
-        let mut link = if bucket & filter_bit(hash) == 0 { 0 } else { bucket as u32 };
+        let bits = if ledgerline_log::race::on('g') { filter_bits(hash) } else { 1 << (32 + (hash >> 59)) };
+        let mut link = if bucket & bits == bits { bucket as u32 } else { 0 };
         std::iter::from_fn(move || {
             let place = link.checked_sub(1)? as usize;
             let writes = &self.commit(place >> 16).writes;
@@ -373,9 +374,11 @@ impl Chunk {
     }
 }
 
+/// A hash sets three bits, since a false match costs several reads of memory that other cores wrote.
 #[inline]
-fn filter_bit(hash: u64) -> u64 {
-    1 << (32 + (hash >> 59))
+fn filter_bits(hash: u64) -> u64 {
+    let bit = |shift: u32| 1 << (32 + (hash >> shift) % 32);
+    bit(59) | bit(54) | bit(49)
 }
 
 pub(crate) struct Written<'a> {

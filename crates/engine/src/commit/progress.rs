@@ -81,6 +81,7 @@ pub(crate) struct Progress {
     wait_lists: [Padded<WaitList>; WAIT_LISTS],
     /// Every wait but that of a reply is on this. It is notified whenever anything above changes.
     pub changed: Notify,
+    has_settled: Notify,
 }
 
 impl Progress {
@@ -182,7 +183,19 @@ impl Progress {
             shipped.pop_front();
         }
         drop(shipped);
+        if ledgerline_log::race::on('r') {
+            self.has_settled.notify_one();
+            self.changed.notify_waiters();
+        } else {
         self.wake();
+        }
+    }
+
+    pub(super) async fn wake_replies(&self) {
+        while !self.is_deposed() {
+            self.has_settled.notified().await;
+            self.wake();
+        }
     }
 
     fn note_durable_time(&self, last_commit: CommitNumber, now: Instant) {

@@ -260,6 +260,8 @@ impl Writer {
         writer.publish(&writer.order.lock());
         let applier = Applier::new(writer.clone(), &cut.base, log, first, config);
         host.runtime.spawn_dedicated("applier", Priority::Foreground, Box::pin(applier.run()));
+        let waker = writer.clone();
+        host.runtime.spawn_dedicated("replies", Priority::Foreground, Box::pin(async move { waker.progress.wake_replies().await }));
         host.spawn(reclaim::run(writer.clone(), cut.base.clone(), suspected));
         host.spawn(reclaim::erase_in_background(writer.clone()));
         writer
