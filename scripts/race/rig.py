@@ -60,7 +60,7 @@ def turn(s, spec):
     options = {"p": "-c 500 -p 16", "d": "-c 500 -p 40", "c": "-c 3000", "h": "-c 500 -p 16 --hot one", "s": "-c 100 -p 16"}[load[0]].split() + (["-R", load[1:] + "000"] if int(load[1:]) else [])
     switch(settings[0])
     seconds = T * len(settings)
-    start = int(time.time() + (4 if load[0] == "c" else 1.8))
+    start = int(time.time() + (7 if load[0] == "c" else 2.2))
     p = sp.Popen([G, "bench", "--dsn", s["dsn"], "--quiet", "--json", "-", "--check", "payments", "--start-at", str(start), "--warmup", "1", "-T", str(seconds), *options], stdout=sp.PIPE, stderr=sp.DEVNULL, text=True)
     sums, when = collections.defaultdict(collections.Counter), collections.defaultdict(list)
     step, order = 1 if int(load[1:]) else .5, []
