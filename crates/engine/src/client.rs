@@ -43,7 +43,7 @@ impl Client {
     }
 
     /// Makes a client that shares this one's memory, and none of its locks.
-    pub(crate) fn fork(&self) -> Self {
+    pub fn fork(&self) -> Self {
         Self::with_account(self.engine().clone(), 0, self.account().clone())
     }
 

@@ -36,7 +36,7 @@ pub use error::{Error, Result};
 pub use escrow::{Amount, Increment, Incremented, MAX_UNITS, RowFormat};
 pub use lock::{LockInfo, LockMode, LockName, LockWait, Rivals, RowLock, Wait};
 pub use transaction::{
-    Counter, Cursor, Followed, ForkReads, Increments, Isolation, Savepoint, Transaction,
+    Counter, Cursor, Followed, ForkReads, Increments, Isolation, Loader, Savepoint, Transaction,
 };
 pub use tree::{
     BadPage, Direction, FirstColumn, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Stretch,

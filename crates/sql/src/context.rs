@@ -62,6 +62,8 @@ pub struct ExecState {
     pub(crate) emptied_trees: FxHashSet<TreeId>,
     /// The snapshots that the transaction has exported.
     pub(crate) exports: Vec<crate::session::Export>,
+    /// What `ledgerline_verify_step` has left for its next call.
+    pub(crate) verifying: Option<Box<crate::verify::Carried>>,
     /// The work done since the task last yielded or the transaction began, counted in rows scanned.
     work: usize,
     /// How many times that has come to [`TURN_ROWS`].

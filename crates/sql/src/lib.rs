@@ -6,6 +6,7 @@ mod ddl;
 mod exec;
 mod parallel;
 mod pg_catalog;
+mod progress;
 mod routine;
 mod scalar;
 mod sequence;

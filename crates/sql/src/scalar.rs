@@ -98,6 +98,10 @@ impl Scalar {
         names(&self.expr, id)
     }
 
+    pub(crate) fn needs_session(&self) -> bool {
+        crate::parallel::needs_session(&self.expr)
+    }
+
     pub(crate) fn takes_whole_row(&self) -> bool {
         self.expr.find(&Expr::is_whole_row).is_some()
     }

@@ -40,6 +40,11 @@ pub struct Cursor {
 }
 
 impl Transaction {
+    /// Returns a snapshot of the newest commits, with those of its own writes that `snapshot` has.
+    pub fn renew(&mut self, snapshot: &Snapshot) -> Result<Snapshot> {
+        Ok(Snapshot { stamp: snapshot.stamp, ..self.latest()? })
+    }
+
     pub fn scan(
         &mut self,
         snapshot: &Snapshot,
@@ -113,7 +118,7 @@ impl Cursor {
 
     fn renew_if_due(&mut self, transaction: &mut Transaction) -> Result<()> {
         if self.renew_at.is_some_and(|due| due <= transaction.client.engine().host.now()) {
-            self.snapshot = Snapshot { stamp: self.snapshot.stamp, ..transaction.latest()? };
+            self.snapshot = transaction.renew(&self.snapshot)?;
             (self.scan, self.overlay_keys) = (Scan::new(self.tree, self.direction), None);
             self.keep_renewing(transaction);
         }

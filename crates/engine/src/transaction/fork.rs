@@ -47,9 +47,11 @@ impl Transaction {
         Some(fork)
     }
 
-    /// Takes what a fork has read since the last call.
+    /// Takes what a fork has read since the last call. It also lets go of its view, which would keep storage
+    /// from folding later log while the fork is idle (R6).
     pub fn take_reads(&mut self) -> ForkReads {
         self.settle_reads_broadly();
+        self.view = self.blank.clone();
         let serializable = self.fixed.as_mut().and_then(|fixed| fixed.take_reads());
         ForkReads { seen: std::mem::take(&mut self.seen), serializable }
     }
@@ -68,6 +70,11 @@ impl Transaction {
     /// rows are tied to the locks that the transaction held when it made them.
     pub fn may_fork_for(&self, snapshot: &Snapshot) -> bool {
         snapshot.fixed || self.guarded.is_none() || self.isolation != super::Isolation::Serializable
+    }
+
+    /// Returns a count of the small commits that its writer has ordered, by which long work knows to give way.
+    pub fn small_commits(&self) -> u64 {
+        self.writer.as_ref().map_or(0, |writer| writer.small_commits())
     }
 
     /// Returns a key that is above `from` by at most `stride`, or `None` if there is none. It goes by pages

@@ -14,6 +14,7 @@ mod guarded;
 mod increments;
 mod key_updates;
 mod large;
+mod loader;
 mod ordering;
 mod read_ahead;
 mod rows;
@@ -45,6 +46,7 @@ pub use cursor::Cursor;
 pub use follow::Followed;
 pub use fork::ForkReads;
 pub use increments::Increments;
+pub use loader::Loader;
 pub(crate) use rows::Source;
 pub(crate) use seniority::Seniority;
 

@@ -12,11 +12,11 @@ use crate::{Error, Result, Snapshot, Stretch, TreeId, TreeSize};
 
 /// A new tree's rows go to its pages once this much is buffered. It is small, so that one spill
 /// keeps the applier from other commits for under a millisecond.
-const SPILL_BYTES: usize = 192 << 10;
+pub(super) const SPILL_BYTES: usize = 192 << 10;
 /// A spill copies the other trees' writes, so it waits until it has this fraction of all that is buffered.
 const SPILL_SHARE: usize = 8;
 /// What a buffered write costs beyond its key and value, roughly.
-const WRITE_OVERHEAD: usize = 64;
+pub(super) const WRITE_OVERHEAD: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Trees {
@@ -48,6 +48,11 @@ impl Trees {
     /// What is buffered for the trees that may still spill.
     pub fn loaded_bytes(&self) -> usize {
         self.own.values().flatten().sum()
+    }
+
+    #[inline]
+    pub fn may_spill(&self, tree: TreeId) -> bool {
+        matches!(self.own.get(&tree), Some(Some(_)))
     }
 
     pub fn last_spill(&self) -> CommitNumber {
@@ -85,7 +90,7 @@ impl Trees {
 /// Every commit may write to the built-in trees, and a tree that is being loaded takes its rows early.
 #[inline]
 pub(super) fn is_left_to_applier(trees: Option<&Trees>, tree: TreeId) -> bool {
-    tree.is_built_in() || trees.is_some_and(|trees| matches!(trees.own.get(&tree), Some(Some(_))))
+    tree.is_built_in() || trees.is_some_and(|trees| trees.may_spill(tree))
 }
 
 impl Transaction {
@@ -164,13 +169,24 @@ impl Transaction {
         from: &[u8],
         entries: usize,
     ) -> Result<Stretch> {
+        self.check_pages_within(snapshot, tree, (from, None), entries).await
+    }
+
+    /// The same for a range of keys. It also ends with the leaf that reaches the range's end.
+    pub async fn check_pages_within(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        keys: (&[u8], Option<&[u8]>),
+        entries: usize,
+    ) -> Result<Stretch> {
         self.pause().await?;
         // A tree that this transaction made is in commits that the snapshot may not have.
         if self.owns(tree) {
             self.refresh()?;
-            return check_stretch(&self.view.base, tree, from, entries).await;
+            return check_stretch(&self.view.base, tree, keys, entries).await;
         }
-        check_stretch(&snapshot.view.base, tree, from, entries).await
+        check_stretch(&snapshot.view.base, tree, keys, entries).await
     }
 
     /// Says whether this transaction created the tree.
@@ -198,7 +214,7 @@ impl Transaction {
     }
 
     /// Spills a copy of some of the tree's writes, or else takes them all out of the buffer.
-    async fn order_spill(&mut self, tree: TreeId, part: Option<Writes>) -> Result<()> {
+    pub(super) async fn order_spill(&mut self, tree: TreeId, part: Option<Writes>) -> Result<()> {
         let handle = self.writer()?.clone();
         let trees = self.trees.as_ref().expect("the tree is its own");
         let bytes = part.as_ref().map_or(trees.own[&tree].unwrap_or(0), Writes::memory);

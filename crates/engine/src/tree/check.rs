@@ -51,7 +51,7 @@ enum Verdict {
 pub(crate) async fn check_stretch(
     base: &Base,
     tree: TreeId,
-    from: &[u8],
+    (from, until): (&[u8], Option<&[u8]>),
     entries: usize,
 ) -> Result<Stretch> {
     let root = Expected {
@@ -67,7 +67,9 @@ pub(crate) async fn check_stretch(
     let mut seen = 0;
     while let Some(mut expected) = unread.pop_front() {
         // Ask for the next leaves ahead of time, and judge this page.
-        let leaves = unread.iter_mut().take_while(|next| next.parent_level == Some(1));
+        let leaves = unread.iter_mut().take_while(|next| {
+            next.parent_level == Some(1) && until.is_none_or(|until| &next.low[..] < until)
+        });
         for leaf in leaves.take(READ_AHEAD_LEAVES.min(seen)) {
             leaf.ahead.get_or_insert_with(|| base.read_ahead(leaf.id));
         }
@@ -91,7 +93,7 @@ pub(crate) async fn check_stretch(
             }
             Verdict::Leaf { entries: held } => {
                 seen += held.max(1);
-                if seen >= entries {
+                if seen >= entries || until.is_some_and(|until| end.as_deref() >= Some(until)) {
                     return Ok(Stretch { end, bad_page: None });
                 }
             }

@@ -3,6 +3,7 @@
 //! Each step is a statement of its own (`ledgerline_verify_step`), so no snapshot is held for long,
 //! and a run goes on from where it was if its node restarts or falls behind.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,10 @@ use super::clients::own_target;
 use crate::config::Locate;
 use crate::status::NodeRole;
 
-/// Rows or index entries for each statement, and so for each snapshot.
-const STEP_ENTRIES: u32 = 20_000;
+/// The rows or index entries of a table's first statement, and the most of any.
+const STEP_ENTRIES: RangeInclusive<u32> = 20_000..=20_000_000;
+/// Statements, and so snapshots, are made to last about this long.
+const STEP_TIME: Duration = Duration::from_secs(1);
 /// Longer than a failover or a restart takes.
 const RETRY_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -144,19 +147,23 @@ async fn check_table(
     progress: &mut Progress,
 ) -> anyhow::Result<Ending> {
     let mut position = "\\x".to_owned();
+    let mut entries = *STEP_ENTRIES.start();
     // The last step's position is null, which arrives as no text.
     while !position.is_empty() {
         let sql = format!(
             "SELECT * FROM pg_catalog.ledgerline_verify_step(\
-             {}::oid::regclass, '{position}'::bytea, {STEP_ENTRIES})",
+             {}::oid::regclass, '{position}'::bytea, {entries})",
             table.oid
         );
+        let began = Instant::now();
         let rows = match session.query(&sql).await {
             Err(Error::Server(error)) if error.code == UNDEFINED_TABLE => {
                 return Ok(Ending::Dropped);
             }
             rows => rows?,
         };
+        entries = if began.elapsed() < STEP_TIME { entries * 4 } else { entries / 2 };
+        entries = entries.clamp(*STEP_ENTRIES.start(), *STEP_ENTRIES.end());
         for row in rows {
             let [kind, object, row_key, detail, checked, estimate, resume] = &row[..] else {
                 bail!(Error::Protocol);

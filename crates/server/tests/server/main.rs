@@ -31,6 +31,7 @@ mod notify;
 mod oids;
 mod panics;
 mod parallel;
+mod parallel_maintenance;
 mod raw;
 mod refusals;
 mod replication;

@@ -81,6 +81,11 @@ impl Damaged {
         let whole = problems(&self.client).await;
         let replica = self.node.replica();
         assert_eq!(problems_in_steps(&replica.client().await).await.0, whole);
+        // And with sums of entries, and workers.
+        let divided = replica.client().await;
+        divided.batch_execute(crate::parallel::FORCE).await.unwrap();
+        assert_eq!(problems(&divided).await, whole);
+        assert_eq!(problems_in_steps(&divided).await.0, whole);
         whole
     }
 }
@@ -119,6 +124,8 @@ async fn a_sound_table_has_no_problems_and_each_entry_is_checked_once() {
     let steps = problems_in_steps(&db.client).await.1;
     assert!(steps.len() > 100);
     assert_eq!(steps.iter().sum::<i64>(), 3 * 10_003 + 10_001);
+    db.client.batch_execute(crate::parallel::FORCE).await.unwrap();
+    assert_eq!(problems_in_steps(&db.client).await.1.iter().sum::<i64>(), 3 * 10_003 + 10_001);
 }
 
 #[tokio::test]

@@ -61,6 +61,15 @@ impl Decoder {
         Decoder { input, past_signature, ended, is_crlf, ..Decoder::new(self.options.clone()) }
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    /// Call after changing the start of `input`, which must then be the start of a line.
+    pub fn search_again(&mut self) {
+        (self.start, self.scanned, self.in_quotes) = (0, 0, false);
+    }
+
     pub fn fields(&self) -> impl ExactSizeIterator<Item = Option<&[u8]>> {
         let bytes = if self.is_in_place { &self.input } else { &self.bytes };
         self.fields.iter().map(|field| field.clone().map(|range| &bytes[range]))

@@ -1,5 +1,6 @@
 //! `COPY` between a table or a query and the client.
 
+mod chunks;
 mod decode;
 mod encode;
 mod options;
@@ -13,6 +14,7 @@ use ledgerline_value::{Result, SqlError, Value, bail, error, wire};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, RangeVar};
 
+use self::chunks::Chunks;
 use self::decode::Decoder;
 use self::encode::{BINARY_SIGNATURE, Encoder};
 use self::options::{Format, Header, Options};
@@ -20,6 +22,7 @@ use crate::Context;
 use crate::ddl::large_load;
 use crate::exec::ROWS_AHEAD;
 use crate::exec::modify::TableWriter;
+use crate::progress::{self, Task};
 use crate::session::{Output, Session, Stream, Tag, node_text};
 use crate::statement::{Plan, compile};
 
@@ -130,6 +133,8 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
     let mut encoder = Encoder::new(options);
     let mut line = Vec::new();
     let mut count = 0;
+    let table = copy.relation.as_ref().map(|name| resolve(&session.cx, copy, name)).transpose()?;
+    let _shown = progress::show(&session.cx, Task::Copy, "COPY TO", table.map_or(0, |it| it.0.oid));
     out.start_copy(false, is_binary, columns.len());
     if is_binary {
         line = [BINARY_SIGNATURE, &[0; 8]].concat();
@@ -142,6 +147,7 @@ async fn to_client(session: &mut Session, copy: &CopyStmt, out: &mut impl Output
         out.copy_out(&line)?;
         line.clear();
         count += 1;
+        progress::count_copied(&session.cx, count);
         if out.is_full() {
             session.release(out).await?;
         }
@@ -191,6 +197,7 @@ async fn from_client(
     let mut writer = TableWriter::new(&mut session.cx, &table, &ids).await?;
     let mut moves_at = Some(large_load::first_try(&session.cx));
     session.cx.exec.unread_load = Some(table.oid);
+    let _shown = progress::show(&session.cx, Task::Copy, "COPY FROM", table.oid);
     out.start_copy(true, format == Format::Binary, ids.len());
     session.release(out).await?;
 
@@ -200,10 +207,18 @@ async fn from_client(
     let mut line = 0u64;
     let mut count = 0;
     let mut more = true;
+    let mut chunks = Chunks::new(format);
     // Take the data as it arrives, and insert each row once the whole of it has come.
     while more {
         more = cx.session.backend.interruptible(out.copy_in(&mut decoder.input)).await??;
         let place = |line| format!("COPY {}, line {line}", table.name);
+        let must_move = moves_at.is_some_and(|bytes| cx.txn.buffered_bytes() >= bytes);
+        let (may_hold, before) = (more && !must_move && copy.where_clause.is_none(), line);
+        let is_held = chunks.feed(cx, &mut decoder, &mut writer, &mut line, may_hold).await;
+        count += line - before;
+        if is_held.map_err(|error| error.with_context(place(line + 1)))? {
+            continue;
+        }
         while decoder.next_row(!more).map_err(|error| error.with_context(place(line + 1)))? {
             line += 1;
             if line.is_multiple_of(ROWS_AHEAD as u64) && cx.txn.expects_misses() {
@@ -226,6 +241,7 @@ async fn from_client(
                 }
             };
             count += u64::from(stored.map_err(|error| error.with_context(place(line)))?);
+            progress::count_copied(cx, count);
             cx.maybe_yield().await?;
             if moves_at.take_if(|bytes| cx.txn.buffered_bytes() >= *bytes).is_none() {
                 continue;

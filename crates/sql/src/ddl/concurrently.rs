@@ -4,6 +4,10 @@
 //! its entries, and the next transaction has them add entries too. Then each enters a batch of rows,
 //! and the last marks the index valid. After a failure it stays, not valid, as in PostgreSQL.
 //!
+//! For a large table, entering each row would take days. So the first transaction fills the tree as a plain
+//! build does, while nobody else knows of it. Its stale entries are removed while writers only delete, since
+//! no more can then arise and none can yet be taken for a duplicate. Only the missing ones are entered later.
+//!
 //! A statement keeps the catalog that it was planned with, so each step waits for the writers that
 //! were under way before the last. That is why deleting comes first: a writer that does not know the
 //! index would leave behind an entry that a later one had added for its row.
@@ -20,7 +24,8 @@ use super::dependency::Item;
 use super::syntax::required;
 use super::{attempt, index};
 use crate::Context;
-use crate::exec::modify::backfill_index;
+use crate::exec::modify::{Backfill, Faults, prefill_index};
+use crate::progress::{self, Task};
 
 /// New writers queue behind a request for the table, so it is given up and made again, each time for
 /// twice as long, between these bounds.
@@ -30,33 +35,25 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// Fills an index while writes go on. The current transaction must have added the index, and the
 /// one that is left open has made it valid.
 pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> {
+    let _shown = progress::show(cx, Task::Index(oid), "CREATE INDEX CONCURRENTLY", table);
+    let catalog = cx.catalog.clone();
+    let (relation, index) = *required(&catalog.index(oid))?;
+    let prefilled = prefill_index(cx, relation, index).await?.then_some(index.tree);
     outwait_writers(cx, table).await?;
+    if prefilled.is_some() {
+        mend(cx, table, oid, prefilled, Faults::Stale).await?;
+        next_transaction(cx).await?;
+    }
     let tree = admit_entries(cx, table, oid).await?;
     outwait_writers(cx, table).await?;
-    let mut after = Vec::new();
-    loop {
-        next_transaction(cx).await?;
-        cx.lock_rows(table, LockMode::RowExclusive).await?;
-        cx.refresh_catalog().await?;
-        let catalog = cx.catalog.clone();
-        // A new tree means that the table was rewritten or truncated, which filled the index.
-        let Some((table, index)) = catalog.index(oid).filter(|(_, index)| Some(index.tree) == tree)
-        else {
-            break;
-        };
-        let start = cx.savepoint();
-        let before = after.clone();
-        let batch = async |cx: &mut Context| backfill_index(cx, table, index, &mut after).await;
-        match cx.as_owner(table.owner, batch).await {
-            Ok(true) => {}
-            Ok(false) => break,
-            Err(error) if error.state == state::DEADLOCK_DETECTED => {
-                cx.return_to(&start);
-                after = before;
-            }
-            Err(error) => return Err(error),
-        }
-    }
+    mend(
+        cx,
+        table,
+        oid,
+        tree,
+        if tree == prefilled { Faults::Missing } else { Faults::AllMissing },
+    )
+    .await?;
 
     next_transaction(cx).await?;
     cx.resume_attempt(table).await?;
@@ -68,6 +65,36 @@ pub(super) async fn build(cx: &mut Context, table: Oid, oid: Oid) -> Result<()> 
         index.valid |= index.oid == oid;
     }
     cx.save(table).await
+}
+
+/// Mends an index's faults of one kind, in many short transactions, for as long as it has this tree.
+async fn mend(
+    cx: &mut Context,
+    table: Oid,
+    oid: Oid,
+    tree: Option<TreeId>,
+    faults: Faults,
+) -> Result<()> {
+    let mut backfill = Backfill::new(faults);
+    loop {
+        next_transaction(cx).await?;
+        cx.lock_rows(table, LockMode::RowExclusive).await?;
+        cx.refresh_catalog().await?;
+        let catalog = cx.catalog.clone();
+        // A new tree means that the table was rewritten or truncated, which left the index without faults.
+        let Some((table, index)) = catalog.index(oid).filter(|(_, index)| Some(index.tree) == tree)
+        else {
+            return Ok(());
+        };
+        let start = cx.savepoint();
+        let step = async |cx: &mut Context| backfill.step(cx, table, index).await;
+        match cx.as_owner(table.owner, step).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) if error.state == state::DEADLOCK_DETECTED => cx.return_to(&start),
+            Err(error) => return Err(error),
+        }
+    }
 }
 
 /// Has writers add their entries from now on, and returns the tree that gets them. `None` if the
@@ -97,7 +124,12 @@ pub(super) async fn rebuild(cx: &mut Context, item: Item) -> Result<()> {
     indexes.retain(|it| {
         item == Item::Index(table, it.oid) || item == Item::Relation(table) && it.valid
     });
-    for original in indexes.into_iter().map(|index| index.oid) {
+    for (at, original) in indexes.into_iter().map(|index| index.oid).enumerate() {
+        // Taking over the last twin's tree has locked everyone out.
+        if at > 0 {
+            next_transaction(cx).await?;
+            cx.resume_attempt(table).await?;
+        }
         let twin = attempt::run(cx, &original, |cx, &oid| Box::pin(add_twin(cx, oid))).await?;
         let Some(twin) = twin else { continue };
         build(cx, table, twin).await?;
@@ -145,7 +177,7 @@ async fn take_over_tree(cx: &mut Context, table: Oid, original: Oid, twin: Oid) 
 }
 
 /// Waits for each commit to be durable, which paces the build, and ends it if the writer is deposed.
-async fn next_transaction(cx: &mut Context) -> Result<()> {
+pub(super) async fn next_transaction(cx: &mut Context) -> Result<()> {
     cx.forbid_repeating();
     cx.close_unstarted_portals();
     cx.commit().await?;
@@ -159,6 +191,7 @@ async fn next_transaction(cx: &mut Context) -> Result<()> {
 /// It also asks for the table, which may never be free. That ends the wait promptly, shows it in
 /// `pg_locks`, and finds a deadlock with this session's advisory locks.
 async fn outwait_writers(cx: &mut Context, table: Oid) -> Result<()> {
+    progress::begin_phase(cx, "waiting for writers before validation", 0);
     // A partition's writers may have named any table above it.
     let above: Vec<_> = cx.catalog.ancestors(table).map(|it| it.oid).collect();
     for table in [table].into_iter().chain(above) {
@@ -195,6 +228,9 @@ pub(super) async fn lock_partition(cx: &mut Context, table: Oid, ancestors: &[Oi
 }
 
 async fn outwait_lockers(cx: &mut Context, table: Oid) -> Result<()> {
+    next_transaction(cx).await?;
+    // Another build may be filling its tree, for hours. No writer queues behind this wait for that.
+    cx.lock_rows(table, LockMode::ShareUpdateExclusive).await?;
     next_transaction(cx).await?;
     let writers = cx.txn.rivals(LockName::Object(table.into()), LockMode::Share);
     let mut patience = SHORTEST_WAIT;

@@ -141,7 +141,7 @@ pub(super) async fn validate_check(
         table.name
     );
     let violation = violation.with_constraint(&check.name);
-    rewrite::verify(cx, table, Rule::NotFalse(&scalar), violation).await
+    rewrite::verify(cx, table, Rule::NotFalse(Box::new(scalar)), violation).await
 }
 
 async fn add_key(

@@ -116,7 +116,9 @@ pub(super) async fn vacuum(cx: &mut Context, statement: &VacuumStmt) -> Result<(
             column_of(&relation, column)?;
         }
     }
-    Ok(())
+    let is_full =
+        options(&statement.options)?.iter().any(|it| it.defname == "full" && flag_option(it));
+    if is_full { super::vacuum_full::run(cx, statement).await } else { Ok(()) }
 }
 
 /// Runs `REINDEX`. The rows are the primary key's index, so for that, or for a table, this copies

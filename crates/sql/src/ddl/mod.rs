@@ -43,6 +43,7 @@ mod table;
 mod target;
 pub(crate) mod temporary;
 mod trigger;
+mod vacuum_full;
 mod view;
 mod view_groups;
 mod view_rows;

@@ -1,6 +1,8 @@
 //! Passes over all of a table's rows: to check them, or to copy them into new trees.
 
-use ledgerline_catalog::row_format::Rows;
+use std::sync::Arc;
+
+use ledgerline_catalog::row_format::{Layout, Rows};
 use ledgerline_catalog::{ColumnId, EngineResult, Index, Oid, Relation};
 use ledgerline_engine::TreeId;
 use ledgerline_value::{Result, SqlError, state};
@@ -9,38 +11,58 @@ use super::access::{table_mut, table_of};
 use super::stored_sql;
 use crate::Context;
 use crate::exec::BATCH_ROWS;
-use crate::exec::modify::{TableReader, TableWriter};
+use crate::exec::modify::{TableReader, TableWriter, move_rows};
+use crate::parallel::{Pass, Visit, Visitor};
+use crate::progress::{self, Task};
 use crate::scalar::Scalar;
 
 /// What every row must satisfy.
-pub(super) enum Rule<'a> {
+pub(super) enum Rule {
     NotNull(ColumnId),
-    NotFalse(&'a Scalar),
+    NotFalse(Box<Scalar>),
+}
+
+struct Validation {
+    layout: Layout,
+    rule: Rule,
+    violation: SqlError,
+}
+
+impl Visitor for Validation {
+    type Output = ();
+
+    fn needs_session(&self) -> bool {
+        matches!(&self.rule, Rule::NotFalse(check) if check.needs_session())
+    }
+
+    async fn visit(
+        &self,
+        visit: &mut Visit<'_>,
+        key: &[u8],
+        value: &[u8],
+        (): &mut (),
+    ) -> Result<usize> {
+        visit.decode(&self.layout, key, value)?;
+        let is_broken = match &self.rule {
+            Rule::NotNull(column) => visit.row[*column].is_null(),
+            Rule::NotFalse(check) => {
+                check.eval(visit.run.cx, &visit.row).await?.as_bool() == Some(false)
+            }
+        };
+        if is_broken { Err(self.violation.clone()) } else { Ok(0) }
+    }
 }
 
 /// Fails with `violation` if some row breaks the rule.
 pub(super) async fn verify(
     cx: &mut Context,
     table: &Relation,
-    rule: Rule<'_>,
+    rule: Rule,
     violation: SqlError,
 ) -> Result<()> {
-    let mut reader = TableReader::new(cx, table)?;
-    let mut rows = Rows::default();
-    while reader.next(cx, &mut rows).await? {
-        for row in 0..rows.len() {
-            let row = rows.row(row);
-            let broken = match rule {
-                Rule::NotNull(column) => row[column].is_null(),
-                Rule::NotFalse(check) => check.eval(cx, row).await?.as_bool() == Some(false),
-            };
-            if broken {
-                return Err(violation.with_table(cx.catalog.schema_name(table.schema), &table.name));
-            }
-        }
-        cx.maybe_yield().await?;
-    }
-    Ok(())
+    let violation = violation.with_table(cx.catalog.schema_name(table.schema), &table.name);
+    let validation = Validation { layout: Layout::of(table)?, rule, violation };
+    Pass::over_table(cx, table, Arc::new(validation)).await?.finish(cx).await
 }
 
 pub(super) fn trees(table: &Relation) -> Vec<TreeId> {
@@ -89,6 +111,7 @@ pub(super) async fn rewrite(
     new: &mut Relation,
     computed: &[(ColumnId, Scalar)],
 ) -> Result<()> {
+    let _shown = progress::show(cx, Task::Rewrite, "ALTER TABLE", old.oid);
     let Err(error) = copy_rows(cx, old, new, computed).await else { return Ok(()) };
     // Where the rows only move, PostgreSQL rewrites nothing, and so fills no index whose build failed.
     let only_moves = computed.is_empty() && new.columns.len() == old.columns.len();
@@ -131,6 +154,10 @@ async fn copy_rows(
             tested.push(check.clone());
         }
     }
+    if computed.is_empty() && tested.is_empty() && keeps_rows_as_they_are(old, new)? {
+        cx.as_owner(old.owner, async |cx| move_rows(cx, old, new).await).await?;
+        return drop_trees(cx, old).await;
+    }
     table_mut(&mut checked)?.checks = tested;
     // Only a new generated column is computed. The function behind an old one may have been replaced.
     let copied = new.live_columns().filter(|(id, it)| !it.generated || *id < old.columns.len());
@@ -142,7 +169,9 @@ async fn copy_rows(
     let states = computed.iter().map(|(_, it)| it.start_rows(cx));
     let (mut states, mut values) = (states.collect::<Result<Vec<_>>>()?, Vec::new());
     let (mut old_rows, mut new_rows) = (Rows::default(), Rows::default());
+    progress::begin_phase(cx, "writing new heap", 0);
     while reader.next(cx, &mut old_rows).await? {
+        progress::advance(cx, old_rows.len() as u64);
         for row in 0..old_rows.len() {
             let row = old_rows.row_mut(row);
             values.clear();
@@ -162,6 +191,14 @@ async fn copy_rows(
     insert_as_owner(cx, old.owner, &mut writer, &mut new_rows).await?;
     writer.finish(cx).await?;
     drop_trees(cx, old).await
+}
+
+/// Whether no row needs a new value, or a hidden key in place of its primary key.
+fn keeps_rows_as_they_are(old: &Relation, new: &Relation) -> Result<bool> {
+    let [before, after] =
+        [old, new].map(|it| it.live_columns().map(|(id, it)| (id, &it.ty, it.typmod)));
+    let loses_key = table_of(old)?.primary_key.is_some() && table_of(new)?.primary_key.is_none();
+    Ok(old.columns.len() == new.columns.len() && before.eq(after) && !loses_key)
 }
 
 /// Takes a whole batch, because changing roles costs more than inserting a row. Leaves it empty.

@@ -96,7 +96,9 @@ fn add_to<'r>(
         return Ok(&inputs[Accumulator::PARTIAL_WIDTH..]);
     }
     if call.takes(inputs) {
-        pure(|| state.update(&run.cx.env, &inputs[..call.arguments]))?;
+        let is_trivial = state.is_trivial();
+        let mut update = || state.update(&run.cx.env, &inputs[..call.arguments]);
+        if is_trivial { update()? } else { pure(update)? }
     }
     Ok(&inputs[call.width()..])
 }

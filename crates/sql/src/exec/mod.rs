@@ -66,6 +66,7 @@ pub(crate) use row_file::{Packer, RowFile, Unpacker};
 use rustc_hash::FxHashMap;
 pub use scan::read_one;
 pub use sorter::Sorter;
+pub use spill::records;
 pub use spool::{Spool, SpoolReader};
 pub use write::{Scratch, finish_write, run_write};
 pub use write_parts::run_write_part;

@@ -4,12 +4,14 @@
 //! A full buffer is sorted and written by another thread while the next one fills, so a large sort
 //! never holds up the tasks that share its thread.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_host::write_temporary;
+use ledgerline_memory::Charge;
 use ledgerline_planner::plan::SlotOrder;
 use ledgerline_value::panics::spawn_pure;
 use ledgerline_value::{Result, SqlError, Value, key};
@@ -18,12 +20,15 @@ use tokio::task::JoinHandle;
 use super::memory::Budget;
 use super::spill::{self, BLOCK_BYTES, Record, RecordReader, io_error};
 use crate::Context;
+use crate::parallel::spawn_in_background;
 use crate::session::Backend;
 
 /// Sorting more records than this takes too long to do between two yields.
 const INLINE_RECORDS: usize = 4096;
 /// However short memory is, a run has this much: each one costs a block of memory in the merge.
 const LEAST_RUN_BYTES: usize = 4 * BLOCK_BYTES;
+/// Sorting a run takes about this many times as long as filling it with records that are ready made.
+const MAX_RUNS_AT_ONCE: usize = 8;
 /// How many of a key's bytes fit in its [`tag`].
 const PREFIX_BYTES: usize = 12;
 
@@ -106,9 +111,11 @@ pub struct Sorter {
     /// higher one can be among the first.
     cutoff: Option<Vec<u8>>,
     file: Option<Arc<File>>,
-    /// Where each sorted run is in `file`. The last may still be being written.
+    /// Where each sorted run is in `file`. The last ones may still be being written.
     runs: Vec<Range<u64>>,
-    writing: Option<JoinHandle<io::Result<Buffer>>>,
+    writing: VecDeque<JoinHandle<io::Result<Buffer>>>,
+    /// Set if several runs may be sorted at once. It is for the buffers of all but one of them.
+    more_buffers: Option<Charge>,
     /// Lets a cancel end the wait for another thread's sort, which then runs on by itself.
     backend: Arc<Backend>,
 }
@@ -125,9 +132,15 @@ impl Sorter {
             cutoff: None,
             file: None,
             runs: Vec::new(),
-            writing: None,
+            writing: VecDeque::new(),
+            more_buffers: None,
             backend: cx.session.backend.clone(),
         }
+    }
+
+    /// Lets it sort several runs at once, at a low priority, while there is plenty of memory.
+    pub fn on_several_threads(self) -> Sorter {
+        Sorter { more_buffers: Some(self.backend.client.account().charge()), ..self }
     }
 
     /// Tells the sorter that only the first `count` records will be read, as under a `LIMIT`.
@@ -189,7 +202,12 @@ impl Sorter {
     }
 
     async fn write_run(&mut self) -> Result<()> {
-        let spare = self.written().await?;
+        let bytes =
+            self.writing.len() * (self.buffer.bytes.len() + size_of_val(&self.buffer.tags[..]));
+        let may_add_buffer = self.writing.len() < MAX_RUNS_AT_ONCE
+            && self.writing.front().is_some_and(|oldest| !oldest.is_finished())
+            && self.more_buffers.as_mut().is_some_and(|memory| memory.cover_if_plenty(bytes));
+        let spare = if may_add_buffer { Buffer::default() } else { self.written().await? };
         let buffer = std::mem::replace(&mut self.buffer, spare);
         let file = match &self.file {
             Some(file) => file.clone(),
@@ -198,15 +216,19 @@ impl Sorter {
         let start = self.runs.last().map_or(0, |run| run.end);
         self.runs.push(start..start + buffer.bytes.len() as u64);
         ledgerline_engine::usage::count_temporary_bytes(buffer.bytes.len());
-        self.writing = Some(spawn_pure(move || buffer.write_sorted(&file, start)));
+        let write = move || buffer.write_sorted(&file, start);
+        self.writing.push_back(match self.more_buffers {
+            Some(_) => spawn_in_background(write),
+            None => spawn_pure(write),
+        });
         self.budget.reset();
         self.full = false;
         Ok(())
     }
 
-    /// Waits for the run that is being written, and gives its emptied buffer.
+    /// Waits for the oldest run that is being written, and gives its emptied buffer.
     async fn written(&mut self) -> Result<Buffer> {
-        match self.writing.take() {
+        match self.writing.pop_front() {
             Some(writing) => {
                 self.backend.interruptible(writing).await?.map_err(stopped)?.map_err(io_error)
             }
@@ -230,7 +252,9 @@ impl Sorter {
             return Ok(Sorted { order: Order::Memory { buffer, next: 0 }, _budget: self.budget });
         };
         self.write_run().await?;
-        self.written().await?;
+        while !self.writing.is_empty() {
+            self.written().await?;
+        }
         self.budget.require(self.runs.len() * BLOCK_BYTES)?;
         let runs = self.runs.into_iter().map(|run| RecordReader::new(file.clone(), run));
         Ok(Sorted { order: Order::Merge(Merge::new(runs.collect())?), _budget: self.budget })

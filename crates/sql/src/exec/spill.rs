@@ -75,6 +75,12 @@ pub fn append_record(out: &mut Vec<u8>, key: &[u8], payload: &[u8]) {
     out.extend_from_slice(payload);
 }
 
+/// The key and the payload of each record in some bytes.
+pub fn records(bytes: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> + Send {
+    let records = std::iter::successors(Record::at(bytes, 0), |last| Record::at(bytes, last.end));
+    records.map(|record| (record.key(bytes), record.payload(bytes)))
+}
+
 /// Where the parts of a record are in some bytes.
 #[derive(Clone, Copy, Default)]
 pub struct Record {

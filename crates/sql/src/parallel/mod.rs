@@ -5,6 +5,8 @@
 //! computed alone. Workers only read, and so a piece can always be done again. When one fails, the session
 //! does that piece itself, and every error that a client sees is the session's own.
 
+mod neighbours;
+mod pass;
 mod worker;
 
 use std::collections::VecDeque;
@@ -17,7 +19,9 @@ use ledgerline_engine::{Cursor, Direction, Snapshot, Stride, TreeId};
 use ledgerline_value::Result;
 use tokio::sync::Semaphore;
 
-use self::worker::{Running, Worker};
+use self::neighbours::Neighbours;
+pub use self::pass::{Pass, Visit, Visitor, is_large, needs_session};
+pub use self::worker::{Job, Running, Worker, spawn_in_background};
 use crate::Context;
 
 /// About the most that a piece's output may take. Each worker is charged for this much.
@@ -40,6 +44,10 @@ pub struct Span {
 }
 
 impl Span {
+    pub fn all(tree: TreeId) -> Span {
+        Span { tree, low: Vec::new(), high: None, label: 0 }
+    }
+
     pub fn scan(&self, cx: &mut Context, snapshot: &Snapshot) -> Cursor {
         let high = self.high.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
         let low = Bound::Included(&self.low[..]);
@@ -49,8 +57,7 @@ impl Span {
     }
 }
 
-/// What is done with each piece. On a worker it has a snapshot, the catalog and the settings, and must
-/// call no function of a user's or of the system catalog.
+/// What is done with each piece. On a worker it has a snapshot, the catalog and the settings.
 pub trait Work: Send + Sync + 'static {
     type Output: Send + 'static;
 
@@ -60,6 +67,23 @@ pub trait Work: Send + Sync + 'static {
         snapshot: &Snapshot,
         span: &Span,
     ) -> impl Future<Output = Result<Done<Self::Output>>> + Send;
+}
+
+struct PieceJob<W> {
+    work: Arc<W>,
+    snapshot: Snapshot,
+    span: Span,
+    turns: Arc<Semaphore>,
+}
+
+impl<W: Work> Job for PieceJob<W> {
+    type Output = W::Output;
+
+    async fn run(self, cx: &mut Context) -> Result<Done<W::Output>> {
+        let _turn = self.turns.acquire().await;
+        cx.txn.release_old_view();
+        self.work.run(cx, &self.snapshot, &self.span).await
+    }
 }
 
 pub struct Done<T> {
@@ -80,8 +104,10 @@ pub enum Piece<T> {
 pub struct Splitter<W: Work> {
     /// What has not been cut yet, in order.
     spans: VecDeque<Span>,
-    /// The pieces before those, in order. Dropping one stops its worker.
-    running: VecDeque<(Span, Running<W::Output>)>,
+    /// The pieces before those, in order, with their sizes. Dropping one stops its worker.
+    running: VecDeque<(Span, Running<W::Output>, usize)>,
+    /// What is left of the piece before those, if the session has stopped early in it.
+    begun_by_session: Option<Span>,
     idle: Vec<Worker>,
     /// How many pieces may be computed at once. As many again may wait for their turn or their reader.
     workers: usize,
@@ -89,6 +115,7 @@ pub struct Splitter<W: Work> {
     /// How many pieces may be under way. It starts low and grows as they are read, since a reader may
     /// want only a few.
     window: usize,
+    neighbours: Neighbours,
     size: usize,
     is_forced: bool,
     /// The most workers that have had pieces at one time.
@@ -103,10 +130,12 @@ impl<W: Work> Splitter<W> {
         Splitter {
             spans: spans.into_iter().collect(),
             running: VecDeque::new(),
+            begun_by_session: None,
             idle: Vec::new(),
             workers,
             turns: Arc::new(Semaphore::new(workers)),
             window: 4,
+            neighbours: Neighbours::new(cx),
             size: if is_forced { 1 } else { 2 * KEYS_PER_LEAF },
             is_forced,
             launched: 0,
@@ -125,46 +154,80 @@ impl<W: Work> Splitter<W> {
         snapshot: &Snapshot,
         work: &Arc<W>,
     ) -> Result<Option<Piece<W::Output>>> {
-        while self.running.len() < self.window.min(2 * self.workers).max(1)
+        let turns = self.turns.clone();
+        let job = |span| PieceJob {
+            work: work.clone(),
+            snapshot: snapshot.clone(),
+            span,
+            turns: turns.clone(),
+        };
+        let most = self.window.min(2 * self.workers).min(self.neighbours.most_pieces(cx));
+        while self.running.len() < most.max(1)
             && let Some(span) = self.cut(cx, snapshot).await?
         {
             let is_alone = self.running.is_empty() && self.spans.is_empty() && !self.is_forced;
             match if is_alone { None } else { self.worker(cx, snapshot) } {
                 Some(worker) => {
-                    let running = worker.start(&self.turns, work, snapshot, &span, self.size);
-                    self.running.push_back((span, running));
+                    self.running.push_back((span.clone(), worker.start(job(span)), self.size));
                     self.launched = self.launched.max(self.running.len().min(self.workers));
                 }
-                None if self.running.is_empty() => return Ok(Some(Piece::Untried(span))),
+                None if self.running.is_empty() => {
+                    self.resize(self.size, Duration::ZERO, 0);
+                    return Ok(Some(Piece::Untried(span)));
+                }
                 None => {
                     self.spans.push_front(span);
                     break;
                 }
             }
         }
-        let Some((_, running)) = self.running.front_mut() else { return Ok(None) };
+        let Some((_, running, _)) = self.running.front_mut() else { return Ok(None) };
         let finished = cx.session.backend.interruptible(running.finish()).await?;
-        let (span, running) = self.running.pop_front().expect("it was just awaited");
+        let (span, _, size) = self.running.pop_front().expect("it was just awaited");
         let Some((mut worker, done, time)) = finished else { return Ok(Some(Piece::Failed(span))) };
         cx.txn.add_reads(worker.take_reads());
         worker.hand_over_counts();
         self.window += 2;
-        self.resize(running.size, time, done.bytes);
+        self.resize(size, time, done.bytes);
         match done.stopped_at {
             Some(low) => {
                 let rest = Span { low, ..span.clone() };
-                let running = worker.start(&self.turns, work, snapshot, &rest, self.size);
-                self.running.push_front((rest, running));
+                self.running.push_front((rest.clone(), worker.start(job(rest)), size));
             }
             None => self.idle.push(worker),
         }
         Ok(Some(Piece::Done(span, done.output)))
     }
 
+    /// The same, but the session does any piece that no worker has done.
+    pub async fn next_output(
+        &mut self,
+        cx: &mut Context,
+        snapshot: &Snapshot,
+        work: &Arc<W>,
+    ) -> Result<Option<W::Output>> {
+        let span = match self.begun_by_session.take() {
+            Some(span) => span,
+            None => match self.next(cx, snapshot, work).await? {
+                Some(Piece::Untried(span) | Piece::Failed(span)) => span,
+                Some(Piece::Done(_, output)) => return Ok(Some(output)),
+                None => return Ok(None),
+            },
+        };
+        let done = work.run(cx, snapshot, &span).await?;
+        self.begun_by_session = done.stopped_at.map(|low| Span { low, ..span });
+        Ok(Some(done.output))
+    }
+
+    /// Takes out all that no piece has yet, so that the end comes after the pieces that are under way.
+    pub fn wind_down(&mut self) -> impl Iterator<Item = Span> {
+        self.spans.drain(..)
+    }
+
     /// Stops the workers, and returns all that has not been given out.
     pub fn abandon(&mut self) -> impl Iterator<Item = Span> {
         self.idle.clear();
-        self.running.drain(..).map(|(span, _)| span).chain(self.spans.drain(..))
+        self.running.drain(..).map(|(span, ..)| span).chain(self.spans.drain(..))
     }
 
     async fn cut(&mut self, cx: &mut Context, snapshot: &Snapshot) -> Result<Option<Span>> {

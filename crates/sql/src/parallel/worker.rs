@@ -6,16 +6,16 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use ledgerline_engine::usage::Usage;
-use ledgerline_engine::{ForkReads, Snapshot};
+use ledgerline_engine::{ForkReads, Transaction};
 use ledgerline_host::real::background_threads;
 use ledgerline_memory::Charge;
-use ledgerline_value::panics::contain;
+use ledgerline_value::Result;
+use ledgerline_value::panics::{contain, spawn_pure};
 use ledgerline_value::stack::STACK_BYTES;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-use super::{Done, PIECE_BYTES, Span, Work, timed};
+use super::{Done, PIECE_BYTES, timed};
 use crate::Context;
 use crate::session::{Backend, Interrupt};
 
@@ -26,6 +26,21 @@ const MEMORY_SHARE: usize = 4;
 /// One for each core, at a low priority, so that the kernel runs commits and short statements first.
 static THREADS: LazyLock<Option<Runtime>> =
     LazyLock::new(|| background_threads("sql-worker", STACK_BYTES).ok());
+
+/// Like [`spawn_pure`], at the workers' priority.
+pub fn spawn_in_background<T: Send + 'static>(
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    let _inside = THREADS.as_ref().map(Runtime::enter);
+    spawn_pure(compute)
+}
+
+/// What a worker is given to do. It may call no function of a user's or of the system catalog.
+pub trait Job: Send + 'static {
+    type Output: Send + 'static;
+
+    fn run(self, cx: &mut Context) -> impl Future<Output = Result<Done<Self::Output>>> + Send;
+}
 
 pub struct Worker {
     cx: Box<Context>,
@@ -42,12 +57,24 @@ pub struct Running<T> {
     task: JoinHandle<Finished<T>>,
     /// The worker's, until it has finished.
     backend: Option<Arc<Backend>>,
-    pub size: usize,
 }
 
 impl Worker {
     /// `None` if there are no threads or memory for one, or the transaction cannot be forked.
-    pub fn new(cx: &Context) -> Option<Worker> {
+    pub(super) fn new(cx: &Context) -> Option<Worker> {
+        Worker::with(cx, Transaction::fork)
+    }
+
+    pub fn that_reads_no_table(cx: &Context) -> Option<Worker> {
+        Worker::with(cx, |txn| {
+            // One that has ended holds no view, which would keep storage from folding later log (R6).
+            let mut idle = txn.client().fork().begin(txn.isolation());
+            drop(idle.rollback_in_place());
+            Some(idle)
+        })
+    }
+
+    fn with(cx: &Context, fork: fn(&Transaction) -> Option<Transaction>) -> Option<Worker> {
         let budget = cx.account().budget();
         if budget.used() > budget.limit() / MEMORY_SHARE {
             return None;
@@ -55,7 +82,7 @@ impl Worker {
         let _output_memory = cx.account().charge_for(PIECE_BYTES).ok()?;
         Some(Worker {
             threads: THREADS.as_ref()?,
-            cx: Box::new(cx.fork()?),
+            cx: Box::new(cx.fork(fork(&cx.txn)?)),
             usage: Usage::default(),
             _output_memory,
         })
@@ -71,23 +98,12 @@ impl Worker {
         self.cx.session.publish_tally();
     }
 
-    pub fn start<W: Work>(
-        mut self,
-        turns: &Arc<Semaphore>,
-        work: &Arc<W>,
-        snapshot: &Snapshot,
-        span: &Span,
-        size: usize,
-    ) -> Running<W::Output> {
+    pub fn start<J: Job>(mut self, job: J) -> Running<J::Output> {
         let (threads, backend) = (self.threads, self.cx.session.backend.clone());
-        let (turns, work) = (turns.clone(), work.clone());
-        let (snapshot, span) = (snapshot.clone(), span.clone());
         let mut watch = backend.interrupt_watch();
         let task = threads.spawn(async move {
-            let _turn = turns.acquire().await;
-            self.cx.txn.release_old_view();
             let (done, time) = {
-                let piece = pin!(timed(work.run(&mut self.cx, &snapshot, &span)));
+                let piece = pin!(timed(job.run(&mut self.cx)));
                 let mut piece = pin!(contain(piece));
                 poll_fn(|task| self.usage.during(|| watch.during(|| piece.as_mut().poll(task))).0)
                     .await
@@ -96,7 +112,7 @@ impl Worker {
             self.cx.env.holdings.forget();
             Some((self, done.ok()?, time))
         });
-        Running { task, backend: Some(backend), size }
+        Running { task, backend: Some(backend) }
     }
 }
 

@@ -47,6 +47,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         objects::relations(),
         partitions::relations(),
         publications::relations(),
+        crate::progress::relations(),
         crate::session::relations(),
         crate::session::replication::relations(),
         routines::relations(),

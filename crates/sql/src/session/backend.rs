@@ -48,6 +48,7 @@ pub struct Backend {
     pub started: i64,
     pub client: Client,
     pub(super) activity: Mutex<Activity>,
+    pub(crate) progress: Mutex<Option<crate::progress::Progress>>,
     /// An [`Interrupt`], or 0.
     interrupt: Arc<AtomicU8>,
     /// When the running statement times out. A timeout is raised only under this lock, so that it
@@ -211,6 +212,7 @@ impl Backend {
             started: datetime::now(),
             client,
             activity: Mutex::new(Activity { state: "idle", ..Activity::default() }),
+            progress: Mutex::default(),
             interrupt: Arc::default(),
             deadline: Mutex::default(),
             last_deadline: Mutex::default(),

@@ -113,17 +113,16 @@ impl Context {
         Scope { catalog, naming: self.session.naming, in_immutable: self.exec.in_immutable }
     }
 
-    /// Makes the context of a worker, which can read this one's snapshots and evaluate built-in functions.
-    /// It is no role, and no other session knows of it. See [`ledgerline_engine::Transaction::fork`].
-    pub(crate) fn fork(&self) -> Option<Context> {
-        let txn = self.txn.fork()?;
+    /// Makes the context of a worker, which reads with `txn` and can evaluate built-in functions.
+    /// It is no role, and no other session knows of it.
+    pub(crate) fn fork(&self, txn: ledgerline_engine::Transaction) -> Context {
         let backend = Backend::new(self.session.backend.pid, None, txn.client().clone());
         let mut fork = Context::new(txn, State::new(self.session.node.clone(), backend));
         fork.session.settings.return_to(self.session.settings.mark());
         (fork.catalog, fork.path) = (self.catalog.clone(), self.path.clone());
         let own = std::mem::replace(&mut fork.env, self.env.clone());
         fork.env.holdings = own.holdings;
-        Some(fork)
+        fork
     }
 
     /// Call before doing what may store a value in the session, or use one that a write left outside

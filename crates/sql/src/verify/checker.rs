@@ -4,19 +4,21 @@
 //! look-up in another tree. Those are gathered, sorted and prefetched, because on a table that is
 //! larger than the cache each would otherwise wait for its own read from storage.
 
-use std::ops::Bound;
 use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Relation};
-use ledgerline_engine::{Blob, Direction, Error, KeyPrefetch, Snapshot, TreeId};
+use ledgerline_engine::{Blob, Error, KeyPrefetch, Snapshot, TreeId};
 use ledgerline_planner::Command;
-use ledgerline_planner::write_rules::{IndexRule, PARTITION_CHECK, Target};
+use ledgerline_planner::write_rules::{PARTITION_CHECK, Target};
 use ledgerline_value::{Result, SqlError, Value, Volatility, state};
 
 use super::report::{Kind, Problem, show_columns, show_key, show_row, show_value};
 use crate::Context;
-use crate::exec::modify::{Entry, foreign_key, index_entry};
+use crate::exec::modify::{
+    Entry, EntrySums, foreign_key, index_entry, index_needs_session, row_of_entry,
+};
 use crate::exec::{Run, RunState};
+use crate::parallel::{Span, needs_session};
 
 /// Bounds the memory of the look-ups that wait to be made.
 const MAX_PROBE_BYTES: usize = 8 << 20;
@@ -27,13 +29,19 @@ const MAX_STRETCH_PROBLEMS: usize = 1000;
 /// How many look-ups have their pages asked for together.
 const PREFETCH_PROBES: usize = 48;
 
+/// A table's rules, without those that the stored rows need not meet.
+pub(super) type Rules = Arc<Target>;
+
 pub(super) struct Checker {
-    /// The table's rules, without those that the stored rows need not meet.
-    rules: Target,
-    snapshot: Snapshot,
+    pub rules: Rules,
+    pub snapshot: Snapshot,
+    /// With these, only the index entries that they suspect are looked up.
+    pub sums: Option<Arc<EntrySums>>,
     /// The look-ups that are yet to be made. There are none between stretches.
     probes: Vec<Probe>,
     probe_bytes: usize,
+    /// The same for all the look-ups so far.
+    pub all_probe_bytes: usize,
     pub problems: Vec<Problem>,
     /// Rows and index entries, so far.
     pub checked: u64,
@@ -67,8 +75,32 @@ impl Checker {
         let mut rules = Target::compile(cx.plan_env(), &Arc::new(bare), Command::Insert, &[])?;
         // A condition such as `expires > now()` had to be true only when the row was written.
         rules.checks.retain(|(_, condition)| condition.volatility() == Volatility::Immutable);
-        let (probes, problems) = Default::default();
-        Ok(Checker { rules, snapshot, probes, probe_bytes: 0, problems, checked: 0 })
+        Ok(Checker::with_rules(Arc::new(rules), snapshot))
+    }
+
+    pub fn with_rules(rules: Rules, snapshot: Snapshot) -> Checker {
+        let (sums, probes, problems) = Default::default();
+        Checker {
+            rules,
+            snapshot,
+            sums,
+            probes,
+            probe_bytes: 0,
+            all_probe_bytes: 0,
+            problems,
+            checked: 0,
+        }
+    }
+
+    pub fn needs_session(&self) -> bool {
+        let Target { checks, generated, indexes, .. } = &*self.rules;
+        checks.iter().any(|(_, condition)| needs_session(condition))
+            || generated.iter().any(|(_, expression)| needs_session(expression))
+            || indexes.iter().any(index_needs_session)
+    }
+
+    fn suspects(&self, index: TreeId, key: &[u8], value: &[u8]) -> bool {
+        self.sums.as_ref().is_none_or(|sums| sums.suspects(index, key, value))
     }
 
     pub fn trees(&self) -> Vec<TreeId> {
@@ -80,15 +112,16 @@ impl Checker {
     pub async fn check_stretch(
         &mut self,
         cx: &mut Context,
-        tree: TreeId,
-        from: &[u8],
+        span: &Span,
         entries: usize,
     ) -> Result<Option<Vec<u8>>> {
+        let tree = span.tree;
         let index = self.rules.indexes.iter().position(|index| index.tree == tree);
         let name = index.map_or(&self.rules.relation.name, |at| &self.rules.indexes[at].name);
         let name = name.clone();
         // Check the pages first. If one is bad, report it and pass over the stretch.
-        let stretch = cx.txn.check_pages(&self.snapshot, tree, from, entries).await.sql()?;
+        let keys = (&span.low[..], span.high.as_deref());
+        let stretch = cx.txn.check_pages_within(&self.snapshot, tree, keys, entries).await.sql()?;
         if let Some(page) = stretch.bad_page {
             let detail = format!("page {} was passed over: {}", page.id.0, page.fault);
             self.problems.push(Problem::new(Kind::BadPage, &name, None, detail));
@@ -99,10 +132,8 @@ impl Checker {
         let mut state = RunState::default();
         state.snapshot = Some(self.snapshot.clone());
         let run = &mut Run::new(cx, &[], &mut state);
-        let mut end = stretch.end;
-        let high = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        let mut cursor =
-            run.cx.txn.scan(&self.snapshot, tree, Bound::Included(from), high, Direction::Forward);
+        let mut end = stretch.end.into_iter().chain(span.high.clone()).min();
+        let mut cursor = Span { high: end.clone(), ..span.clone() }.scan(run.cx, &self.snapshot);
         let mut bytes = 0;
         let most_problems = self.problems.len() + MAX_STRETCH_PROBLEMS;
         loop {
@@ -219,7 +250,13 @@ impl Checker {
             match index_entry(rule, run, row, row_key, &mut key).await {
                 Ok(Entry::Absent) => {}
                 Ok(entry) => {
-                    self.seek(rule.tree, key, row_key, Sought::EntryOfRow { index, entry })
+                    if self.suspects(
+                        rule.tree,
+                        &key,
+                        if entry == Entry::Unique { row_key } else { &[] },
+                    ) {
+                        self.seek(rule.tree, key, row_key, Sought::EntryOfRow { index, entry });
+                    }
                 }
                 Err(error) => {
                     faults.push((Kind::MissingEntry, rule.name.clone(), blame_row(error)?))
@@ -259,7 +296,14 @@ impl Checker {
             let detail = "an entry cannot be decoded";
             return self.problems.push(Problem::new(Kind::ExtraEntry, &rule.name, None, detail));
         };
-        self.seek(self.rules.layout.tree, row_key, key, Sought::RowOfEntry { index, entry });
+        if self.suspects(rule.tree, key, value) {
+            self.seek(
+                self.rules.layout.tree,
+                row_key.into(),
+                key,
+                Sought::RowOfEntry { index, entry },
+            );
+        }
     }
 
     fn seek(&mut self, tree: TreeId, key: Vec<u8>, source: &[u8], seeks: Sought) {
@@ -269,7 +313,7 @@ impl Checker {
 
     async fn make_probes(&mut self, run: &mut Run<'_>) -> Result<()> {
         let mut probes = std::mem::take(&mut self.probes);
-        self.probe_bytes = 0;
+        self.all_probe_bytes += std::mem::take(&mut self.probe_bytes);
         probes.sort_unstable_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
         for probes in probes.chunks(PREFETCH_PROBES) {
             prefetch(run.cx, probes);
@@ -383,23 +427,12 @@ impl Checker {
     }
 }
 
-/// Returns an entry's kind and its row's key, or `None` if the entry is malformed.
-fn row_of_entry(rule: &IndexRule, mut key: &[u8], value: &[u8]) -> Option<(Entry, Vec<u8>)> {
-    if !value.is_empty() {
-        return Some((Entry::Unique, value.into()));
-    }
-    for (_, order) in &rule.keys {
-        ledgerline_value::key::skip(&mut key, *order).ok()?;
-    }
-    Some((Entry::Plain, key.into()))
-}
-
 /// What is wrong with some row, the name of the object that it offends, and the detail.
 type Fault = (Kind, String, String);
 
 /// Words an error that an expression raised over a row. One that says nothing of the row, such as a
 /// cancel or a lack of memory, ends the check instead.
-fn blame_row(error: SqlError) -> Result<String> {
+pub(super) fn blame_row(error: SqlError) -> Result<String> {
     const NOT_THE_ROWS_FAULT: [&str; 7] = ["08", "40", "53", "55", "57", "58", "72"];
     if NOT_THE_ROWS_FAULT.contains(&&error.state.as_str()[..2]) {
         return Err(error);

@@ -7,21 +7,24 @@
 
 mod checker;
 mod report;
+mod steps;
 
 use std::sync::Arc;
 
 use ledgerline_catalog::{EngineResult, Oid, Relation};
-use ledgerline_engine::{Snapshot, TreeId};
+use ledgerline_engine::Snapshot;
 use ledgerline_value::{Field, Result, Type, Value, bail};
 
 use self::checker::Checker;
 use self::report::{Kind, Problem};
+pub(crate) use self::steps::Carried;
+use self::steps::{Position, advance};
 use crate::Context;
 use crate::ddl::meaning::bad_definitions;
 use crate::system_object::{Function, builtins, row};
 
 /// How many rows or entries `ledgerline_verify` takes at a time, and the most that a step may.
-const MAX_STEP_ENTRIES: usize = 100_000;
+const MAX_STEP_ENTRIES: usize = 100_000_000;
 /// Bounds the result of `ledgerline_verify`, which is held in memory.
 const MAX_PROBLEMS: usize = 10_000;
 
@@ -45,27 +48,6 @@ fn step_fields() -> Arc<[Field]> {
     problem_fields().into_iter().chain(progress.map(|(name, ty)| Field::new(name, ty))).collect()
 }
 
-/// Where the check of a table goes on. Trees are taken in the order of their ids, so a position
-/// still means something after DDL: a rebuilt tree has a higher id, and is checked later.
-#[derive(Default)]
-struct Position {
-    tree: u64,
-    key: Vec<u8>,
-}
-
-impl Position {
-    fn decode(bytes: &[u8]) -> Result<Position> {
-        match bytes.split_first_chunk() {
-            Some((tree, key)) => Ok(Position { tree: u64::from_be_bytes(*tree), key: key.into() }),
-            None => bail!(INVALID_PARAMETER_VALUE, "this is not a position that a step returned"),
-        }
-    }
-
-    fn encode(&self) -> Value {
-        Value::Bytea([&self.tree.to_be_bytes()[..], &self.key].concat()[..].into())
-    }
-}
-
 /// Gives a row for each problem in the table and its partitions, as of one snapshot.
 async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
     let (table, snapshot) = open(cx, &args[0]).await?;
@@ -73,9 +55,9 @@ async fn verify(cx: &mut Context, args: &[Value]) -> Result<Value> {
     for table in catalog.partition_tree(table.oid) {
         problems.extend(check_definitions(cx, table)?);
         with_checker(cx, table, snapshot.clone(), async |cx, checker| {
-            let mut next = Some(Position::default());
+            let (mut next, mut carried) = (Some(Position::default()), None);
             while let Some(position) = next {
-                next = advance(cx, checker, position, MAX_STEP_ENTRIES).await?;
+                next = advance(cx, checker, &mut carried, position, MAX_STEP_ENTRIES).await?;
                 if next.is_some() && problems.len() + checker.problems.len() >= MAX_PROBLEMS {
                     let detail =
                         "there are too many problems to list; `ledgerline verify` lists all";
@@ -109,7 +91,9 @@ async fn verify_step(cx: &mut Context, args: &[Value]) -> Result<Value> {
     let entries = args[2].as_int().unwrap_or(0).clamp(1, MAX_STEP_ENTRIES as i64) as usize;
     let (mut checked, mut estimate, mut next) = (0, 0u64, None);
     with_checker(cx, &table, snapshot, async |cx, checker| {
-        next = advance(cx, checker, position, entries).await?;
+        let mut carried = cx.exec.verifying.take().map(|it| *it);
+        next = advance(cx, checker, &mut carried, position, entries).await?;
+        cx.exec.verifying = carried.map(Box::new);
         for tree in checker.trees() {
             // Damage that spoils the guess is reported by the step that comes to it.
             estimate =
@@ -181,21 +165,4 @@ async fn with_checker(
     let result = as_owner.await;
     cx.exec.read_only = was_read_only;
     result
-}
-
-/// Checks about `entries` rows or index entries from `position` on. `None` at the table's end.
-async fn advance(
-    cx: &mut Context,
-    checker: &mut Checker,
-    position: Position,
-    entries: usize,
-) -> Result<Option<Position>> {
-    let trees = checker.trees();
-    let first_from = |id: u64| trees.iter().map(|tree| tree.0).filter(|tree| *tree >= id).min();
-    let Some(tree) = first_from(position.tree) else { return Ok(None) };
-    let from = if tree == position.tree { position.key } else { Vec::new() };
-    Ok(match checker.check_stretch(cx, TreeId(tree), &from, entries).await? {
-        Some(key) => Some(Position { tree, key }),
-        None => first_from(tree + 1).map(|tree| Position { tree, key: Vec::new() }),
-    })
 }

@@ -96,6 +96,12 @@ impl Accumulator {
         Ok(())
     }
 
+    /// Whether an update only adds integers, and so can neither take long nor enter a library.
+    #[inline]
+    pub fn is_trivial(&self) -> bool {
+        matches!(self.state, State::Count | State::Integers(..))
+    }
+
     /// Returns the aggregate of the rows so far. It may be called between updates, as a window
     /// does.
     pub fn finish(&self, context: &Context) -> Result<Value> {

@@ -175,7 +175,7 @@ async fn verify_rows(cx: &mut Context, partition: Oid, subject: &str) -> Result<
         let belongs = Scalar::new(cx, required(&belongs)?, Vec::new());
         let violation =
             error!(CHECK_VIOLATION, "{subject} \"{}\" is violated by some row", table.name);
-        rewrite::verify(cx, table, Rule::NotFalse(&belongs), violation).await?;
+        rewrite::verify(cx, table, Rule::NotFalse(Box::new(belongs)), violation).await?;
     }
     Ok(())
 }

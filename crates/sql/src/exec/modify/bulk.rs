@@ -3,25 +3,24 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use ledgerline_catalog::row_format::long_key::{
-    refuse_if_compressible, refuse_if_only_row_key_overflows,
-};
 use ledgerline_catalog::row_format::{Layout, Rows};
-use ledgerline_catalog::{ColumnId, EngineResult, ForeignKey, Function, Index, Relation};
-use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Snapshot, Wait};
+use ledgerline_catalog::{ColumnId, EngineResult, ForeignKey, Function, Relation};
+use ledgerline_engine::{Cursor, Direction, LockMode, LockName, Snapshot, TreeId, Wait};
 use ledgerline_planner::expr::{Expr, Kind, lower_over_table};
-use ledgerline_planner::write_rules::{IndexRule, Target};
+use ledgerline_planner::write_rules::Target;
 use ledgerline_planner::{Command, bind};
 use ledgerline_value::{Result, Value, Volatility, apply_typmod};
 
 use super::row::{
-    Entry, can_insert_at_once, fire_before_statement, index_entry, index_values, insert_row,
+    can_insert_at_once, draw_hidden_key, encode_new_key, fire_before_statement, insert_row,
     insert_row_at_once, prepare_row, prepare_row_at_once, queue_after_statement, route,
 };
 use super::{InUse, Writing, foreign_key, violation};
 use crate::Context;
 use crate::exec::foresight::foresee_insert;
-use crate::exec::{BATCH_ROWS, Run, RunState, Sorter};
+use crate::exec::spill::append_record;
+use crate::exec::{BATCH_ROWS, Run, RunState};
+use crate::parallel::{Pass, Visit, Visitor, needs_session};
 
 /// Inserts rows as `INSERT` does. The caller holds the table's lock and has checked privileges.
 /// The relation need not be in the catalog.
@@ -140,14 +139,7 @@ impl TableWriter {
     pub async fn insert(&mut self, cx: &mut Context, values: &mut [Value]) -> Result<bool> {
         let TableWriter { target, row, .. } = self;
         let run = &mut Run::new(cx, &[], &mut self.state);
-        for (&id, value) in self.given.iter().zip(values) {
-            let column = &target.relation.columns[id];
-            if column.typmod < 0 {
-                std::mem::swap(&mut row[id], value);
-            } else {
-                row[id] = apply_typmod(std::mem::take(value), &column.ty, column.typmod, false)?;
-            }
-        }
+        place_values(target, &self.given, values, row)?;
         for (id, default) in &self.defaults {
             row[*id] = run.eval(default, &[]).await?;
         }
@@ -162,12 +154,60 @@ impl TableWriter {
         } else {
             return Ok(false);
         }
-        // No statement can be reading trees that the catalog does not name yet.
-        if !self.in_catalog || cx.exec.open_statements() == usize::from(self.has_older_snapshot) {
+        if may_spill(cx, self.in_catalog, self.has_older_snapshot) {
             spill_load(target, cx).await?;
         }
         cx.maybe_yield().await?;
         Ok(true)
+    }
+
+    /// Returns what lets workers do the first half of [`TableWriter::insert`], unless a row needs the session.
+    pub fn encoder(&self, cx: &mut Context) -> Result<Option<RowEncoder>> {
+        let target = &self.target;
+        let computed = self.defaults.iter().chain(&target.generated).map(|(_, expr)| expr);
+        if !target.before_row.is_empty()
+            || target.routes.is_some()
+            || target.has_dependents()
+            || computed.chain(target.checks.iter().map(|(_, check)| check)).any(needs_session)
+        {
+            return Ok(None);
+        }
+        let TableWriter { target, given, defaults, .. } =
+            TableWriter::compile(cx, &target.relation, &self.given)?;
+        Ok(Some(RowEncoder { target, given, defaults }))
+    }
+
+    /// Inserts a row from its [`RowEncoder`].
+    #[inline]
+    pub async fn insert_encoded(
+        &mut self,
+        cx: &mut Context,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<()> {
+        let layout = &self.target.layout;
+        cx.txn.check_room().sql()?;
+        if key.is_empty() {
+            draw_hidden_key(cx, &mut self.writing.key).await?;
+        }
+        let key = if key.is_empty() { &self.writing.key } else { key };
+        if !cx.txn.insert_next_row(layout.tree, key, value).sql()?
+            && cx.txn.insert(layout.tree, key, value).await.sql()?.is_some()
+        {
+            layout.decode(key, value, &mut self.row)?;
+            return Err(violation::duplicate_row(cx, &self.target.relation, &self.row));
+        }
+        cx.session.count(layout.tree, crate::session::TreeEvent::Insert, 1);
+        if may_spill(cx, self.in_catalog, self.has_older_snapshot) {
+            spill_load(&self.target, cx).await?;
+        }
+        cx.maybe_yield().await
+    }
+
+    /// Whether its rows seem to go all over a tree that is not cached.
+    pub fn wants_foresight(&self, cx: &Context) -> bool {
+        let layout = &self.target.layout;
+        !layout.key.is_empty() && cx.txn.expects_misses() && !cx.txn.is_loading(layout.tree)
     }
 
     /// Tells the engine of the keys of a row that will soon be inserted.
@@ -190,6 +230,72 @@ impl TableWriter {
     }
 }
 
+/// Moves `values` to the `given` columns of `row`, and applies their modifiers.
+#[inline]
+fn place_values(
+    target: &Target,
+    given: &[ColumnId],
+    values: &mut [Value],
+    row: &mut [Value],
+) -> Result<()> {
+    for (&id, value) in given.iter().zip(values) {
+        let column = &target.relation.columns[id];
+        if column.typmod < 0 {
+            std::mem::swap(&mut row[id], value);
+        } else {
+            row[id] = apply_typmod(std::mem::take(value), &column.ty, column.typmod, false)?;
+        }
+    }
+    Ok(())
+}
+
+/// Completes, checks and encodes the rows of a [`TableWriter`], on any thread.
+pub struct RowEncoder {
+    target: Target,
+    given: Vec<ColumnId>,
+    defaults: Vec<(ColumnId, Expr)>,
+}
+
+impl RowEncoder {
+    pub fn table(&self) -> &Relation {
+        &self.target.relation
+    }
+
+    pub fn columns(&self) -> &[ColumnId] {
+        &self.given
+    }
+
+    /// Appends the row to `out` as a record. Its key is empty if the table has none.
+    pub fn encode(
+        &self,
+        cx: &mut Context,
+        values: &mut [Value],
+        (state, writing, row): &mut (RunState, Writing, Vec<Value>),
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
+        let (target, run) = (&self.target, &Run::new(cx, &[], state));
+        row.resize(target.relation.columns.len(), Value::Null);
+        place_values(target, &self.given, values, row)?;
+        for (id, default) in &self.defaults {
+            row[*id] = default.eval(&run.scope(row))?;
+        }
+        prepare_row_at_once(target, run, row)?;
+        let mut key = std::mem::take(&mut writing.key);
+        if !target.layout.key.is_empty() {
+            encode_new_key(target, row, &mut key)?;
+        }
+        append_record(out, &key, writing.encode(&target.layout, row)?);
+        writing.key = key;
+        Ok(())
+    }
+}
+
+/// No statement can be reading trees that the catalog does not name yet.
+#[inline]
+fn may_spill(cx: &Context, in_catalog: bool, has_older_snapshot: bool) -> bool {
+    !in_catalog || cx.exec.open_statements() == usize::from(has_older_snapshot)
+}
+
 /// Lets a load into a new table go to unpublished pages. No open statement may be reading it.
 pub async fn spill_load(target: &Target, cx: &mut Context) -> Result<()> {
     cx.txn.spill(target.layout.tree).await.sql()?;
@@ -203,7 +309,6 @@ pub async fn spill_load(target: &Target, cx: &mut Context) -> Result<()> {
 pub struct TableReader {
     layout: Layout,
     cursor: Cursor,
-    key: Vec<u8>,
     row: Vec<Value>,
     _in_use: InUse,
 }
@@ -221,7 +326,6 @@ impl TableReader {
         }
         Ok(TableReader {
             row: vec![Value::Null; layout.width],
-            key: Vec::new(),
             layout,
             cursor,
             _in_use: cx.exec.tables_in_use.hold(&[table.oid]),
@@ -243,58 +347,60 @@ impl TableReader {
             return Ok(false);
         };
         self.layout.decode(key, value, &mut self.row)?;
-        key.clone_into(&mut self.key);
         Ok(true)
     }
 }
 
-/// Fills a new index's empty tree from the table, and checks that it is unique if it must be.
-/// Entries are sorted first, so that each page of the tree is written once.
-pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> Result<()> {
-    let rule = IndexRule::compile(cx.plan_env(), table, index)?;
-    let mut reader = TableReader::new(cx, table)?;
-    let mut state = RunState::default();
-    let mut sorter = Sorter::new(cx);
-    let mut key = Vec::new();
-    let run = &mut Run::new(cx, &[], &mut state);
-    while reader.advance(run.cx).await? {
-        match index_entry(&rule, run, &reader.row, &reader.key, &mut key).await? {
-            Entry::Absent => {}
-            Entry::Unique => sorter.push_bytes(&key, &reader.key),
-            Entry::Plain => {
-                refuse_if_only_row_key_overflows(&key, &reader.key)?;
-                sorter.push_bytes(&key, &[])
-            }
-        }
-        sorter.make_room().await?;
-    }
+/// Looks up the parent of each row of a foreign key's table.
+struct Parents {
+    layout: Layout,
+    child: Relation,
+    parent: Relation,
+    key: ForeignKey,
+    /// A partition that no row may refer to, with its tables' trees. Without one, every row needs its parent.
+    leaving: Option<(Relation, Vec<TreeId>)>,
+}
 
-    let mut sorted = sorter.finish().await?;
-    let mut previous = Vec::new();
-    while let Some((key, row_key)) = sorted.next()? {
-        if key == previous {
-            let snapshot = run.cx.txn.latest().sql()?;
-            let value = run.cx.txn.get(&snapshot, reader.layout.tree, row_key).await.sql()?;
-            reader.layout.decode(row_key, &value.unwrap_or_default(), &mut reader.row)?;
-            let values = index_values(&rule, run, &reader.row).await?;
-            return Err(violation::not_unique(run.cx, table, index, &values));
+impl Visitor for Parents {
+    type Output = ();
+
+    async fn visit(
+        &self,
+        visit: &mut Visit<'_>,
+        key: &[u8],
+        value: &[u8],
+        (): &mut (),
+    ) -> Result<usize> {
+        visit.decode(&self.layout, key, value)?;
+        let (Parents { child, parent, key, leaving, .. }, cx) = (self, &mut *visit.run.cx);
+        let values = match foreign_key::reference(cx, child, key, &visit.row) {
+            Ok(Some(values)) => values,
+            Err(error) if leaving.is_none() => return Err(error),
+            _ => return Ok(0),
+        };
+        let ([rows, index], bytes) = foreign_key::locate_parent(&cx.catalog, parent, key, &values)?;
+        if leaving.as_ref().is_some_and(|(_, trees)| !trees.contains(&rows)) {
+            return Ok(0);
         }
-        key.clone_into(&mut previous);
-        refuse_if_compressible(key)?;
-        run.cx.txn.check_room().sql()?;
-        // Later writers of a unique index ask whether their keys are new. Only leaves that are written as
-        // theirs will be get summaries that can tell (R14).
-        match rule.unique {
-            true => run.cx.txn.put(index.tree, key, row_key).await.sql()?,
-            false => run.cx.txn.write_unlocked(index.tree, key, Some(row_key)).await.sql()?,
+        match (cx.txn.get(visit.snapshot, index, &bytes).await.sql()?, leaving) {
+            (None, None) => Err(violation::no_parent(cx, [child, parent], key, &values)),
+            (Some(_), Some((partition, _))) => {
+                Err(violation::partition_referenced(cx, [child, partition], key, &values))
+            }
+            _ => Ok(0),
         }
-        run.cx.txn.spill(index.tree).await.sql()?;
-        run.cx.maybe_yield().await?;
     }
-    if cx.txn.may_have_changed_since_snapshot(reader.layout.tree) {
-        cx.catalog.withhold(index);
-    }
-    Ok(())
+}
+
+async fn look_up_parents(
+    cx: &mut Context,
+    [child, parent]: [&Relation; 2],
+    key: &ForeignKey,
+    leaving: Option<(Relation, Vec<TreeId>)>,
+) -> Result<()> {
+    let (layout, key) = (Layout::of(child)?, key.clone());
+    let parents = Parents { layout, child: child.clone(), parent: parent.clone(), key, leaving };
+    Pass::over_table(cx, child, Arc::new(parents)).await?.finish(cx).await
 }
 
 /// Checks the rows that `child` has against a new foreign key. The caller's locks keep writers out
@@ -305,16 +411,7 @@ pub async fn validate_foreign_key(
     parent: &Relation,
     key: &ForeignKey,
 ) -> Result<()> {
-    let mut reader = TableReader::new(cx, child)?;
-    while reader.advance(cx).await? {
-        let Some(values) = foreign_key::reference(cx, child, key, &reader.row)? else { continue };
-        let ([_, tree], bytes) = foreign_key::locate_parent(&cx.catalog, parent, key, &values)?;
-        if cx.txn.get(reader.cursor.snapshot(), tree, &bytes).await.sql()?.is_none() {
-            return Err(violation::no_parent(cx, [child, parent], key, &values));
-        }
-        cx.maybe_yield().await?;
-    }
-    Ok(())
+    look_up_parents(cx, [child, parent], key, None).await
 }
 
 /// Fails if a row of `child` refers by `key` to a row in `partition`, which is about to leave the
@@ -325,18 +422,6 @@ pub async fn confirm_unreferenced(
     key: &ForeignKey,
 ) -> Result<()> {
     let leaving = cx.catalog.partition_tree(partition.oid).into_iter();
-    let leaving: Vec<_> = leaving.filter_map(|it| Some(it.table()?.tree)).collect();
-    let mut reader = TableReader::new(cx, child)?;
-    while reader.advance(cx).await? {
-        let Ok(Some(values)) = foreign_key::reference(cx, child, key, &reader.row) else {
-            continue;
-        };
-        let ([rows, index], bytes) = foreign_key::locate_parent(&cx.catalog, parent, key, &values)?;
-        if leaving.contains(&rows)
-            && cx.txn.get(reader.cursor.snapshot(), index, &bytes).await.sql()?.is_some()
-        {
-            return Err(violation::partition_referenced(cx, [child, partition], key, &values));
-        }
-    }
-    Ok(())
+    let trees = leaving.filter_map(|it| Some(it.table()?.tree)).collect();
+    look_up_parents(cx, [child, parent], key, Some((partition.clone(), trees))).await
 }

@@ -3,26 +3,30 @@
 
 mod after;
 mod backfill;
+mod build;
 mod bulk;
 mod capture;
 mod deferred;
+mod entry_sums;
 pub mod foreign_key;
 mod in_use;
 mod row;
 mod violation;
 
 pub use after::AfterQueue;
-pub use backfill::backfill_index;
+pub use backfill::{Backfill, Faults};
+pub use build::{build_index, index_needs_session, move_rows, prefill_index};
 pub use bulk::{
-    TableReader, TableWriter, build_index, confirm_unreferenced, spill_load, validate_foreign_key,
+    RowEncoder, TableReader, TableWriter, confirm_unreferenced, spill_load, validate_foreign_key,
 };
 pub use capture::record_truncation;
 pub use deferred::{Deferred, DeferredMark};
+pub use entry_sums::EntrySums;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use row::{
     Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,
     fire_before_statement, index_entry, index_entry_at_once, insert_row, insert_row_at_once,
     may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
-    update_row,
+    row_of_entry, update_row,
 };

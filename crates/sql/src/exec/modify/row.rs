@@ -162,10 +162,7 @@ pub async fn insert_row(
     target.layout.encode_value(row, &mut writing.value)?;
     // A table without a primary key gets a hidden one from a counter.
     if target.layout.key.is_empty() {
-        let step = |last: Option<ledgerline_engine::Counter>| Some(last.map_or(1, |c| c.last + 1));
-        let id = run.cx.txn.next_counter(ROW_IDS, step).await.sql()?;
-        writing.key.clear();
-        key::encode(&mut writing.key, &id.into(), Order::ASC);
+        draw_hidden_key(run.cx, &mut writing.key).await?;
     } else {
         encode_new_key(target, row, &mut writing.key)?;
     }
@@ -206,6 +203,15 @@ pub async fn insert_row(
     Ok(None)
 }
 
+#[inline]
+pub(super) async fn draw_hidden_key(cx: &mut crate::Context, out: &mut Vec<u8>) -> Result<()> {
+    let step = |last: Option<ledgerline_engine::Counter>| Some(last.map_or(1, |c| c.last + 1));
+    let id = cx.txn.next_counter(ROW_IDS, step).await.sql()?;
+    out.clear();
+    key::encode(out, &id.into(), Order::ASC);
+    Ok(())
+}
+
 /// Whether rows can go through [`prepare_row_at_once`] and [`insert_row_at_once`].
 pub fn can_insert_at_once(target: &Target) -> bool {
     let mut exprs = (target.generated.iter().map(|(_, expr)| expr))
@@ -239,7 +245,7 @@ pub fn insert_row_at_once(
 
 /// Gives the key under which a new or moved row is to be stored.
 #[inline]
-fn encode_new_key(target: &Target, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
+pub(super) fn encode_new_key(target: &Target, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
     target.layout.encode_key(row, out);
     refuse_if_compressible(out)
 }
@@ -609,6 +615,21 @@ pub fn index_entry_at_once(
     Some(end_entry(unique, row_key, out))
 }
 
+/// Returns an entry's kind and its row's key, or `None` if the entry is malformed.
+pub fn row_of_entry<'e>(
+    rule: &IndexRule,
+    mut key: &'e [u8],
+    value: &'e [u8],
+) -> Option<(Entry, &'e [u8])> {
+    if !value.is_empty() {
+        return Some((Entry::Unique, value));
+    }
+    for (_, order) in &rule.keys {
+        key::skip(&mut key, *order).ok()?;
+    }
+    Some((Entry::Plain, key))
+}
+
 /// Adds the row's key to the index's columns in `out`, unless those are `unique`.
 #[inline]
 fn end_entry(unique: bool, row_key: &[u8], out: &mut Vec<u8>) -> Entry {
@@ -694,7 +715,7 @@ pub(super) async fn add_entry(
     }
 }
 
-async fn remove_entry(
+pub(super) async fn remove_entry(
     index: &IndexRule,
     run: &mut Run<'_>,
     entry: Entry,
