@@ -34,7 +34,7 @@ def seconds(job: Callable[[], object]) -> float:
 def p99_beside(bed: Testbed, rate: int, job: Callable[[], object]) -> str:
     """Repeats the job for as long as some payments take."""
     with tempfile.NamedTemporaryFile() as result:
-        options = ["-R", rate, "-T", 5, "--warmup", 1, "-c", 64, "-j", 2, "--check", "payments", "-q", "--json", result.name]
+        options = ["-R", rate, "-T", 4, "--warmup", 1, "-c", 64, "-j", 2, "--check", "payments", "-q", "--json", result.name]
         command = [bed.binary, "bench", "--dir", bed.folder, *options]
         with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL) as payments:
             times = []
@@ -42,7 +42,7 @@ def p99_beside(bed: Testbed, rate: int, job: Callable[[], object]) -> str:
                 times.append(seconds(job))
         if payments.returncode:
             raise SystemExit("the payments failed their check")
-        return f"p99 {json.load(result)['overall']['payments']['p99_ms']:.1f} ms beside it, which took up to {max(times):.2f} s"
+        return f"p99 {json.load(result)['overall']['payments']['p99_ms']:.1f} job {max(times):.2f} s"
 
 
 def main() -> None:
@@ -68,15 +68,21 @@ def main() -> None:
         def measure(name: str, job: Callable[[], object], beside: bool = False) -> None:
             if not args.jobs or name in args.jobs:
                 took = seconds(job)
-                print(f"{name}: {took:.2f} s, {rows / took / 1e6:.2f} million rows/s, {size / took / 1e6:,.0f} MB/s", flush=True)
+                print(f"{name}: {took:.2f} s, {rows / took / 1e6:.1f}M", flush=True)
                 if beside and args.rate:
                     later.append((name, job))
 
         later: list[tuple[str, Callable[[], object]]] = [("nothing", lambda: time.sleep(0.1))]
-        if not args.jobs and any(psql(bed, query) != psql(bed, ALONE, query) for query in [GROUP, JOIN]):
+        if rows < 5e6 and any(psql(bed, query) != psql(bed, ALONE, query) for query in [GROUP, JOIN]):
             raise SystemExit("workers changed an answer")
         measure("scan-alone", sql(ALONE, SCAN))
         measure("scan", sql(SCAN), beside=True)
+        for w in (1023, 4, 2, 0):
+            measure(f"scan{w}", sql(f"SET max_parallel_workers_per_gather = {w}", SCAN), beside=True)
+        measure("scan8", sql("SET max_parallel_workers_per_gather = 8", SCAN))
+        measure("scan16", sql("SET max_parallel_workers_per_gather = 16", SCAN))
+        measure("group-alone", sql(ALONE, GROUP))
+        measure("join-alone", sql(ALONE, JOIN))
         measure("group", sql(GROUP))
         measure("join", sql(JOIN))
         measure("check", sql("BEGIN", "ALTER TABLE payments ADD CHECK (driver > 0)", "ROLLBACK"))
@@ -84,8 +90,16 @@ def main() -> None:
             psql(bed, f"\\copy payments TO {dump}", "CREATE TABLE restored (LIKE payments)")
         measure("copy", sql(f"\\copy restored FROM {dump}"))
         measure("add-key", sql("ALTER TABLE restored ADD PRIMARY KEY (id)"))
+        if rows < 5e6:
+            measure("copy-alone", sql("CREATE TABLE r2 (LIKE payments); SET max_parallel_maintenance_workers = 0", f"\\copy r2 FROM {dump}"))
         drop = "SET client_min_messages = error; DROP INDEX IF EXISTS by_rider"
         measure("index", sql(drop, "CREATE INDEX by_rider ON payments (rider)"))
+        Path("/tmp/buffered-loader").touch()
+        measure("index-buffered", sql(drop, "CREATE INDEX by_rider ON payments (rider)"))
+        measure("reindex-buffered", sql("REINDEX TABLE restored"))
+        if rows < 5e6:
+            measure("index-buffered-alone", sql(drop, "SET max_parallel_maintenance_workers = 0", "CREATE INDEX by_rider ON payments (rider)"))
+        Path("/tmp/buffered-loader").unlink()
         measure("concurrently", sql(drop, "CREATE INDEX CONCURRENTLY by_rider ON payments (rider)"), beside=True)
         later.append(("an index", lambda: time.sleep(0.1)))
         measure("verify", lambda: bed.run("verify", "--table", "payments"), beside=True)

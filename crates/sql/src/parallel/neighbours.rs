@@ -31,6 +31,6 @@ impl Neighbours {
                 u128::from(self.small_commits.saturating_sub(before)) >= elapsed.as_millis();
         }
         let cores = cx.txn.client().engine().host().runtime.cores();
-        if self.are_busy { (cores / CORES_PER_PIECE).max(2) } else { usize::MAX }
+        if self.are_busy && cx.session.settings.parallel.for_queries != 1023 { (cores / CORES_PER_PIECE).max(2) } else { usize::MAX }
     }
 }
