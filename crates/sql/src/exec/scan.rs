@@ -141,7 +141,9 @@ async fn emit_row(
         // An index entry gives the row's key. The table is read only if the entry will not do.
         let row_key = scan.decoder.entry(key, value, out)?;
         if scan.decoder.needs_value() {
-            let found = run.cx.txn.get(run.state.snapshot(), scan.decoder.table, row_key).await;
+            let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
+            let found =
+                run.cx.txn.get_columns(snapshot, decoder.table, row_key, decoder.columns).await;
             let value = found.sql()?.ok_or_else(|| {
                 let index = scan.index.as_deref().unwrap_or_default();
                 error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
@@ -167,7 +169,8 @@ fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
 
 async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
     let snapshot = run.state.snapshot();
-    let found = run.cx.txn.get(snapshot, scan.tree, key).await.sql()?;
+    let found =
+        run.cx.txn.get_columns(snapshot, scan.tree, key, scan.decoder.columns).await.sql()?;
     run.cx.session.count(scan.tree, TreeEvent::IndexScan, 1);
     let Some(value) = found else { return Ok(()) };
     run.cx.session.count(scan.tree, TreeEvent::IndexRow, 1);
