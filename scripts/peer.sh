@@ -7,12 +7,13 @@
 #
 # CACHE_MB sets the primary's shared_buffers (default 8192), and STANDBY_CACHE_MB each standby's
 # (default a quarter of that). They take effect whenever the servers start.
+# PG_BIN names the folder of PostgreSQL's programs (default: Debian's newest).
 set -euo pipefail
 
-[[ $# -ge 2 && $1 =~ ^(up|down)$ ]] || { sed -n '2,9s/^# \?//p' "$0" >&2; exit 2; }
+[[ $# -ge 2 && $1 =~ ^(up|down)$ ]] || { sed -n '2,10s/^# \?//p' "$0" >&2; exit 2; }
 dir=$(realpath -m "$2") port=${3:-5500} cache=${CACHE_MB:-8192}
 standby_cache=${STANDBY_CACHE_MB:-$((cache / 4))}
-bin=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1)
+bin=${PG_BIN:-$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1)}
 [[ -x $bin/initdb ]] || { echo "PostgreSQL is not installed: run scripts/setup.sh test" >&2; exit 1; }
 
 # PostgreSQL refuses to run as root.
