@@ -79,6 +79,12 @@ impl Host {
         self.runtime.now()
     }
 
+    /// The same host, on [`Network::urgent`].
+    pub fn urgent(&self) -> Host {
+        let network = self.network.urgent().unwrap_or_else(|| self.network.clone());
+        Host { network, ..self.clone() }
+    }
+
     pub fn random(&self) -> u64 {
         self.runtime.random()
     }

@@ -58,4 +58,8 @@ pub trait Network: Send + Sync {
     /// Returns a link of its own to `address`, which connects, and reconnects, in the background.
     /// Messages sent while it connects are queued. Replies go to `inbox`.
     fn dial(&self, address: &str, inbox: Inbox) -> Link;
+    /// The same network for the messages that reads wait for, if it has a quicker way to receive those.
+    fn urgent(&self) -> Option<Arc<dyn Network>> {
+        None
+    }
 }

@@ -64,6 +64,24 @@ async fn messages_of_every_size_arrive_whole_with_and_without_tls() {
     }
 }
 
+#[test]
+fn urgent_links_are_read_while_the_hosts_runtime_is_busy_and_close_when_it_ends() {
+    // Nothing drives this runtime, so none of its tasks ever runs.
+    let stalled = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (inside, address) = (stalled.enter(), free_address());
+    real::host(None).urgent().network.listen(&address, echo()).unwrap();
+    drop(inside);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (host, (inbox, mut replies)) = (real::host(None).urgent(), collector());
+        let link = host.network.dial(&address, inbox);
+        assert!(link.send("fresh?".into()));
+        let reply = host.timeout(Duration::from_secs(60), replies.recv()).await;
+        assert_eq!(reply.flatten().unwrap(), "fresh?");
+        stalled.shutdown_background();
+        until(&host, || link.is_broken()).await;
+    });
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_message_that_is_too_large_is_refused_and_the_link_goes_on() {
     let (host, address) = (real::host(None), free_address());

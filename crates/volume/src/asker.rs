@@ -51,7 +51,7 @@ impl Asker {
                 asker.handle_frame(&frame);
             }
         };
-        let links = Links::new(host.clone(), Arc::new(inbox));
+        let links = Links::new(host.urgent(), Arc::new(inbox));
         Self {
             host: host.clone(),
             subscription,

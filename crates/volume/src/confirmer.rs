@@ -58,7 +58,7 @@ impl Confirmer {
                     confirmer.handle_frame(&frame);
                 }
             };
-            let links = Links::new(host.clone(), Arc::new(inbox));
+            let links = Links::new(host.urgent(), Arc::new(inbox));
             Self {
                 host: host.clone(),
                 state: Mutex::new(State { confirmations: Confirmations::default(), links }),

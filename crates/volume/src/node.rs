@@ -114,7 +114,7 @@ impl VolumeNode {
             }
             Err(cause) => node.bad_frames.record::<Call>(&cause),
         };
-        self.host.network.listen(&self.config.listen, Arc::new(inbox))
+        self.host.urgent().network.listen(&self.config.listen, Arc::new(inbox))
     }
 
     fn handle_probe(&self, link: &Link, probe: Probe) {

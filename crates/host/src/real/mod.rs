@@ -15,6 +15,7 @@ mod runtime;
 mod timer;
 mod tls;
 mod uncached;
+mod urgent;
 mod vmclock;
 
 use std::sync::Arc;

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread};
+use super::{PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent};
 use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -42,7 +42,14 @@ static HANDSHAKES: LazyLock<tokio::runtime::Runtime> =
 /// A socket whose handshake is done, and its TLS session if it has one.
 type Greeted<Socket> = (Socket, Option<rustls::Connection>);
 
-pub struct TcpNetwork(Arc<Endpoint>);
+pub struct TcpNetwork(Arc<Endpoint>, Readers);
+
+/// Which threads read a link.
+#[derive(Clone, Copy)]
+enum Readers {
+    Shared,
+    Urgent,
+}
 
 struct Endpoint {
     runtime: tokio::runtime::Handle,
@@ -56,7 +63,7 @@ struct Endpoint {
 impl TcpNetwork {
     /// Makes the network. It must be called inside a tokio runtime.
     pub fn new(tls: Option<Tls>, metrics: &Metrics) -> Self {
-        Self(Arc::new(Endpoint {
+        let endpoint = Endpoint {
             runtime: tokio::runtime::Handle::current(),
             tls,
             traffic: Traffic::new(metrics),
@@ -66,14 +73,15 @@ impl TcpNetwork {
             ),
             redials: Redials::default(),
             last_complaint: Mutex::new(None),
-        }))
+        };
+        Self(Arc::new(endpoint), Readers::Shared)
     }
 }
 
 impl Network for TcpNetwork {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
         let _runtime = HANDSHAKES.enter();
-        let accepting = HANDSHAKES.spawn(self.0.clone().accept_all(bind(address)?, inbox));
+        let accepting = HANDSHAKES.spawn(self.0.clone().accept_all(bind(address)?, self.1, inbox));
         // So the port is closed when the host's own runtime ends.
         let accepting = StopsTask(accepting);
         self.0.runtime.spawn(async move {
@@ -89,7 +97,11 @@ impl Network for TcpNetwork {
         let endpoint = self.0.clone();
         let address = address.to_owned();
         let handle = Arc::downgrade(&link);
-        self.0.runtime.spawn(async move {
+        let inbox = match self.1 {
+            Readers::Shared => inbox,
+            Readers::Urgent => urgent::expecting_more(inbox),
+        };
+        self.0.spawn(self.1, async move {
             tokio::select! {
                 biased;
                 () = endpoint.stay_connected(&address, &channel, &handle, &inbox) => {}
@@ -98,9 +110,19 @@ impl Network for TcpNetwork {
         });
         link
     }
+
+    fn urgent(&self) -> Option<Arc<dyn Network>> {
+        Some(Arc::new(Self(self.0.clone(), Readers::Urgent)))
+    }
 }
 
 struct StopsTask(JoinHandle<()>);
+
+impl StopsTask {
+    async fn join(mut self) {
+        _ = (&mut self.0).await;
+    }
+}
 
 impl Drop for StopsTask {
     fn drop(&mut self) {
@@ -124,7 +146,15 @@ pub fn bind(address: &str) -> io::Result<TcpListener> {
 }
 
 impl Endpoint {
-    async fn accept_all(self: Arc<Self>, listener: TcpListener, inbox: Inbox) {
+    /// Starts a link's task, which ends with the host's own runtime at the latest.
+    fn spawn(&self, readers: Readers, task: impl Future<Output = ()> + Send + 'static) {
+        match readers {
+            Readers::Shared => self.runtime.spawn(task),
+            Readers::Urgent => self.runtime.spawn(StopsTask(urgent::spawn(task)).join()),
+        };
+    }
+
+    async fn accept_all(self: Arc<Self>, listener: TcpListener, readers: Readers, inbox: Inbox) {
         let pending = PendingConnections::new(descriptors::for_strangers(MAX_HANDSHAKES));
         let links = Arc::new(Semaphore::new(MAX_ACCEPTED_LINKS));
         loop {
@@ -151,7 +181,7 @@ impl Endpoint {
                 };
                 match slot.during(handshake).await {
                     Some(Ok(member)) => {
-                        endpoint.runtime.clone().spawn(async move {
+                        endpoint.clone().spawn(readers, async move {
                             endpoint.serve_accepted(member, peer, &inbox).await;
                             drop(link);
                         });

@@ -93,6 +93,7 @@ async fn serve(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     host.network = Arc::new(ControlNetwork {
         bad_frames: Arc::new(ledgerline_host::BadFrames::new(&host)),
         inner: host.network,
+        runtime: host.runtime.clone(),
         handler: Arc::new(move |call| -> BoxFuture<_> { Box::pin(handler.clone().answer(call)) }),
     });
     measure_process(&host.metrics, node.data.clone());

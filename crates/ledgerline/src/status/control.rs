@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::{BadFrames, BoxFuture, Host, Inbox, Link, Network};
+use ledgerline_host::{BadFrames, BoxFuture, Host, Inbox, Link, Network, Runtime};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -68,9 +68,12 @@ fn decode<T: DeserializeOwned>(message: &[u8]) -> serde_json::Result<(u64, T)> {
 }
 
 /// A network whose listener answers control calls itself, and passes everything else on.
+#[derive(Clone)]
 pub struct ControlNetwork {
     pub inner: Arc<dyn Network>,
     pub handler: Handler,
+    /// Runs the handler, so that it holds up no link's thread.
+    pub runtime: Arc<dyn Runtime>,
     pub bad_frames: Arc<BadFrames>,
 }
 
@@ -78,7 +81,7 @@ impl Network for ControlNetwork {
     fn listen(&self, address: &str, inbox: Inbox) -> io::Result<()> {
         let (handler, slots) =
             (self.handler.clone(), Arc::new(Semaphore::new(MAX_CALLS_IN_PROGRESS)));
-        let bad_frames = self.bad_frames.clone();
+        let (runtime, bad_frames) = (self.runtime.clone(), self.bad_frames.clone());
         let sort = move |link: &Link, message: Bytes| {
             if message.first() != Some(&TAG) {
                 return inbox(link, message);
@@ -87,10 +90,10 @@ impl Network for ControlNetwork {
                 (bad_frames.check(decode(&message)), slots.clone().try_acquire_owned())
             {
                 let (link, answer) = (link.clone(), handler(call));
-                tokio::spawn(async move {
+                runtime.spawn(Box::pin(async move {
                     link.send(encode(id, &answer.await));
                     drop(slot);
-                });
+                }));
             }
         };
         self.inner.listen(address, Arc::new(sort))
@@ -98,6 +101,10 @@ impl Network for ControlNetwork {
 
     fn dial(&self, address: &str, inbox: Inbox) -> Link {
         self.inner.dial(address, inbox)
+    }
+
+    fn urgent(&self) -> Option<Arc<dyn Network>> {
+        Some(Arc::new(Self { inner: self.inner.urgent()?, ..self.clone() }))
     }
 }
 
