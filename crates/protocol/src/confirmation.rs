@@ -18,7 +18,7 @@ use crate::{BootNumber, JournalPosition, NodeId, View};
 
 /// Bounds the replicas' questions that wait. Their regular probes do the work of any that are dropped.
 const MAX_QUESTIONS: usize = 1024;
-/// A replica counts as busy for this long after a question.
+/// A replica counts as busy for this long after a question that followed its last as closely.
 const BUSY_FOR: Duration = Duration::from_millis(4);
 /// So many busy replicas may send echoes of their own. More share the writer's, which takes a second round
 /// trip but far fewer messages.
@@ -138,8 +138,8 @@ pub struct Confirmations {
     echoed: Echoed,
     /// With when each came, oldest first.
     questions: VecDeque<(Instant, Question)>,
-    /// When each busy replica last asked.
-    busy: BTreeMap<u64, Instant>,
+    /// The replicas that have asked lately: when each last did, and whether it is busy.
+    askers: BTreeMap<u64, (Instant, bool)>,
 }
 
 impl Confirmations {
@@ -159,8 +159,9 @@ impl Confirmations {
 
     /// Returns the answer at once if the replica is to rely on its own echoes.
     pub fn handle_question(&mut self, now: Instant, question: Question) -> Option<Answer> {
-        self.busy.retain(|_, asked| now.since(*asked) < BUSY_FOR);
-        self.busy.insert(question.reader, now);
+        self.askers.retain(|_, (asked, _)| now.since(*asked) < BUSY_FOR);
+        let is_busy = self.askers.contains_key(&question.reader);
+        self.askers.insert(question.reader, (now, is_busy));
         if question.has_echoed && self.replicas_may_echo() {
             return Some(Answer { needs_echoes: true, ..self.answer(question) });
         }
@@ -202,7 +203,7 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        self.busy.len() <= MAX_ECHOING_REPLICAS
+        self.askers.values().filter(|(_, is_busy)| *is_busy).count() <= MAX_ECHOING_REPLICAS
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {

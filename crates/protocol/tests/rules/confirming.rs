@@ -104,3 +104,18 @@ fn a_replica_judges_its_echoes_by_the_panel_in_the_writers_answer() {
         assert_eq!(asking.poll_confirmed().is_some(), *current == old);
     }
 }
+
+#[test]
+fn replicas_that_seldom_ask_do_not_cost_a_busy_one_its_own_echoes() {
+    let mut confirmations = with_sets(&[[1, 2, 3, 4, 5, 6]], 1..=6);
+    let mut is_answered_at_once = |micros, reader| {
+        let question = Question { reader, sent: at(0), durable: Lsn(9), has_echoed: true };
+        confirmations.handle_question(at(micros), question).is_some()
+    };
+    assert!((1..=15).all(|reader| is_answered_at_once(1, reader)));
+    assert_eq!(
+        [1, 2, 3, 1].map(|reader| is_answered_at_once(2, reader)),
+        [true, true, false, false]
+    );
+    assert!(is_answered_at_once(10_000, 3));
+}
