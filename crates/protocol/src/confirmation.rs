@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::demand::{Demand, Turn};
 use crate::layout::{COPIES, WRITE_QUORUM};
 use crate::message::{Reply, ReplyBody, Request, RequestBody};
+use crate::shortlist::Shortlist;
 use crate::{BootNumber, JournalPosition, NodeId, View};
 
 /// Bounds the replicas' questions that wait. Their regular probes do the work of any that are dropped.
@@ -102,6 +103,11 @@ impl Echoed {
         }
     }
 
+    /// The nodes that have answered an echo which was sent at this time or later.
+    pub(crate) fn answerers(&self, sent: Instant) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |(_, (latest, _))| *latest >= sent).map(|(&node, _)| node)
+    }
+
     /// The latest time at which, by these answers, no successor to the panel's leader had opened.
     pub fn confirmed_as_of(&self, panel: &Panel) -> Option<Instant> {
         let counted = |node: NodeId| {
@@ -135,6 +141,7 @@ pub struct Question {
 pub struct Confirmations {
     panel: Panel,
     demand: Demand,
+    shortlist: Shortlist,
     echoed: Echoed,
     /// With when each came, oldest first.
     questions: VecDeque<(Instant, Question)>,
@@ -174,7 +181,17 @@ impl Confirmations {
 
     /// Says whether to send the panel its echoes now.
     pub fn poll(&mut self, now: Instant) -> Turn {
-        self.demand.poll(now, now)
+        self.shortlist.poll(&mut self.demand, now, now)
+    }
+
+    /// The requests of the round that the last poll began.
+    pub fn echoes(&self) -> impl Iterator<Item = Request> {
+        self.shortlist.echoes(&self.panel, self.demand.asked())
+    }
+
+    /// When to poll again, whatever the last turn was.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.shortlist.deadline(&self.demand)
     }
 
     /// No round is begun before this time, unless the one under way is answered.
@@ -185,7 +202,9 @@ impl Confirmations {
     /// Takes a node's reply. Returns a later time as of which the epoch is confirmed, if there is one now.
     pub fn handle_reply(&mut self, reply: &Reply) -> Option<Instant> {
         self.echoed.handle_reply(reply, self.demand.asked());
-        self.echoed.confirmed_as_of(&self.panel).filter(|&as_of| self.demand.handle_answer(as_of))
+        let as_of = self.echoed.confirmed_as_of(&self.panel)?;
+        self.shortlist.handle_confirmed(&self.echoed, as_of);
+        self.demand.handle_answer(as_of).then_some(as_of)
     }
 
     /// Takes a confirmation that came of a heartbeat or a batch, which was sent at `as_of`.

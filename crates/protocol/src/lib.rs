@@ -40,6 +40,7 @@ pub mod retention;
 pub mod rollback;
 pub mod roster;
 pub mod shipping;
+mod shortlist;
 mod stall;
 pub mod standby;
 pub mod status;

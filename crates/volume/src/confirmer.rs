@@ -163,11 +163,14 @@ impl Confirmer {
         let now = self.host.now();
         let turn = state.confirmations.poll(now);
         self.under_way_until.store(state.confirmations.under_way_until().as_nanos(), SeqCst);
+        if let Some(deadline) = state.confirmations.deadline() {
+            self.alarm.set(deadline);
+        }
         match turn {
             Turn::Idle => {}
             Turn::Wait(until) => self.alarm.set(until),
             Turn::Ask => {
-                let echoes = state.links.address(state.confirmations.panel().echoes(now));
+                let echoes = state.links.address(state.confirmations.echoes());
                 drop(state);
                 self.rounds.inc();
                 for (link, echo) in echoes {

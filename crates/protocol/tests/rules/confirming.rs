@@ -119,3 +119,26 @@ fn replicas_that_seldom_ask_do_not_cost_a_busy_one_its_own_echoes() {
     );
     assert!(is_answered_at_once(10_000, 3));
 }
+
+#[test]
+fn rounds_ask_the_four_who_answered_first_until_one_is_late() {
+    let mut confirmations = with_sets(&[[1, 2, 3, 4, 5, 6]], 1..=6);
+    let asked = |confirmations: &mut Confirmations, now| {
+        assert_eq!(confirmations.poll(now), Turn::Ask);
+        Vec::from_iter(confirmations.echoes().map(|echo| echo.to.0))
+    };
+    confirmations.handle_read(at(1));
+    assert_eq!(asked(&mut confirmations, at(2)), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(confirmations.deadline(), None);
+    echo(&mut confirmations, &[6, 2, 5, 3, 1, 4], at(2));
+
+    confirmations.handle_read(at(3));
+    assert_eq!(asked(&mut confirmations, at(4)), [2, 3, 5, 6]);
+    assert_eq!(echo(&mut confirmations, &[2, 3, 5], at(4)), None);
+    let late = confirmations.deadline().unwrap();
+    assert_eq!(asked(&mut confirmations, late), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(echo(&mut confirmations, &[1, 2, 3, 4], late), Some(late));
+
+    confirmations.handle_read(at(1_000_000));
+    assert_eq!(asked(&mut confirmations, at(1_000_001)).len(), 6, "the list is old");
+}
