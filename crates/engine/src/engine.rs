@@ -328,6 +328,7 @@ impl Engine {
             && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
         {
         }
+        ledgerline_host::knobs::since(ledgerline_host::knobs::T::Total, arrived);
     }
 
     fn is_fresh_since(&self, time: Instant) -> bool {

@@ -45,7 +45,14 @@ impl Asking {
 
     /// Says whether to ask the writer now, and to send the echoes of [`Self::panel`].
     pub fn poll(&mut self, now: Instant) -> Turn {
-        let turn = self.demand.poll(now, self.gather_until);
+        let turn = self.demand.poll(
+            now,
+            if ledgerline_host::knobs::on(ledgerline_host::knobs::K::NoGather) {
+                now
+            } else {
+                self.gather_until
+            },
+        );
         if turn == Turn::Ask {
             let further = std::mem::take(&mut self.gathered).saturating_sub(1);
             self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);

@@ -222,7 +222,13 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        self.askers.values().filter(|(_, is_busy)| *is_busy).count() <= MAX_ECHOING_REPLICAS
+        self.askers
+            .values()
+            .filter(|(_, is_busy)| {
+                *is_busy || ledgerline_host::knobs::on(ledgerline_host::knobs::K::OldBusy)
+            })
+            .count()
+            <= MAX_ECHOING_REPLICAS
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {

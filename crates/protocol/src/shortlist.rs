@@ -53,7 +53,10 @@ impl Shortlist {
 
     /// Call as soon as the echoes that were `sent` then have had enough answers.
     pub fn handle_confirmed(&mut self, echoed: &Echoed, sent: Instant) {
-        if sent == self.all_asked && self.nodes.is_empty() {
+        if ledgerline_host::knobs::on(ledgerline_host::knobs::K::Four)
+            && sent == self.all_asked
+            && self.nodes.is_empty()
+        {
             self.nodes.extend(echoed.answerers(sent));
         }
     }

@@ -112,6 +112,7 @@ impl Confirmer {
     /// Takes a replica's question. All that this writer acknowledged before that was sent is within the
     /// durable point now, so the replica need not wait for the batches that follow.
     pub fn handle_question(&self, reader: u64, sent: Instant, has_echoed: bool) {
+        ledgerline_host::knobs::since(ledgerline_host::knobs::T::QGot, sent);
         let durable = Lsn(self.durable.load(SeqCst));
         let question = Question { reader, sent, durable, has_echoed };
         let mut state = self.state.lock();
@@ -136,6 +137,7 @@ impl Confirmer {
         let Some(reply) = self.bad_frames.check(codec::decode(frame)) else { return };
         let mut state = self.state.lock();
         if let Some(as_of) = state.confirmations.handle_reply(&reply) {
+            ledgerline_host::knobs::since(ledgerline_host::knobs::T::EFourth, as_of);
             self.release(state, as_of + LEASE);
         }
     }
@@ -143,6 +145,9 @@ impl Confirmer {
     /// Lets go all that waited for a confirmation, and then asks on behalf of what came too late for it.
     fn release(&self, mut state: MutexGuard<'_, State>, until: Instant) {
         let answers = state.confirmations.poll_answers();
+        for it in &answers {
+            ledgerline_host::knobs::since(ledgerline_host::knobs::T::Confirmed, it.sent);
+        }
         drop(state);
         let mut lease = self.lease.lock();
         if until > lease.end {

@@ -121,6 +121,7 @@ impl Replica {
 
     pub fn refresh(&mut self) {
         if let Some(as_of) = self.freshness.poll_fresh() {
+            ledgerline_host::knobs::since(ledgerline_host::knobs::T::Fresh, as_of);
             self.compute.fresh(as_of);
             self.node.shared_status.lock().fresh_as_of = Some(as_of);
         }

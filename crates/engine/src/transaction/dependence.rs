@@ -124,6 +124,11 @@ impl Transaction {
     /// Notes that these columns of the row were read from `source`.
     #[inline]
     pub(super) fn depend_on_columns(&mut self, row: RowKey<'_>, columns: Columns, source: Source) {
+        let columns = if ledgerline_host::knobs::on(ledgerline_host::knobs::K::Cols) {
+            columns
+        } else {
+            Columns::ALL
+        };
         let read = RowRead { hash: row.hash, columns };
         let Dependence { early_results, deferred, .. } = self.dependence;
         let commit = match source {

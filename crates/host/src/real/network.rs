@@ -112,6 +112,9 @@ impl Network for TcpNetwork {
     }
 
     fn urgent(&self) -> Option<Arc<dyn Network>> {
+        if std::env::var("LL_SHARED").is_ok() {
+            return None;
+        }
         Some(Arc::new(Self(self.0.clone(), Readers::Urgent)))
     }
 }

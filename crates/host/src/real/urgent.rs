@@ -47,7 +47,12 @@ async fn stay_awake_after_replies() {
     loop {
         REPLIED.notified().await;
         let mut replied = Instant::now();
-        while replied.elapsed() < AWAKE_FOR {
+        while replied.elapsed()
+            < match crate::knobs::get(crate::knobs::K::Awake) {
+                0 => AWAKE_FOR,
+                it => Duration::from_micros(it - 1),
+            }
+        {
             // Tokio looks at the sockets before it resumes a task that has yielded.
             tokio::task::yield_now().await;
             if REPLIED.notified().now_or_never().is_some() {
