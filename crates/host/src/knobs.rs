@@ -29,6 +29,8 @@ pub enum K {
     Awake,
     OldBusy,
     NoGather,
+    Hurry,
+    NoNaps,
 }
 #[derive(Clone, Copy)]
 pub enum T {
@@ -66,4 +68,7 @@ pub fn add(timer: T, took: std::time::Duration) {
 }
 pub fn since(timer: T, then: Instant) {
     add(timer, now().since(then));
+}
+pub fn is_replica() -> bool {
+    MAP[*SLOT + 2 * T::Total as usize + 1].load(Relaxed) > 1000
 }

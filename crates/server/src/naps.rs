@@ -38,6 +38,8 @@ impl Naps {
     pub fn take(&self, awake: Duration) {
         let period = Duration::from_micros(self.micros.load(Relaxed).into());
         if period > SHORTEST
+            && !(ledgerline_host::knobs::on(ledgerline_host::knobs::K::NoNaps)
+                && ledgerline_host::knobs::is_replica())
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {
             std::thread::sleep(left);

@@ -100,6 +100,11 @@ impl Outbox {
         } else {
             self.bytes.append(&mut replies.0);
         }
+        if ledgerline_host::knobs::on(ledgerline_host::knobs::K::Hurry)
+            && self.backend.client.blocks_others()
+        {
+            clearance.ticket.hurry();
+        }
         if self.holds.is_empty()
             && !clearance.has_commit
             && clearance.ticket.check() == Some(Ok(()))
