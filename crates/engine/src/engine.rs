@@ -1,5 +1,7 @@
 //! One process's engine, which lives on through every change of role.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -312,18 +314,46 @@ impl Engine {
 
     /// Returns once [`Self::check_fresh`] would pass, or the replica is too stale to be waited for.
     pub(crate) async fn await_freshness(&self, arrived: Instant) {
+        if knobs::on(K::NoConfirm) {
+            LAST_UNCONFIRMED.fetch_max(arrived.as_nanos(), std::sync::atomic::Ordering::SeqCst);
+            return;
+        }
         self.pages.hasten_freshness(arrived);
+        let pause = knobs::get(K::LoopPoll);
+        if pause > 0 {
+            let poll = async {
+                let _turn = POLLER.lock().await;
+                while self.host.now().since(arrived) < Duration::from_millis(20) && !self.is_fresh_since(arrived) {
+                    if pause > 1 {
+                        std::thread::sleep(Duration::from_micros(pause));
+                    }
+                    self.pages.poll_freshness(true);
+                    if !self.is_fresh_since(arrived) {
+                        tokio::task::yield_now().await;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = wait_until(&self.refreshed, || self.is_fresh_since(arrived).then_some(())) => {}
+                () = poll => {}
+            }
+        }
         let is_settled = || (self.is_fresh_since(arrived) || self.is_writer()).then_some(());
         while let Some(patience) = self.replica_lag().and_then(|lag| MAX_LAG.checked_sub(lag))
             && !patience.is_zero()
             && self.host.timeout(patience, wait_until(&self.refreshed, is_settled)).await.is_none()
         {
         }
+        let as_of = Instant::from_nanos(self.fresh_as_of.load(Acquire));
+        knobs::add(T::ToAsk, as_of.since(arrived));
+        knobs::since(T::Resumed, as_of);
+        knobs::since(T::Total, arrived);
     }
 
     fn is_fresh_since(&self, time: Instant) -> bool {
         let as_of = self.fresh_as_of.load(Acquire);
-        as_of != NEVER && as_of > time.as_nanos()
+        as_of != NEVER && (as_of > time.as_nanos() || knobs::on(K::NoConfirm) || time.as_nanos() < LAST_UNCONFIRMED.load(Acquire) + 1)
     }
 
     pub(crate) fn new_cache(&self, durable: ReadPoint) -> Arc<Cache> {
@@ -339,6 +369,9 @@ impl Engine {
         (as_of != NEVER).then(|| self.host.now().since(Instant::from_nanos(as_of)))
     }
 }
+
+static LAST_UNCONFIRMED: AtomicU64 = AtomicU64::new(0);
+static POLLER: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 fn within(lag: Option<Duration>, limit: Duration) -> Result<()> {
     if lag.is_some_and(|lag| lag <= limit) { Ok(()) } else { Err(Error::Stale { lag }) }

@@ -8,6 +8,7 @@ mod ask;
 mod backoff;
 mod bad_frames;
 mod disk;
+pub mod knobs;
 mod metrics;
 mod net;
 mod objects;

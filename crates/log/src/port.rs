@@ -108,6 +108,7 @@ pub trait Pages: Send + Sync {
 
     /// A request waits for [`Compute::fresh`] to name a time after `arrived`.
     fn hasten_freshness(&self, _arrived: Instant) {}
+    fn poll_freshness(&self, _on: bool) {}
 }
 
 /// How many more bytes of log storage can take, and still be able to give room back.

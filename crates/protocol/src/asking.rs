@@ -5,6 +5,8 @@
 //! writer, and wait for one round trip. It judges them by the panel in the writer's answer, since an earlier
 //! one may name voters that have been replaced, and that no successor would fence.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -45,7 +47,8 @@ impl Asking {
 
     /// Says whether to ask the writer now, and to send the echoes of [`Self::panel`].
     pub fn poll(&mut self, now: Instant) -> Turn {
-        let turn = self.demand.poll(now, self.gather_until);
+        self.demand.overlap = knobs::get(K::OverlapR);
+        let turn = self.demand.poll(now, if knobs::on(K::NoGather) { now } else { self.gather_until });
         if turn == Turn::Ask {
             let further = std::mem::take(&mut self.gathered).saturating_sub(1);
             self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);

@@ -4,6 +4,8 @@
 //! may then send them an [`Echo`], and each answers from its network's thread. A successor fences three
 //! of every group before it opens, so four answers show that none had opened when the echoes were sent.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -72,7 +74,7 @@ pub struct Panel {
 impl Panel {
     /// The requests of a round. `sent` must have been read before any of them is sent.
     pub fn echoes(&self, sent: Instant) -> impl Iterator<Item = Request> {
-        self.panelists.iter().map(move |&Panelist { node, boot, position }| Request {
+        self.panelists.iter().take(if knobs::on(K::Four) { 4 } else { 99 }).map(move |&Panelist { node, boot, position }| Request {
             to: node,
             view: self.view,
             body: RequestBody::Echo(Echo { sent, boot, position }),
@@ -173,6 +175,7 @@ impl Confirmations {
 
     /// Says whether to send the panel its echoes now.
     pub fn poll(&mut self, now: Instant) -> Turn {
+        self.demand.overlap = knobs::get(K::OverlapW);
         self.demand.poll(now, now)
     }
 
@@ -202,7 +205,7 @@ impl Confirmations {
     }
 
     fn replicas_may_echo(&self) -> bool {
-        self.busy.len() <= MAX_ECHOING_REPLICAS
+        self.busy.len() <= MAX_ECHOING_REPLICAS || knobs::on(K::Echoers)
     }
 
     fn answer(&self, Question { reader, sent, durable, .. }: Question) -> Answer {

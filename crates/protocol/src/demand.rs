@@ -3,6 +3,8 @@
 //! One confirmation serves all the reads that came before it was asked for. Asking only hastens what
 //! heartbeats and probes do anyway, so a question that is lost is not repeated.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -29,6 +31,7 @@ pub struct Demand {
     /// When the latest question was asked, and when the latest that has its answer was.
     asked: Instant,
     answered: Instant,
+    pub overlap: u64,
 }
 
 impl Demand {
@@ -53,7 +56,7 @@ impl Demand {
 
     /// Reads before this time will be left to wait for the answer that is due.
     pub fn under_way_until(&self) -> Instant {
-        if self.answered < self.asked { self.asked + OVERLAP_AFTER } else { Instant::default() }
+        if self.answered < self.asked { self.asked + if self.overlap == 0 { OVERLAP_AFTER } else { Duration::from_micros(self.overlap) } } else { Instant::default() }
     }
 
     /// No question is asked before `earliest`.

@@ -4,6 +4,8 @@
 //! request's tail is the sum of such waits. So a loop that finds itself waiting for a core wakes less
 //! often, as a network card coalesces its interrupts, but only as far as its clients hardly notice.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -37,7 +39,7 @@ impl Naps {
     /// Call when the loop has nothing left to run, with the time since it woke.
     pub fn take(&self, awake: Duration) {
         let period = Duration::from_micros(self.micros.load(Relaxed).into());
-        if period > SHORTEST
+        if period > SHORTEST && !knobs::on(K::NoNaps)
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {
             std::thread::sleep(left);

@@ -1,6 +1,8 @@
 //! A replica's driver for [`Asking`], for as long as it follows one writer. The thread that received a
 //! request sends the question, and the one that receives the last of the answers passes them on.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -29,6 +31,8 @@ pub struct Asker {
     /// Takes each answer once it holds.
     confirmed: Box<dyn Fn(Answer) + Send + Sync>,
     alarm: Alarm,
+    pub feed: Mutex<Weak<crate::feed_inbox::FeedInbox>>,
+    has_echoed: std::sync::atomic::AtomicBool,
     bad_frames: BadFrames,
 }
 
@@ -58,6 +62,8 @@ impl Asker {
             state: Mutex::new(State { asking: Asking::default(), links }),
             confirmed: Box::new(confirmed),
             alarm: Alarm::default(),
+            feed: Mutex::default(),
+            has_echoed: Default::default(),
             bad_frames: BadFrames::new(host),
         }
     }
@@ -74,6 +80,22 @@ impl Asker {
         }
     }
 
+    pub fn poll(&self, on: bool) {
+        let echoes = !on || self.has_echoed.load(std::sync::atomic::Ordering::Relaxed);
+        let links = if echoes { self.state.lock().links.all() } else { Vec::new() };
+        if !on {
+            return links.iter().chain([self.link()]).for_each(|it| it.stop_polling());
+        }
+        let mut frames = Vec::new();
+        links.iter().for_each(|it| it.poll(&mut frames));
+        frames.drain(..).for_each(|it| self.handle_frame(&it));
+        self.link().poll(&mut frames);
+        let feed = self.feed.lock().upgrade();
+        if let Some(feed) = feed {
+            frames.drain(..).for_each(|it| feed.receive_from_writer(&it));
+        }
+    }
+
     pub fn handle_request(&self, arrived: Instant) {
         let mut state = self.state.lock();
         state.asking.handle_request(arrived);
@@ -81,6 +103,7 @@ impl Asker {
     }
 
     pub fn handle_probe_answer(&self, now: Instant, sent: Instant) {
+        self.poll(false);
         let mut state = self.state.lock();
         state.asking.handle_probe_answer(now, sent.min(now));
         self.advance(state);
@@ -90,6 +113,7 @@ impl Asker {
         if answer.reader != self.subscription.reader {
             return;
         }
+        knobs::since(T::AGot, answer.sent);
         let mut state = self.state.lock();
         if let Some(panel) = &answer.panel {
             state.links.keep_only(layout, panel.nodes());
@@ -128,6 +152,8 @@ impl Asker {
             for (link, echo) in echoes {
                 link.send(echo);
             }
+            self.has_echoed.store(has_echoed, std::sync::atomic::Ordering::Relaxed);
+            knobs::since(T::QSent, sent);
         }
     }
 }

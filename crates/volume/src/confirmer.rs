@@ -2,6 +2,8 @@
 //! the read, or that received a replica's question, sends the echoes, and the one that receives the fourth
 //! answer releases the replies.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
@@ -33,6 +35,7 @@ pub struct Confirmer {
     /// As in `state`. A read before this time takes no lock, since the round's end will poll on its behalf.
     under_way_until: AtomicU64,
     alarm: Alarm,
+    held: AtomicU64,
     rounds: Counter,
     bad_frames: BadFrames,
 }
@@ -68,6 +71,7 @@ impl Confirmer {
                 latest_read: AtomicU64::new(0),
                 under_way_until: AtomicU64::new(0),
                 alarm: Alarm::default(),
+                held: AtomicU64::new(0),
                 rounds: (host.metrics)
                     .counter("confirmation_rounds", "Rounds of echoes that reads have waited for"),
                 bad_frames: BadFrames::new(host),
@@ -112,7 +116,8 @@ impl Confirmer {
     /// Takes a replica's question. All that this writer acknowledged before that was sent is within the
     /// durable point now, so the replica need not wait for the batches that follow.
     pub fn handle_question(&self, reader: u64, sent: Instant, has_echoed: bool) {
-        let durable = Lsn(self.durable.load(SeqCst));
+        knobs::since(T::QGot, sent);
+        let durable = Lsn(if knobs::on(K::NoBatch) { 0 } else { self.durable.load(SeqCst) });
         let question = Question { reader, sent, durable, has_echoed };
         let mut state = self.state.lock();
         match state.confirmations.handle_question(self.host.now(), question) {
@@ -132,10 +137,26 @@ impl Confirmer {
         self.release(state, until);
     }
 
+    pub fn poll(&self, on: bool) -> bool {
+        let (links, mut frames) = (self.state.lock().links.all(), Vec::new());
+        links.iter().for_each(|it| if on { it.poll(&mut frames) } else { it.stop_polling() });
+        frames.iter().for_each(|it| self.handle_frame(it));
+        !frames.is_empty()
+    }
+
+    /// While held, no round begins.
+    pub fn hold(&self, on: bool) {
+        self.held.store(on.into(), SeqCst);
+        if !on {
+            self.ask_if_due(self.state.lock());
+        }
+    }
+
     fn handle_frame(&self, frame: &[u8]) {
         let Some(reply) = self.bad_frames.check(codec::decode(frame)) else { return };
         let mut state = self.state.lock();
         if let Some(as_of) = state.confirmations.handle_reply(&reply) {
+            knobs::since(T::EFourth, as_of);
             self.release(state, as_of + LEASE);
         }
     }
@@ -143,11 +164,14 @@ impl Confirmer {
     /// Lets go all that waited for a confirmation, and then asks on behalf of what came too late for it.
     fn release(&self, mut state: MutexGuard<'_, State>, until: Instant) {
         let answers = state.confirmations.poll_answers();
-        drop(state);
+        answers.iter().for_each(|it| knobs::since(T::Confirmed, it.sent));
+        if knobs::on(K::AskFirst) { self.ask_if_due(state) } else { drop(state) }
         let mut lease = self.lease.lock();
         if until > lease.end {
             lease.end = until;
+            let began = knobs::now();
             (lease.listener)(until);
+            knobs::since(T::EWoken, began);
         }
         drop(lease);
         if !answers.is_empty() {
@@ -157,6 +181,9 @@ impl Confirmer {
     }
 
     fn ask_if_due(&self, mut state: MutexGuard<'_, State>) {
+        if self.held.load(SeqCst) != 0 {
+            return;
+        }
         // Either this sees a read, or that read sees the zero and comes here itself.
         self.under_way_until.store(0, SeqCst);
         state.confirmations.handle_read(Instant::from_nanos(self.latest_read.load(SeqCst)));
@@ -173,6 +200,7 @@ impl Confirmer {
                 for (link, echo) in echoes {
                     link.send(echo);
                 }
+                knobs::since(T::ESent, now);
             }
         }
     }

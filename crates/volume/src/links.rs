@@ -28,6 +28,10 @@ impl Links {
         self.open.get(&node).map(|(_, link)| link)
     }
 
+    pub fn all(&self) -> Vec<Link> {
+        self.open.values().map(|it| it.1.clone()).collect()
+    }
+
     pub fn send(&mut self, layout: &Layout, node: NodeId, frame: Bytes) -> bool {
         self.get(layout, node).is_some_and(|link| link.send(frame))
     }

@@ -1,5 +1,7 @@
 //! What a database node keeps through all its roles.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -89,7 +91,13 @@ impl VolumeNode {
 
     pub fn listen(self: &Arc<Self>) -> io::Result<()> {
         let node = self.clone();
-        let inbox = move |link: &Link, frame: bytes::Bytes| match codec::decode(&frame) {
+        let inbox = move |link: &Link, frame: bytes::Bytes| node.handle_call(link, frame);
+        self.host.network.listen(&self.config.listen, Arc::new(inbox))
+    }
+
+    pub fn handle_call(&self, link: &Link, frame: bytes::Bytes) {
+        let node = self;
+        match codec::decode(&frame) {
             Ok(Call::Probe(probe)) => node.handle_probe(link, probe),
             Ok(Call::PassedOn { claim, batches }) => {
                 let inbox = node.feed_inbox.lock().upgrade();
@@ -113,8 +121,7 @@ impl VolumeNode {
                 link.send(codec::encode(&answer));
             }
             Err(cause) => node.bad_frames.record::<Call>(&cause),
-        };
-        self.host.network.listen(&self.config.listen, Arc::new(inbox))
+        }
     }
 
     fn handle_probe(&self, link: &Link, probe: Probe) {

@@ -1,5 +1,7 @@
 //! Sends the feed to replicas, on a thread of its own so that no commit waits behind fifteen sends.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,6 +101,35 @@ impl Publisher {
         let (_stop, stopped) = oneshot::channel();
         let publisher =
             Self { shared: shared.clone(), confirmer: confirmer.clone(), subscribers, _stop };
+        let (polled, rounds, callee) = (Arc::downgrade(&shared), confirmer.clone(), node.clone());
+        let poller = move || {
+            let mut was_on = false;
+            while let Some(shared) = polled.upgrade() {
+                let pause = knobs::get(K::Poll);
+                let links: Vec<Link> = shared.sender.lock().links.values().cloned().collect();
+                if pause == 0 {
+                    if std::mem::take(&mut was_on) {
+                        rounds.poll(false);
+                        links.iter().for_each(|it| it.stop_polling());
+                    }
+                    std::thread::sleep(Duration::from_millis(20));
+                    continue;
+                }
+                was_on = true;
+                rounds.hold(true);
+                let mut frames = Vec::new();
+                for link in &links {
+                    link.poll(&mut frames);
+                    frames.drain(..).for_each(|it| callee.handle_call(link, it));
+                }
+                rounds.hold(false);
+                rounds.poll(true);
+                if pause > 1 {
+                    std::thread::sleep(Duration::from_micros(pause));
+                }
+            }
+        };
+        std::thread::Builder::new().name("poller".into()).spawn(poller).unwrap();
         let task = async move {
             tokio::select! {
                 biased;
@@ -180,7 +211,7 @@ impl Shared {
 
     /// Sends the answers from the caller's thread if that is quick, and otherwise from the publisher's.
     fn answer(&self, answers: Vec<Answer>) {
-        if answers.len() <= MAX_INLINE_ANSWERS
+        if (answers.len() <= MAX_INLINE_ANSWERS || knobs::on(K::Inline))
             && let Some(mut sender) = self.sender.try_lock()
         {
             self.handle_inputs(&mut sender);
@@ -241,6 +272,7 @@ impl Sender {
     }
 
     fn answer(&mut self, answers: Vec<Answer>) {
+        answers.iter().for_each(|it| knobs::since(T::Sending, it.sent));
         let behind = answers.iter().filter(|it| self.feed.owes(it.reader, it.durable));
         let behind: Vec<u64> = behind.map(|it| it.reader).collect();
         let notices = answers.into_iter().map(|it| (it.reader, Notice::Answer(it)));
@@ -259,11 +291,12 @@ impl Sender {
             let (_, frame) =
                 last.insert(same.unwrap_or_else(|| (notice.clone(), codec::encode(notice))));
             let own = answers.extract_if(.., |(to, _)| *to == reader);
-            let own = own.map(|(_, answer)| codec::encode(&answer));
+            let own = own.map(|(_, answer)| { note(&answer); codec::encode(&answer) });
             link.send_all(&mut own.chain([frame.clone()]).collect());
             true
         });
         for (reader, answer) in answers {
+            note(&answer);
             self.tell(reader, &answer);
         }
     }
@@ -276,5 +309,11 @@ impl Sender {
             oldest_reader: self.feed.oldest_reader(),
             replicas: self.feed.replicas(now, FOLLOWING_WITHIN),
         };
+    }
+}
+
+fn note(notice: &Notice) {
+    if let Notice::Answer(answer) = notice {
+        knobs::since(T::Sent, answer.sent);
     }
 }

@@ -280,6 +280,13 @@ impl Pages for Reader {
         self.enqueue(Wanted::Page(request));
     }
 
+    fn poll_freshness(&self, on: bool) {
+        let asker = self.0.asker.lock().upgrade();
+        if let Some(asker) = asker {
+            asker.poll(on);
+        }
+    }
+
     fn hasten_freshness(&self, arrived: Instant) {
         let asker = self.0.asker.lock().upgrade();
         if let Some(asker) = asker {

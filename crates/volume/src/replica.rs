@@ -1,5 +1,7 @@
 //! Moving the engine from one durable point to the next.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::Arc;
 
 use ledgerline_log::port::{Compute, Tails};
@@ -43,7 +45,10 @@ impl Replica {
 
     /// Applies durable batches. The requests that wait for one do not wait for those after it.
     pub fn follow_all(&mut self, batches: &[Shipment]) -> Result<(), Malformed> {
-        batches.iter().try_for_each(|batch| self.follow(batch).map(|()| self.refresh()))
+        let began = knobs::now();
+        batches.iter().try_for_each(|batch| self.follow(batch).map(|()| self.refresh()))?;
+        knobs::since(T::Apply, began);
+        Ok(())
     }
 
     /// Takes an answer of the writer's that is known to hold (R10).
@@ -121,6 +126,7 @@ impl Replica {
 
     pub fn refresh(&mut self) {
         if let Some(as_of) = self.freshness.poll_fresh() {
+            knobs::since(T::Fresh, as_of);
             self.compute.fresh(as_of);
             self.node.shared_status.lock().fresh_as_of = Some(as_of);
         }

@@ -1,5 +1,7 @@
 //! Holding a reply back until it is safe to send.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -129,7 +131,7 @@ impl Ticket {
 #[inline]
 fn confirm(writer: &Handle, read_at: Instant) -> bool {
     let lease_end = writer.progress.lease_end();
-    if lease_end <= read_at + LEASE {
+    if lease_end <= read_at + LEASE && !knobs::on(K::NoConfirm) {
         writer.log.hasten_confirmation(read_at);
         return false;
     }

@@ -54,6 +54,7 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
     // These threads only move messages. Disks and SQL have threads of their own, and a thousand
     // nodes may share one machine.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = std::env::var("LL_NET").map_or(cores, |it| 2 * it.parse::<usize>().unwrap());
     let threads = match node.role {
         Role::Db => (cores / 2).clamp(1, 4),
         Role::Storage => (cores / 2).clamp(1, 2),

@@ -1,6 +1,8 @@
 //! Where messages come in. This runs on the network's task, so it only sorts them into queues, and
 //! answers echoes, and those probes that take no more than a look at a filter.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -45,6 +47,7 @@ impl Recipient {
     /// unsound is ended by that task, at the next heartbeat.
     fn answer_echo(&self, link: &Link, theirs: View, echo: Echo) {
         let Self { store, number, standing, .. } = self;
+        knobs::since(T::EGot, echo.sent);
         let position = store.ring.lock().position();
         let is_sound = !standing.is_from_snapshot(&*store.disk) && !standing.is_revoked();
         if is_sound && echo.is_answered_by(theirs, store.view(), *number, position) {

@@ -3,6 +3,8 @@
 //! While the follower sleeps, it lends the [`Replica`] out. The network's thread then applies small batches
 //! and releases waiting requests by itself, which spares each request a hand-over.
 
+#[allow(unused_imports)]
+use ledgerline_host::knobs::{self, K, T};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -55,6 +57,7 @@ impl Follower<'_> {
             let confirmed = move |answer| recipient.handle_confirmed(answer);
             Asker::new(asker.clone(), &node.host, subscription, confirmed)
         });
+        *asker.feed.lock() = node.feed_inbox.lock().clone();
         node.reader.set_asker(&asker);
         asker
     }
@@ -83,6 +86,7 @@ impl Recipient {
 
     fn handle_confirmed(&self, answer: Answer) {
         if self.borrow(|replica| replica.handle_confirmed(&answer)).is_none() {
+            knobs::since(T::Follower, answer.sent);
             let _ = self.inputs.send(Input::Confirmed(answer));
         }
     }
