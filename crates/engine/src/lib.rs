@@ -9,6 +9,7 @@
 mod cache;
 mod changes;
 mod client;
+mod columns;
 mod commit;
 mod counters;
 mod engine;
@@ -29,6 +30,7 @@ pub use changes::{
     Change, ChangeBlock, ChangedCommit, Description, Overflow, Run, StoredRow, Truncation,
 };
 pub use client::Client;
+pub use columns::Columns;
 pub use commit::Ticket;
 pub use engine::{Config, Engine, Role, Stats};
 pub use error::{Error, Result};

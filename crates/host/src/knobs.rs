@@ -21,7 +21,7 @@ static MAP: LazyLock<&'static [AtomicU64]> = LazyLock::new(|| {
 static SLOT: LazyLock<usize> = LazyLock::new(|| 128 * (1 + MAP[127].fetch_add(1, Relaxed) as usize % 64));
 
 #[derive(Clone, Copy)]
-pub enum K { Four, AskFirst, Poll, Inline, OverlapR, OverlapW, NoGather, Echoers, NoNaps, NoConfirm, LoopPoll, Publish, NoBatch }
+pub enum K { Four, AskFirst, Poll, Inline, OverlapR, OverlapW, NoGather, Echoers, NoNaps, NoConfirm, LoopPoll, Cols, NoBatch }
 #[derive(Clone, Copy)]
 pub enum T { ToAsk, QSent, QGot, Confirmed, Sending, Sent, AGot, Fresh, Resumed, Total, ESent, EGot, EFourth, EWoken, Apply, Follower }
 

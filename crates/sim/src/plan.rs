@@ -20,6 +20,8 @@ pub const HUGE_EVERY: u64 = 5000;
 pub const FIRST_ARCHIVE_SEED: u64 = 1_000_000_000;
 /// These seeds also have a consumer of the change log.
 pub const CHANGE_LOG_SEEDS: std::ops::Range<u64> = 900_000_000..FIRST_ARCHIVE_SEED;
+/// These seeds also read and update single columns.
+pub const COLUMN_SEEDS: std::ops::Range<u64> = 370_000_000..380_000_000;
 /// R11 allows two clocks' rates to differ by a fifth.
 pub const MAX_DRIFT_PPM: i64 = 80_000;
 /// Raised by each change to the faults that would give a seed another story. A seed that is kept for

@@ -8,7 +8,7 @@
 //! An index entry's key is the index's columns. If those are unique, its value is the row's key;
 //! if not, the row's key is appended to make them so, and the value is empty.
 
-use ledgerline_engine::{Error, MAX_VALUE_BYTES, TreeId};
+use ledgerline_engine::{Columns, Error, MAX_VALUE_BYTES, TreeId};
 use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Type, Value, row};
 
@@ -156,13 +156,19 @@ impl Layout {
             steps.truncate(steps.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
         }
         let missing = self.missing.clone();
-        (Decoder { table: self.tree, index, key, value, missing, with_key, leaf: None }, given)
+        let columns = given.iter().copied().collect();
+        (
+            Decoder { table: self.tree, columns, index, key, value, missing, with_key, leaf: None },
+            given,
+        )
     }
 }
 
 /// Takes the columns that a scan needs out of stored rows. A step is `None` to pass one over.
 pub struct Decoder {
     pub table: TreeId,
+    /// All that it gives, since replies wait only for changes to those (R2).
+    pub columns: Columns,
     index: Option<Vec<(Option<Type>, Order)>>,
     key: Vec<Option<Type>>,
     value: Vec<Option<Type>>,

@@ -34,6 +34,6 @@ pub(crate) use progress::Seen;
 pub(crate) use room::{Need, Place};
 pub(crate) use ticket::MAX_LEASE_WAIT;
 pub use ticket::Ticket;
-pub(crate) use unsettled::Unsettled;
+pub(crate) use unsettled::{RowRead, Unsettled};
 pub(crate) use writer::{Handle, Ordered, Task, Writer};
 pub(crate) use writes::{LoggedValues, RowKey, Write, Writes, keys_in};

@@ -14,6 +14,7 @@ use ledgerline_memory::Charge;
 use parking_lot::Mutex;
 
 use super::CommitNumber;
+use super::RowRead;
 use super::writes::{RowKey, Write, Writes, keys_in};
 use crate::changes::Recorded;
 use crate::tree::{Direction, External, Hint, KeyRange, PrebuiltRun, Reservation, Staged};
@@ -26,6 +27,8 @@ const SMALL_COMMIT_BYTES: usize = 64 << 10;
 const MIN_CHUNK_COMMITS: usize = 16;
 const MAX_CHUNK_COMMITS: usize = 1024;
 const BUCKETS_PER_COMMIT: usize = 8;
+/// Bounds the search of one chunk for a change to a busy row's columns. The next write counts as one.
+const MAX_WRITES_PASSED_OVER: usize = 256;
 
 pub(crate) struct Commit {
     pub writes: Writes,
@@ -332,15 +335,14 @@ impl Chunk {
         })
     }
 
-    /// The last commit that wrote one of these rows, or into one of these ranges, a row whose hash
-    /// passes `counts`. Only for a chunk of small commits that grows no more.
+    /// The last commit that altered one of these reads of rows, or wrote into one of these ranges, in a
+    /// row whose hash passes `counts`. Only for a chunk of small commits that grows no more.
     pub fn last_write(
         &self,
-        hashes: &[u64],
+        rows: &[RowRead],
         ranges: &[(TreeId, KeyRange)],
         counts: impl Fn(u64) -> bool,
     ) -> Option<CommitNumber> {
-        let of_row = |&hash| self.chain(hash).find(|(.., write)| write.hash == hash);
         let in_range = |&index: &usize| {
             let writes = &self.commit(index).writes;
             writes.all().iter().any(|write| {
@@ -351,9 +353,26 @@ impl Chunk {
             })
         };
         let of_ranges = if ranges.is_empty() { None } else { (0..self.len()).rfind(in_range) };
-        let of_rows = hashes.iter().filter(|&&hash| counts(hash)).filter_map(of_row);
-        let last = of_rows.map(|(index, ..)| index).chain(of_ranges).max();
-        last.map(|index| self.first.plus(index))
+        let rows = rows.iter().filter(|row| counts(row.hash));
+        let of_rows = rows.filter_map(|&row| self.last_change(row, self.last()));
+        of_rows.chain(of_ranges.map(|index| self.first.plus(index))).max()
+    }
+
+    /// The last commit up to `newest` that may have altered what the read gives.
+    pub fn last_change(&self, read: RowRead, newest: CommitNumber) -> Option<CommitNumber> {
+        if self.is_large() {
+            return (self.first <= newest).then_some(self.first);
+        }
+        let mut passed_over = 0;
+        self.chain(read.hash).find_map(|(index, _, write)| {
+            let commit = self.first.plus(index);
+            if write.hash != read.hash || commit > newest {
+                return None;
+            }
+            passed_over += 1;
+            let counts = read.columns.are_altered_by(write.changed);
+            (counts || passed_over > MAX_WRITES_PASSED_OVER).then_some(commit)
+        })
     }
 
     #[inline]

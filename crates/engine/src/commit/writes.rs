@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::spill::{FileWriter, Record, Spill, Value};
 use crate::tree::{Direction, External, Hint, KeyRange, Reservation, Row};
-use crate::{Client, Key, Result, TreeId};
+use crate::{Client, Columns, Key, Result, TreeId};
 
 /// Up to this many writes are searched one by one.
 const UNINDEXED_WRITES: usize = 16;
@@ -50,6 +50,8 @@ pub(crate) struct Write {
     pub tree: TreeId,
     pub hint: Hint,
     pub stamp: u32,
+    /// What may differ from the row as it was before the transaction.
+    pub changed: Columns,
     /// The next write in the same bucket of the overlay.
     pub(super) next: AtomicU32,
     /// The write of this key before this one. Kept only once there is an index.
@@ -226,6 +228,22 @@ impl Writes {
         Ok(self.stamp_of(row, before)?.is_some())
     }
 
+    /// Returns what all the writes so far may have changed in the row.
+    #[inline]
+    pub fn changed_in(&self, row: RowKey<'_>) -> Columns {
+        match self.find_in_memory(row, u32::MAX) {
+            Some(write) => write.changed,
+            None if self.spilled.is_some() => Columns::ALL,
+            None => Columns::NONE,
+        }
+    }
+
+    /// Says that the newest write, with those of its key before it, has changed no more than this.
+    #[inline]
+    pub fn narrow_newest(&mut self, changed: Columns) {
+        self.writes.last_mut().expect("a write has just been pushed").changed = changed;
+    }
+
     #[cold]
     fn find_on_disk(
         spill: &Spill,
@@ -291,6 +309,7 @@ impl Writes {
             tree: row.tree,
             hint,
             stamp: self.next_stamp,
+            changed: Columns::ALL,
             next: AtomicU32::new(0),
             older: NONE,
             offset: self.bytes.len() as u32,

@@ -251,7 +251,7 @@ impl Transaction {
     fn learn_if_written(&mut self, row: RowKey<'_>, source: Source) -> Option<bool> {
         let commit = self.fixed.as_ref()?.snapshot.later_write(row, source)?;
         if let Some(commit) = commit {
-            self.depend_on_commit(row, commit);
+            self.depend_on(row, Source::Commit(commit));
         }
         Some(commit.is_some())
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::page::Cell;
 
-use super::Transaction;
+use super::{Source, Transaction};
 use crate::commit::{RowKey, keys_in};
 use crate::tree::{Direction, External, KeyRange, Rows, Scan};
 use crate::{Blob, Key, Result, Snapshot, TreeId};
@@ -272,7 +272,7 @@ impl Cursor {
                 shows_own_write = true;
                 write.value
             } else if let Some(written) = self.snapshot.overlay().find(row)? {
-                transaction.depend_on_commit(row, written.commit);
+                transaction.depend_on(row, Source::Commit(written.commit));
                 written.value
             } else {
                 continue;

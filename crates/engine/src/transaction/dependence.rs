@@ -6,6 +6,11 @@
 //! due before that batch is, they are looked for among the commits in flight. What none of those
 //! wrote, a row or a gap, is as it was at the durable point.
 //!
+//! **Which columns.** A read by key may say which columns it uses, and an update which it assigns. The
+//! read then passes over the updates that changed none of those, and depends on the last write that did,
+//! or that made or removed the row. It would have given the same at that commit. It passes over the
+//! transaction's own updates likewise, so those bring back no deferred reads.
+//!
 //! **Which reads a reply depends on.** The transaction's end, and any error, waits for all of them.
 //! A reply with rows waits for all but the *deferred* ones:
 //!
@@ -17,17 +22,19 @@ use ledgerline_log::Lsn;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
-use super::Transaction;
-use crate::commit::{CommitNumber, RowKey, Seen};
+use super::{Source, Transaction};
+use crate::commit::{CommitNumber, RowKey, RowRead, Seen};
 use crate::tree::KeyRange;
-use crate::view::State;
-use crate::{RowLock, Ticket, TreeId};
+use crate::view::{State, View};
+use crate::{Columns, RowLock, Ticket, TreeId};
 
 /// These bound the rows and ranges that are noted. Beyond them, a read depends on its page's batch.
 const MAX_ROWS: usize = 16;
 const MAX_RANGES: usize = 8;
 /// With early results, a statement's rows are told apart up to this many. It waits for the rest.
 const MAX_EARLY_ROWS: usize = 256;
+/// Bounds a statement's noted reads from the overlay. Any more depend on the commits that they found.
+const MAX_OVERLAY_ROWS: usize = 256;
 /// With early results, this many of the newest row locks are looked at. Older ones' rows are waited for.
 const MAX_EARLY_LOCKS: usize = 4096;
 
@@ -41,13 +48,13 @@ pub(super) struct Dependence {
     deferred: Seen,
     /// What may have left a trace outside the transaction's writes, and so is never deferred.
     kept: Seen,
-    /// The newest of the pages from which `hashes` and `ranges` were read.
+    /// The newest of the pages from which `rows` and `ranges` were read.
     lsn: Lsn,
-    /// The hashes of the rows. A collision would only cause a needless wait.
-    hashes: SmallVec<[u64; MAX_ROWS]>,
+    rows: SmallVec<[RowRead; MAX_ROWS]>,
     ranges: Vec<(TreeId, KeyRange)>,
-    /// Only with early results: the hashes of rows from the overlay, each with its commit.
-    from_overlay: Vec<(u64, CommitNumber)>,
+    /// Reads from the overlay, each with the newest commit that it can depend on. They are noted
+    /// only if they are of some columns, or with early results.
+    from_overlay: Vec<(RowRead, CommitNumber)>,
 }
 
 impl Transaction {
@@ -114,24 +121,48 @@ impl Transaction {
         }
     }
 
-    /// Notes that the row was read from the overlay.
+    /// Notes that these columns of the row were read from `source`.
     #[inline]
-    pub(super) fn depend_on_commit(&mut self, row: RowKey<'_>, commit: CommitNumber) {
-        let Dependence { early_results, from_overlay, .. } = &mut self.dependence;
-        if *early_results && !row.tree.is_built_in() && from_overlay.len() < MAX_EARLY_ROWS {
-            from_overlay.push((row.hash, commit));
+    pub(super) fn depend_on_columns(&mut self, row: RowKey<'_>, columns: Columns, source: Source) {
+        let columns = if ledgerline_host::knobs::on(ledgerline_host::knobs::K::Cols) { columns } else { Columns::ALL };
+        let read = RowRead { hash: row.hash, columns };
+        let Dependence { early_results, deferred, .. } = self.dependence;
+        let commit = match source {
+            Source::Pages(lsn) => {
+                let most = if early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
+                if self.is_unsure(row.tree, lsn, self.dependence.rows.len() < most) {
+                    self.dependence.rows.push(read);
+                }
+                return;
+            }
+            Source::Commit(commit) => commit,
+            Source::Own
+                if early_results
+                    || columns == Columns::ALL
+                    || columns.are_altered_by(self.writes.changed_in(row)) =>
+            {
+                return self.depend_on_own_write();
+            }
+            // These columns are as the first update found them. If that read has not been deferred, it
+            // still counts as a whole.
+            Source::Own => {
+                self.seen.add_lsn(deferred.lsn);
+                deferred.commit
+            }
+        };
+        let may_narrow = (early_results || columns != Columns::ALL) && !row.tree.is_built_in();
+        if may_narrow && self.dependence.from_overlay.len() < MAX_OVERLAY_ROWS {
+            self.dependence.from_overlay.push((read, commit));
         } else {
             self.seen.add_commit(commit);
         }
     }
 
-    /// Notes that the row was read as of a view that this transaction has had, from pages of batch `lsn`.
+    /// Notes that the whole row was read from `source`. Pages must have been read as of a view that this
+    /// transaction has had.
     #[inline]
-    pub(super) fn depend_on_row(&mut self, row: RowKey<'_>, lsn: Lsn) {
-        let most = if self.dependence.early_results { MAX_EARLY_ROWS } else { MAX_ROWS };
-        if self.is_unsure(row.tree, lsn, self.dependence.hashes.len() < most) {
-            self.dependence.hashes.push(row.hash);
-        }
+    pub(super) fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
+        self.depend_on_columns(row, Columns::ALL, source);
     }
 
     pub(super) fn depend_on_range(&mut self, tree: TreeId, range: &KeyRange, lsn: Lsn) {
@@ -168,22 +199,28 @@ impl Transaction {
     #[inline]
     fn settle_reads(&mut self) {
         let locked = self.rows_shown_early();
-        let Dependence { deferred, lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
-        for (hash, commit) in from_overlay.drain(..) {
-            let waiter = if locked.contains(&hash) { &mut *deferred } else { &mut self.seen };
-            waiter.add_commit(commit);
-        }
+        let Dependence { deferred, lsn, rows, ranges, from_overlay, .. } = &mut self.dependence;
         if let (State::Writer(current), Some(own)) = (&self.view.state, &self.writer)
             && current.term == own.term
-            && *lsn > own.progress.durable_lsn()
         {
-            let (unsettled, durable) = (&self.view.unsettled, own.progress.durable_commit());
-            if !locked.is_empty() {
-                deferred.add_commit(unsettled.last_write(hashes, ranges, |_| true, durable));
+            let View { chunks, unsettled, .. } = &**self.view;
+            for (read, commit) in from_overlay.drain(..) {
+                if locked.contains(&read.hash) {
+                    deferred.add_commit(commit);
+                } else {
+                    let durable = own.progress.durable_commit();
+                    self.seen.add_commit(unsettled.last_change(chunks, read, commit, durable));
+                }
             }
-            let is_unlocked = |hash| !locked.contains(&hash);
-            self.seen.add_commit(unsettled.last_write(hashes, ranges, is_unlocked, durable));
-            *lsn = Lsn::ZERO;
+            if *lsn > own.progress.durable_lsn() {
+                let durable = own.progress.durable_commit();
+                if !locked.is_empty() {
+                    deferred.add_commit(unsettled.last_write(rows, ranges, |_| true, durable));
+                }
+                let is_unlocked = |hash| !locked.contains(&hash);
+                self.seen.add_commit(unsettled.last_write(rows, ranges, is_unlocked, durable));
+                *lsn = Lsn::ZERO;
+            }
         }
         self.settle_reads_broadly();
     }
@@ -202,9 +239,9 @@ impl Transaction {
 
     #[inline]
     pub(super) fn settle_reads_broadly(&mut self) {
-        let Dependence { lsn, hashes, ranges, from_overlay, .. } = &mut self.dependence;
+        let Dependence { lsn, rows, ranges, from_overlay, .. } = &mut self.dependence;
         self.seen.add_lsn(std::mem::take(lsn));
-        hashes.clear();
+        rows.clear();
         ranges.clear();
         for (_, commit) in from_overlay.drain(..) {
             self.seen.add_commit(commit);

@@ -14,8 +14,8 @@ use crate::lock::{HeldRow, RUN_LOCK};
 use crate::spill::{Record, Spill};
 use crate::tree::{External, Gap, HEADROOM, Hint, Need, lookup, lookup_locked, lookup_near};
 use crate::{
-    Blob, Error, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Result, RowLock, Snapshot,
-    TreeId, Wait,
+    Blob, Columns, Error, KeyPrefetch, MAX_KEY_BYTES, MAX_VALUE_BYTES, Purpose, Result, RowLock,
+    Snapshot, TreeId, Wait,
 };
 
 /// Bounds the writes that cannot spill, which are those to the catalog and of increments.
@@ -160,11 +160,23 @@ impl Transaction {
 
     /// Reads a row as `snapshot` sees it, with the transaction's own earlier writes. It takes no
     /// lock.
-    pub async fn get(
+    pub fn get(
         &mut self,
         snapshot: &Snapshot,
         tree: TreeId,
         key: &[u8],
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.get_columns(snapshot, tree, key, Columns::ALL)
+    }
+
+    /// Does what [`Transaction::get`] does, for a caller that will use only `columns` of the value.
+    /// No reply then waits for a commit that changed only others (R2).
+    pub async fn get_columns(
+        &mut self,
+        snapshot: &Snapshot,
+        tree: TreeId,
+        key: &[u8],
+        columns: Columns,
     ) -> Result<Option<Blob>> {
         if self.has_run_long(1) {
             self.pause().await?;
@@ -173,7 +185,7 @@ impl Transaction {
         self.check_not_newer(snapshot, tree)?;
         if let Some(write) = self.writes.find(row, snapshot.stamp)? {
             let value = write.value.map(to_blob);
-            self.depend_on_own_write();
+            self.depend_on_columns(row, columns, Source::Own);
             return Ok(value);
         }
         if self.owns(tree) {
@@ -186,7 +198,7 @@ impl Transaction {
         } else {
             self.note_guarded_row(row);
         }
-        let committed = self.read_committed(snapshot, row).await?;
+        let committed = self.read_committed_columns(snapshot, row, columns).await?;
         self.with_own_increments(row, committed, snapshot.stamp)
     }
 
@@ -402,13 +414,36 @@ impl Transaction {
 
     /// Writes a row, whether or not its key has one already. It first locks the row in
     /// `NoKeyUpdate` mode, which costs nothing just after `lock_row` has taken that lock.
-    pub async fn put(&mut self, tree: TreeId, key: &[u8], value: &[u8]) -> Result<()> {
+    pub fn put(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+    ) -> impl Future<Output = Result<()>> {
+        self.update(tree, key, value, Columns::ALL)
+    }
+
+    /// Does what [`Transaction::put`] does, for a row that the caller has locked and read whole.
+    /// Outside `assigned`, the value must be a copy of what was read, and not merely turn out equal.
+    pub async fn update(
+        &mut self,
+        tree: TreeId,
+        key: &[u8],
+        value: &[u8],
+        assigned: Columns,
+    ) -> Result<()> {
         if self.is_spill_due {
             Box::pin(self.spill_to_disk()).await?;
         }
         let row = RowKey::new(tree, key);
         self.take_lock(row, RowLock::NoKeyUpdate, Wait::Block, None).await?;
-        self.write(row, Some(value)).await
+        // The value that was read had the transaction's own increments in it.
+        let is_whole = assigned == Columns::ALL || self.increments.has_since(row, 0);
+        let changed =
+            if is_whole { Columns::ALL } else { assigned.union(self.writes.changed_in(row)) };
+        self.write(row, Some(value)).await?;
+        self.writes.narrow_newest(changed);
+        Ok(())
     }
 
     /// Deletes a row, after locking it in `Update` mode.
@@ -473,27 +508,28 @@ impl Transaction {
 
     /// Reads a row's committed value in `snapshot`, from the overlay or else from the pages.
     #[inline]
-    pub(super) async fn read_committed(
+    pub(super) fn read_committed(
         &mut self,
         snapshot: &Snapshot,
         row: RowKey<'_>,
-    ) -> Result<Option<Blob>> {
-        if let Some(written) = snapshot.overlay().find(row)? {
-            self.depend_on_commit(row, written.commit);
-            return Ok(written.value.map(to_blob));
-        }
-        let found = self.cold_keys.look_up(&snapshot.view, row).await?;
-        self.depend_on_row(row, found.lsn);
-        Ok(found.value)
+    ) -> impl Future<Output = Result<Option<Blob>>> {
+        self.read_committed_columns(snapshot, row, Columns::ALL)
     }
 
     #[inline]
-    pub(super) fn depend_on(&mut self, row: RowKey<'_>, source: Source) {
-        match source {
-            Source::Own => self.depend_on_own_write(),
-            Source::Commit(commit) => self.depend_on_commit(row, commit),
-            Source::Pages(lsn) => self.depend_on_row(row, lsn),
+    async fn read_committed_columns(
+        &mut self,
+        snapshot: &Snapshot,
+        row: RowKey<'_>,
+        columns: Columns,
+    ) -> Result<Option<Blob>> {
+        if let Some(written) = snapshot.overlay().find(row)? {
+            self.depend_on_columns(row, columns, Source::Commit(written.commit));
+            return Ok(written.value.map(to_blob));
         }
+        let found = self.cold_keys.look_up(&snapshot.view, row).await?;
+        self.depend_on_columns(row, columns, Source::Pages(found.lsn));
+        Ok(found.value)
     }
 
     /// Locks a row. It returns false, and takes no lock, if it would have to wait for a row that is

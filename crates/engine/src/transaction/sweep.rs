@@ -3,7 +3,7 @@
 //! These are shortcuts through `rows.rs` for a statement that changes many neighbouring rows. Each
 //! does just what the general method would, or else nothing, and the caller then uses that method.
 
-use super::{Isolation, Transaction};
+use super::{Isolation, Source, Transaction};
 use crate::commit::RowKey;
 use crate::tree::{Gap, Hint, lookup_near};
 use crate::{Blob, Result, Snapshot, TreeId};
@@ -50,7 +50,7 @@ impl Transaction {
         let base = &self.view.base;
         let found = lookup_near(self.last_read.near(row.tree, base)?, base, row.key)?;
         self.last_read.set_from_pages(row, found.hint, base);
-        self.depend_on_row(row, found.lsn);
+        self.depend_on(row, Source::Pages(found.lsn));
         found.value
     }
 
@@ -107,7 +107,7 @@ impl Transaction {
             *gap = Some(Box::new(Gap::starting_at(base, row.tree, row.key)?));
         }
         let Gap { hint, lsn, .. } = **gap.as_ref()?;
-        self.depend_on_row(row, lsn);
+        self.depend_on(row, Source::Pages(lsn));
         Some(hint)
     }
 }

@@ -5,11 +5,11 @@ use crate::raw::{Raw, execute, message, query, run, sync};
 
 /// A writer whose storage has stopped, with one commit ordered and not durable: row 1 has become
 /// 11, row 2 is gone, and row 3 is new.
-struct Stalled {
-    node: Node,
+pub struct Stalled {
+    pub node: Node,
     committer: Raw,
     probe: Raw,
-    clients: Vec<Raw>,
+    pub clients: Vec<Raw>,
 }
 
 impl Stalled {
@@ -18,7 +18,7 @@ impl Stalled {
     }
 
     /// `preparation` is run while storage still works.
-    async fn after(preparation: &str, count: usize) -> Stalled {
+    pub async fn after(preparation: &str, count: usize) -> Stalled {
         let node = Node::writer();
         let (mut committer, probe, mut clients) = (node.raw().await, node.raw().await, Vec::new());
         committer
@@ -38,15 +38,19 @@ impl Stalled {
     }
 
     /// Sends one statement's messages, and checks that they have run and that nothing came back.
-    async fn expect_held(&mut self, client: usize, messages: &[u8]) {
+    pub async fn expect_held(&mut self, client: usize, messages: &[u8]) {
+        assert!(self.is_held(client, messages).await, "{}", String::from_utf8_lossy(messages));
+    }
+
+    pub async fn is_held(&mut self, client: usize, messages: &[u8]) -> bool {
         let before = self.node.server.stats().statements;
         self.clients[client].send(&[messages, &query("")].concat()).await;
         self.node.until_statements(before + 2).await;
         for _ in 0..3 {
             assert_eq!(self.probe.query("").await, "I, ready I");
         }
-        assert!(self.clients[client].is_silent(), "{}", String::from_utf8_lossy(messages));
         assert!(self.committer.is_silent());
+        self.clients[client].is_silent()
     }
 }
 

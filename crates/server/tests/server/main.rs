@@ -13,6 +13,7 @@ mod extended;
 mod generated_calls;
 mod grouping_keys;
 mod handshakes;
+mod held_columns;
 mod held_replies;
 mod imported_snapshots;
 mod interrupts;

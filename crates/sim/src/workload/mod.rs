@@ -3,6 +3,7 @@
 //! Clients run inside the database processes, where connections would; what they remember is kept
 //! outside, so it outlives any crash.
 
+mod cards;
 mod chains;
 mod counters;
 mod entries;
@@ -30,7 +31,7 @@ pub use self::pages::PageClient;
 pub use self::session::COMMITS;
 use self::session::Session;
 use crate::cluster::World;
-use crate::plan::CHANGE_LOG_SEEDS;
+use crate::plan::{CHANGE_LOG_SEEDS, COLUMN_SEEDS};
 
 /// The longest pause between requests in a burst.
 const BURST_THINK_TIME: Duration = Duration::from_millis(8);
@@ -73,6 +74,9 @@ impl Workloads {
             all.into_iter().filter(|(odds, _)| rng.chance(*odds)).map(|(_, it)| it).collect();
         if CHANGE_LOG_SEEDS.contains(&seed) {
             chosen.push(Box::new(mirror::Mirror::new()));
+        }
+        if COLUMN_SEEDS.contains(&seed) {
+            chosen.push(Box::new(cards::Cards::default()));
         }
         if chosen.is_empty() {
             chosen.push(Box::new(lists::Lists::draw(rng)));

@@ -2,7 +2,7 @@
 
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::row_format::Rows;
-use ledgerline_engine::Isolation;
+use ledgerline_engine::{Columns, Isolation};
 use ledgerline_planner::plan::{KeyRange, KeyTerm, PartitionScans, Scan, WriteAction};
 use ledgerline_planner::write_rules::{Moves, Routes, Target};
 use ledgerline_value::{Result, Value, bail, error};
@@ -108,7 +108,7 @@ impl<'a> Writer<'a> {
             let stays = prepare_row(target, run, Some(old), new).await?
                 && may_change(target, run, &writing.key)?;
             if stays {
-                update_row(target, run, writing, old, new).await?;
+                update_row(target, run, writing, old, new, Columns::ALL).await?;
             }
             return Ok(stays);
         }

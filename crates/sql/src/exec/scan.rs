@@ -136,7 +136,9 @@ async fn emit_row(
         // An index entry gives the row's key. The table is read only if the entry will not do.
         let row_key = scan.decoder.entry(key, value, out)?;
         if scan.decoder.needs_value() {
-            let found = run.cx.txn.get(run.state.snapshot(), scan.decoder.table, row_key).await;
+            let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
+            let found =
+                run.cx.txn.get_columns(snapshot, decoder.table, row_key, decoder.columns).await;
             let value = found.sql()?.ok_or_else(|| {
                 let index = scan.index.as_deref().unwrap_or_default();
                 error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
@@ -162,7 +164,7 @@ fn filter_last_row(scan: &Scan, run: &Run<'_>, out: &mut Rows) -> Result<()> {
 
 async fn emit_row_at(scan: &Scan, run: &mut Run<'_>, key: &[u8], out: &mut Rows) -> Result<()> {
     let snapshot = run.state.snapshot();
-    match run.cx.txn.get(snapshot, scan.tree, key).await.sql()? {
+    match run.cx.txn.get_columns(snapshot, scan.tree, key, scan.decoder.columns).await.sql()? {
         Some(value) => emit_row(scan, run, key, &value, out).await,
         None => Ok(()),
     }

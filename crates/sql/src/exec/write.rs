@@ -9,7 +9,7 @@ use std::cell::RefCell;
 
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_catalog::{ColumnId, EngineResult, engine_error};
-use ledgerline_engine::{Blob, Followed, Isolation, RowLock, Wait};
+use ledgerline_engine::{Blob, Columns, Followed, Isolation, RowLock, Wait};
 use ledgerline_planner::expr::{Expr, identical};
 use ledgerline_planner::logical::{Assignments, ConflictUpdate};
 use ledgerline_planner::plan::{Change, Found, Insert, KeyRange, Victims, WriteAction, WritePlan};
@@ -578,7 +578,11 @@ impl<'a> Writer<'a> {
         {
             return Ok(());
         } else {
-            update_row(target, run, writing, &old[..width], new).await?;
+            let computed = match target.before_row.is_empty() {
+                true => assignments.iter().chain(&target.generated).map(|(id, _)| *id).collect(),
+                false => Columns::ALL,
+            };
+            update_row(target, run, writing, &old[..width], new, computed).await?;
         }
         if self.plan.returning.is_some() {
             self.scratch.old[..width].swap_with_slice(&mut self.scratch.new);

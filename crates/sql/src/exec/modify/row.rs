@@ -8,7 +8,9 @@ use ledgerline_catalog::row_format::long_key::{
     encode_key_part, refuse_if_compressible, refuse_if_only_row_key_overflows,
 };
 use ledgerline_catalog::{Catalog, EngineResult, ForeignKey};
-use ledgerline_engine::{Blob, Isolation, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait};
+use ledgerline_engine::{
+    Blob, Columns, Isolation, MAX_KEY_BYTES, RowLock, Transaction, TreeId, Wait,
+};
 use ledgerline_planner::expr::{Expr, identical};
 use ledgerline_planner::write_rules::{IndexRule, Target, TriggerRule};
 use ledgerline_value::key::{self, Order};
@@ -275,13 +277,14 @@ async fn claim_arbiters(
     Ok(None)
 }
 
-/// Replaces the locked row at `writing.key` with a prepared one.
+/// Replaces the locked row at `writing.key` with a prepared one, which outside `computed` is a copy.
 pub async fn update_row(
     target: &Target,
     run: &mut Run<'_>,
     writing: &mut Writing,
     old: &[Value],
     new: &[Value],
+    computed: Columns,
 ) -> Result<()> {
     run.cx.txn.check_room().sql()?;
     let tree = target.layout.tree;
@@ -292,7 +295,7 @@ pub async fn update_row(
         encode_new_key(target, new, &mut writing.moved_key)?;
         Box::pin(move_row(target, run, writing, new)).await?;
     } else {
-        run.cx.txn.put(tree, &writing.key, &writing.value).await.sql()?;
+        run.cx.txn.update(tree, &writing.key, &writing.value, computed).await.sql()?;
     }
     run.note_own_writes(first);
     if target.has_dependents() || run.cx.catalog.is_changed() {
