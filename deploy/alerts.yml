@@ -63,10 +63,10 @@ groups:
         annotations: { summary: "Commits may have been lost: {{ $labels.instance }} keeps a former disk's files, which may hold commits that the volume lacks" }
 
       - alert: OldSnapshot
-        expr: ledgerline_oldest_snapshot_log_bytes > ledgerline_snapshot_log_limit_bytes / 4
+        expr: ledgerline_oldest_snapshot_held_bytes > ledgerline_snapshot_log_limit_bytes / 4
         for: 30s
         labels: { severity: ticket }
-        annotations: { summary: "An old snapshot keeps storage from folding {{ $value | humanize1024 }}B of log" }
+        annotations: { summary: "An old snapshot holds {{ $value | humanize1024 }}B of disk on every copy" }
 
       - alert: ArchiveBehind
         expr: ledgerline_archive_lag_milliseconds / 1000 > 5

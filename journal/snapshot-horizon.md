@@ -3,6 +3,8 @@
 **Decision.** A snapshot stops holding storage's floor once `snapshot_log_mb` of log has followed it. An idle READ
 COMMITTED transaction lets go of its view within two seconds.
 
+A snapshot now holds [versions of pages](pinned-versions.md), and log alone ends one only while a disk is full.
+
 **Problem.** After `BEGIN; SELECT …` on a replica, a 3 MB table under updates grew from 76 MB a copy to
 552 MB in 468 MB of log, and `status` stayed healthy. The transaction kept the view of its last statement.
 

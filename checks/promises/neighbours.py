@@ -109,9 +109,9 @@ def false_tables(run, cluster):
 
 
 def old_snapshots(run, cluster):
-    """A snapshot on a replica is ended once it holds back 64 MB, though no one writer logs so much. An idle transaction lives on."""
+    """A snapshot on a replica outlives any log for the same rows, and is ended once it holds 64 MB. An idle transaction lives on."""
     run.commit("CREATE TABLE hot AS SELECT id, ''::bytea v FROM generate_series(1, 2000) id;"
-               " CREATE TABLE cold AS SELECT id, md5(id::text) FROM generate_series(1, 300000) id", 60)
+               f" CREATE TABLE cold AS SELECT id, {noise(8)} v FROM generate_series(1, 300000) id", 60)
     sleep(1)
     reader, question = run.replica(), "SELECT (SELECT sum(length(v)) FROM hot), count(*) FROM cold"
     snapshot, idle = (Session(run.load.dsns[reader], "any", 60) for _ in range(2))
@@ -125,7 +125,13 @@ def old_snapshots(run, cluster):
         cluster.call("switchover", "--to", next(name for name in run.load.dsns if name not in (reader, cluster.writer())), wait=run.deadline)
         run.recover()
         sleep(2)
-    expect(run, "unbounded", f"a snapshot that holds back 180 MB answered {(got := ask(snapshot, question))}", got == "72000")
+    expect(run, "wrong-reply", f"a snapshot that holds one small table answered {(got := ask(snapshot, question))}", got == [[0, 300000]])
+    sql = Session(cluster.dsn, "read-write", 60)
+    for part in range(6 * 30):
+        sql(f"UPDATE cold SET v = {noise(8)} WHERE (id - 1) / 10000 = {part % 30}")
+        if part % 30 == 29 and (got := ask(snapshot, question)) != [[0, 300000]]:
+            break
+    expect(run, "unbounded", f"a snapshot that holds 150 MB answered {got}", got == "72000")
     expect(run, "wrong-reply", f"an idle READ COMMITTED transaction answered {(got := ask(idle, question))}", got == [[2000 * 1024, 300000]])
 
 

@@ -84,7 +84,7 @@ tests:
     interval: 1m
     input_series:
       - *writable
-      - { series: 'ledgerline_oldest_snapshot_log_bytes{instance="db-1"}', values: "0+100x9" }
+      - { series: 'ledgerline_oldest_snapshot_held_bytes{instance="db-1"}', values: "0+100x9" }
       - { series: 'ledgerline_snapshot_log_limit_bytes{instance="db-1"}', values: "1600x9" }
     promql_expr_test:
       - { <<: *firing, exp_samples: [] }

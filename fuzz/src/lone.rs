@@ -118,6 +118,7 @@ impl Lone {
         self.ask(RequestBody::Append(Append {
             durable: head(),
             floor: head(),
+            gaps: Vec::new(),
             ..Append::default()
         }));
         self.cluster.run_for(1500);

@@ -20,3 +20,6 @@ One record of about twenty bytes for every 256 kB of log, and four page reads a 
 
 ## Test
 `a_snapshot_is_ended_by_log_that_no_running_node_has_seen`, in `crates/sim/tests/scenarios/snapshots.rs`, and the test in `crates/log/src/tally.rs`.
+
+## Since then
+Storage now [measures what snapshots hold](../pinned-versions.md), so the tally is gone. The scenario is `a_snapshot_is_ended_by_changes_that_no_running_node_has_seen`.

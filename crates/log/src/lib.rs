@@ -11,7 +11,6 @@ mod lsn;
 pub mod page;
 pub mod port;
 pub mod prefetch;
-pub mod tally;
 pub mod varint;
 
 pub use batch::{BatchHeader, Record, Records, Slice, Slices};

@@ -16,7 +16,7 @@ pub const MAX_BATCH_BYTES: usize = 48 << 20;
 pub const LEASE: Duration = Duration::from_millis(500);
 
 /// The volume as of the end of one batch. Storage keeps that state readable for as long as a clone
-/// lives: the oldest one is this reader's floor (R6).
+/// lives, within a limit (R6).
 #[derive(Clone, Debug)]
 pub struct ReadPoint(pub Arc<Tails>);
 

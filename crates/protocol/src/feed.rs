@@ -8,6 +8,7 @@
 //! reach it late. One that is only slow to apply them stays, since no other route would help it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_host::Instant;
@@ -19,7 +20,7 @@ use crate::codec::{Encoding, Message};
 use crate::confirmation::Answer;
 use crate::message::Shipment;
 use crate::status::ReplicaStatus;
-use crate::{History, Layout};
+use crate::{History, Layout, PointSet};
 
 /// Bounds the batches that are kept for replicas: about five seconds of the log at full load.
 const MOST_KEPT_BYTES: usize = 64 << 20;
@@ -104,6 +105,9 @@ pub struct Probe {
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub received: Option<Lsn>,
     pub floor: Option<Lsn>,
+    /// The points above its floor at which it will not read.
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub gaps: Vec<Range<Lsn>>,
     pub map: MapVersion,
     /// Something was lost: send again from `applied`.
     pub rewind: bool,
@@ -224,7 +228,7 @@ struct Subscriber {
     passes_on: bool,
     /// The last batch sent, or `None` if the replica must first be told to skip.
     cursor: Option<Lsn>,
-    floor: Lsn,
+    needed: PointSet,
     lag: Duration,
     heard: Instant,
     /// Each probe's `sent`, with the last round begun before it came.
@@ -302,7 +306,7 @@ impl Feed {
             fed_by: None,
             passes_on: false,
             cursor: probe.applied,
-            floor: self.head,
+            needed: PointSet::new(self.head, &[]),
             lag,
             heard: now,
             probes: VecDeque::new(),
@@ -323,7 +327,12 @@ impl Feed {
         if probe.rewind || delay > LATE || was_silent {
             subscriber.prompt_since = now;
         }
-        subscriber.floor = probe.floor.unwrap_or(subscriber.floor);
+        if let Some(floor) = probe.floor {
+            // A deposed writer may hold points beyond the cut, and has yet to follow from before them.
+            let follows_from = probe.applied.unwrap_or(floor).max(floor);
+            subscriber.needed =
+                PointSet::new(floor, &probe.gaps).and_all_from(follows_from).bounded();
+        }
         subscriber.lag = lag;
         subscriber.heard = now;
         if subscriber.probes.len() == MAX_PROBES {
@@ -453,19 +462,20 @@ impl Feed {
         answers
     }
 
-    /// Ends lapsed leases, and gives the lowest floor that a replica holds.
-    pub fn floor(&mut self, now: Instant) -> Lsn {
+    /// Ends lapsed leases, and gives the points that the replicas need.
+    pub fn needed(&mut self, now: Instant) -> PointSet {
         self.subscribers.retain(|_, subscriber| now.since(subscriber.heard) < FLOOR_LEASE);
         if now.since(self.opened) < FLOOR_LEASE {
-            return Lsn::ZERO;
+            return PointSet::default();
         }
-        self.subscribers.values().map(|subscriber| subscriber.floor).min().unwrap_or(self.head)
+        let from_head = PointSet::new(self.head, &[]);
+        self.subscribers.values().fold(from_head, |all, it| all.union(&it.needed))
     }
 
     /// The replica that holds the lowest floor, with that floor.
     pub fn oldest_reader(&self) -> Option<(Lsn, String)> {
-        let oldest = self.subscribers.values().min_by_key(|subscriber| subscriber.floor)?;
-        Some((oldest.floor, oldest.name.clone()))
+        let oldest = self.subscribers.values().min_by_key(|it| it.needed.floor())?;
+        Some((oldest.needed.floor(), oldest.name.clone()))
     }
 
     pub fn is_subscribed(&self, reader: u64) -> bool {

@@ -42,7 +42,7 @@ use crate::trust::fence::FenceCheck;
 use crate::trust::generation::Witnesses;
 use crate::trust::lapse::Lapse;
 use crate::trust::restarts::Restarts;
-use crate::{BootNumber, JournalPosition, NodeId, View, codec};
+use crate::{BootNumber, JournalPosition, NodeId, PointSet, View, codec};
 
 /// How often [`Leader::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -123,7 +123,7 @@ pub struct Leader {
     forgotten: BTreeSet<NodeId>,
     /// The boots that have lacked nothing at some review since they were last away.
     caught_up: BTreeMap<NodeId, BootNumber>,
-    floor: Lsn,
+    needed: PointSet,
     /// This is present while any storage node has an archive.
     archiving: Option<Archiving>,
     /// The wall clock at the last tick, in microseconds since 1970.
@@ -199,7 +199,7 @@ impl Leader {
             recent: VecDeque::new(),
             forgotten: BTreeSet::new(),
             caught_up: BTreeMap::new(),
-            floor: Lsn::ZERO,
+            needed: PointSet::default(),
             working_until: now,
             yields_at: None,
             lacks_store: false,
@@ -276,10 +276,9 @@ impl Leader {
         matches!(&self.phase, Phase::Open(shipping) if shipping.has_outgrown_journals(now))
     }
 
-    /// Sets the floor that storage is told, which must be at or below every reader's oldest read
-    /// point.
-    pub fn set_floor(&mut self, floor: Lsn) {
-        self.floor = floor;
+    /// Sets the points that storage is told to keep, which must include every reader's (R6).
+    pub fn set_needed(&mut self, needed: &PointSet) {
+        self.needed = needed.bounded();
     }
 
     /// Says whether the metadata store is out of this node's reach, which a stall's notice passes on.

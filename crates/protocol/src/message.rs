@@ -3,6 +3,7 @@
 //! New variants go last, because the positional messages name theirs by its place. A new field of a
 //! tagged message needs a default; any other change raises `WIRE_VERSION` (`docs/formats.md`).
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -218,6 +219,8 @@ pub struct Append {
     pub digest: u64,
     /// No reader needs a state before this. It never falls: a lower one says nothing.
     pub floor: Lsn,
+    /// Nor does any need a state at these points. Only some appends name them, and they add up.
+    pub gaps: Vec<Range<Lsn>>,
     /// The leader has had a reply from this node lately.
     pub hears_you: bool,
     /// Acknowledge every segment, since an earlier acknowledgment may have been lost.
@@ -288,6 +291,9 @@ pub struct Health {
     pub copied_bytes: u64,
     /// The size of its segments' layers, which is what other nodes would copy in its place.
     pub live_bytes: u64,
+    /// How much of that is kept only for old read points (R6).
+    #[serde(default)]
+    pub held_bytes: u64,
     /// How fast it can take a copy that commits wait for, or zero if it cannot tell yet.
     pub copy_bytes_per_second: u64,
     /// The disk has no more free space than it needs in order to give some back.
@@ -425,7 +431,7 @@ pub struct ReadPage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Refusal {
-    /// A slice after `upto` has been folded.
+    /// Versions of the time of `upto` have been folded away.
     TooOld,
     /// No such segment, a hole, a bad block or a full queue: ask another copy.
     TryAnother,

@@ -1,17 +1,19 @@
-//! How much log storage keeps for old snapshots (R6).
+//! How much storage keeps for old snapshots and for the archive (R6, R21).
 //!
-//! Storage folds nothing above the floor, so while one snapshot stays open every copy grows by all
-//! the log that is written. The writer therefore keeps a *horizon* a bounded amount of log behind
-//! the durable point, and no snapshot older than that holds the floor. Such a snapshot is then like
-//! one whose replica has lost its lease: it gets "snapshot too old", and never a newer page.
+//! A snapshot keeps one old version of each page that has changed since. Storage measures that, and
+//! when it passes the limit the writer ends the oldest snapshot. That is then like one whose replica has
+//! lost its lease: it gets "snapshot too old", and never a newer page.
+//!
+//! Storage cannot measure what it has not merged, and does not say whose the versions are. So the log
+//! is counted too. A snapshot is charged no more than the log that has followed it, and all of that
+//! while a disk is full. The archive needs every record, so it is always charged the log.
 //!
 //! The log of a *load*, which fills a new table or index ahead of its commit, is that table itself, and
 //! folding would give little of it back. The writer leaves it out of the count until the tree is freed
-//! or a disk is full. So a statement's own log does not end its snapshot, nor does that of other loads.
+//! or a disk is full.
 //!
-//! A new writer may know nothing of the log before it. So each replica counts what it follows too,
-//! ends its own snapshots by the same rule, and goes on from that count if it takes over. What it
-//! skips it learns from the volume (`skipped.rs` in `ledgerline-volume`).
+//! A replica counts what it follows, and goes on from that count if it takes over. A snapshot from
+//! before log that the writer never saw is charged all that storage holds.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,14 +22,21 @@ use ledgerline_host::Instant;
 use ledgerline_log::Lsn;
 use ledgerline_log::port::Load;
 
+use crate::PointSet;
+
 /// The limit unless an operator sets another.
 pub const DEFAULT_LIMIT_BYTES: u64 = 16 << 30;
 /// While a disk is full the limit is no more than this, which leaves ordinary statements alone.
 const FULL_DISK_LIMIT_BYTES: u64 = 256 << 20;
 /// Marks are this fraction of the limit apart, which bounds their number and the horizon's error.
 const MARKS_PER_LIMIT: u64 = 4096;
-/// Loads bring no mark nearer to the horizon, so marks are further apart in them.
+/// Loads bring no mark nearer to the limit, so marks are further apart in them.
 const MARKS_PER_LIMIT_OF_LOADS: u64 = 64;
+/// Marks that the limit has passed are this fraction of their whole span apart, so an hour takes hundreds.
+const PASSED_MARKS_PER_SPAN: u32 = 128;
+/// Storage takes a while to hear that a snapshot has ended or that a gap has opened, and to report less.
+/// So it must be over the limit for this long before each snapshot is ended.
+const SETTLING: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug)]
 struct Mark {
@@ -45,38 +54,46 @@ impl Mark {
     }
 }
 
-/// What one snapshot costs. Both count from this process's first batch at the earliest.
+/// What one snapshot costs. The log and the age count from this process's first batch at the earliest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Held {
     pub log_bytes: u64,
+    /// What counts against the limit.
+    pub bytes: u64,
     pub age: Duration,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Retention {
     limit_bytes: u64,
     is_a_disk_full: bool,
     durable_bytes: u64,
     /// The sum of all the marks' loads.
     loaded_bytes: u64,
-    /// Points in the log, in order. None is below the horizon.
+    /// Points in the log, in order. None is below `log_start`.
     marks: VecDeque<Mark>,
+    /// Some earlier marks, back to the oldest snapshot. Their `bytes` have `passed_loads` taken off.
+    passed: VecDeque<Mark>,
+    /// The sum of the loads of all marks that the limit has passed.
+    passed_loads: u64,
+    /// More log than the limit has followed every point below this. It never falls.
+    log_start: Lsn,
+    /// This node has counted all the log after this.
+    skipped_to: Lsn,
+    /// What storage says that one copy keeps for old read points.
+    measured_bytes: u64,
     /// The point below which snapshots have been ended. It never falls.
-    horizon: Lsn,
+    ended_below: Lsn,
+    over_since: Option<Instant>,
 }
 
 impl Retention {
     pub fn new(limit_bytes: u64) -> Self {
-        let marks = VecDeque::new();
-        let horizon = Lsn::ZERO;
-        Self {
-            limit_bytes,
-            is_a_disk_full: false,
-            durable_bytes: 0,
-            loaded_bytes: 0,
-            marks,
-            horizon,
-        }
+        Self { limit_bytes, ..Self::default() }
+    }
+
+    pub fn handle_skip(&mut self, to: Lsn) {
+        self.skipped_to = self.skipped_to.max(to);
     }
 
     /// Only the writer knows a batch's `loads`. A replica counts all that it follows.
@@ -114,9 +131,28 @@ impl Retention {
         }
     }
 
-    pub fn handle_disks(&mut self, is_any_full: bool) {
-        self.is_a_disk_full = is_any_full;
+    pub fn handle_disks(&mut self, is_any_full: bool, held_bytes: u64) {
+        (self.is_a_disk_full, self.measured_bytes) = (is_any_full, held_bytes);
         self.advance();
+    }
+
+    /// Ends the oldest of the readers' snapshots, if it holds more than the limit.
+    pub fn handle_readers(&mut self, now: Instant, readers: &PointSet) {
+        // A new writer has yet to hear which points the replicas hold.
+        if readers.gaps().is_empty() {
+            self.over_since = None;
+            return;
+        }
+        let readers = readers.at_or_above(self.ended_below);
+        let oldest = readers.floor();
+        while self.passed.pop_front_if(|mark| mark.lsn <= oldest).is_some() {}
+        let within_limit = self.log_start.max(self.skipped_to);
+        let is_over = oldest < within_limit && self.measured_bytes > self.limit_bytes();
+        self.over_since = is_over.then(|| self.over_since.unwrap_or(now));
+        if self.over_since.take_if(|since| now.since(*since) >= SETTLING).is_some() {
+            let next = readers.gaps_above_floor().first().map_or(Lsn::MAX, |gap| gap.start);
+            self.ended_below = next.min(within_limit);
+        }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -127,17 +163,29 @@ impl Retention {
     }
 
     /// Snapshots below this have been ended.
-    pub fn horizon(&self) -> Lsn {
-        self.horizon
+    pub fn ended_below(&self) -> Lsn {
+        self.ended_below
+    }
+
+    /// No log before this is kept for the archive.
+    pub fn log_start(&self) -> Lsn {
+        self.log_start
     }
 
     pub fn held_by(&self, now: Instant, snapshot: Lsn) -> Held {
         let first_after = self.marks.partition_point(|mark| mark.lsn <= snapshot);
         let loaded_bytes = self.marks.range(first_after..).map(Mark::loaded_bytes).sum();
-        self.marks.get(first_after).map_or_else(Held::default, |mark| Held {
-            log_bytes: self.counted_since(mark, loaded_bytes),
-            age: now.since(mark.at),
-        })
+        let passed = self.passed.iter().find(|mark| mark.lsn > snapshot);
+        let (log_bytes, at) = match (passed, self.marks.get(first_after)) {
+            (Some(mark), _) => {
+                (self.counted_since(mark, loaded_bytes + self.passed_loads), mark.at)
+            }
+            (None, Some(mark)) => (self.counted_since(mark, loaded_bytes), mark.at),
+            (None, None) => (0, now),
+        };
+        let most = if snapshot < self.skipped_to { u64::MAX } else { log_bytes };
+        let least = if self.is_a_disk_full { log_bytes } else { 0 };
+        Held { log_bytes, bytes: self.measured_bytes.clamp(least, most), age: now.since(at) }
     }
 
     /// The log after `mark` that counts against the limit, given how much of all that log is of loads.
@@ -149,9 +197,20 @@ impl Retention {
         while let Some(oldest) = self.marks.front()
             && self.counted_since(oldest, self.loaded_bytes) > self.limit_bytes()
         {
-            self.horizon = oldest.lsn;
-            self.loaded_bytes -= oldest.loaded_bytes();
+            let (lsn, at, loaded_bytes) = (oldest.lsn, oldest.at, oldest.loaded_bytes());
+            let bytes = oldest.bytes - self.passed_loads;
+            let since = |mark: Option<&Mark>| mark.map_or(Duration::ZERO, |it| at.since(it.at));
+            let spacing = since(self.passed.front()) / PASSED_MARKS_PER_SPAN;
+            if self.passed.is_empty() || since(self.passed.back()) > spacing {
+                self.passed.push_back(Mark { lsn, bytes, at, loads: BTreeMap::new() });
+            }
+            self.log_start = lsn;
+            self.loaded_bytes -= loaded_bytes;
+            self.passed_loads += loaded_bytes;
             self.marks.pop_front();
+        }
+        if self.is_a_disk_full {
+            self.ended_below = self.ended_below.max(self.log_start);
         }
     }
 }
@@ -170,11 +229,60 @@ mod tests {
         retention
     }
 
+    /// Has storage report so many batches' worth, and gives the snapshots that are then left.
+    fn survivors(retention: &mut Retention, seconds: u64, held_batches: u64) -> Vec<u64> {
+        let snapshots = [10, 20, 950];
+        retention.handle_disks(false, held_batches * BATCH_BYTES);
+        let now = Instant::default() + Duration::from_secs(seconds);
+        retention.handle_readers(now, &PointSet::of_points([10, 20, 950, 1000].map(Lsn)));
+        snapshots.into_iter().filter(|&it| Lsn(it) >= retention.ended_below()).collect()
+    }
+
     #[test]
-    fn a_snapshot_is_ended_only_once_it_holds_more_than_the_limit() {
-        assert_eq!(after(101, 100).horizon(), Lsn::ZERO);
+    fn snapshots_are_ended_by_what_storage_holds_and_one_at_a_time() {
+        let mut retention = after(1000, 100);
+        assert_eq!(survivors(&mut retention, 0, 100), [10, 20, 950]);
+        assert_eq!(survivors(&mut retention, 1, 101), [10, 20, 950]);
+        assert_eq!(survivors(&mut retention, 4, 101), [20, 950]);
+        assert_eq!(survivors(&mut retention, 5, 101), [20, 950], "storage has yet to hear of it");
+        assert_eq!(survivors(&mut retention, 10, 101), [950]);
+        for seconds in [20, 30] {
+            assert_eq!(survivors(&mut retention, seconds, 101), [950], "little log has followed it");
+        }
+    }
+
+    #[test]
+    fn a_snapshot_from_before_a_skip_is_charged_all_that_storage_holds() {
+        let mut retention = Retention::new(100 * BATCH_BYTES);
+        retention.handle_skip(Lsn(15));
+        retention.handle_disks(false, u64::MAX);
+        retention.handle_readers(Instant::default(), &PointSet::default());
+        assert_eq!(survivors(&mut retention, 0, 100), [10, 20, 950]);
+        assert_eq!(retention.held_by(Instant::default(), Lsn(10)).bytes, 100 * BATCH_BYTES);
+        survivors(&mut retention, 10, 101);
+        for seconds in [20, 30, 40] {
+            assert_eq!(survivors(&mut retention, seconds, 101), [20, 950]);
+        }
+    }
+
+    #[test]
+    fn a_snapshot_far_older_than_the_limit_keeps_its_age_in_few_marks() {
+        let mut retention = Retention::new(100 * BATCH_BYTES);
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        for lsn in 1..=100_000 {
+            retention.handle_durable(at(lsn), Lsn(lsn), BATCH_BYTES, &[]);
+        }
+        assert!(retention.passed.len() < 2000);
+        let Held { age, log_bytes, .. } = retention.held_by(at(100_000), Lsn(50_000));
+        assert!((49_000..=50_000).contains(&age.as_secs()));
+        assert_eq!(log_bytes, age.as_secs() * BATCH_BYTES);
+    }
+
+    #[test]
+    fn log_is_given_up_only_once_more_than_the_limit_has_followed_it() {
+        assert_eq!(after(101, 100).log_start(), Lsn::ZERO);
         let retention = after(150, 100);
-        assert_eq!(retention.horizon(), Lsn(49));
+        assert_eq!(retention.log_start(), Lsn(49));
         assert_eq!(retention.held_by(Instant::default(), Lsn(139)).log_bytes, 10 * BATCH_BYTES);
         assert_eq!(retention.held_by(Instant::default(), Lsn(150)), Held::default());
     }
@@ -182,9 +290,9 @@ mod tests {
     #[test]
     fn a_full_disk_ends_old_snapshots_sooner_and_for_good() {
         let mut retention = after(1000, 2000);
-        retention.handle_disks(true);
-        retention.handle_disks(false);
-        assert_eq!(retention.horizon(), Lsn(1000 - 257));
+        retention.handle_disks(true, 0);
+        retention.handle_disks(false, 0);
+        assert_eq!(retention.ended_below(), Lsn(1000 - 257));
     }
 
     fn log(retention: &mut Retention, lsns: std::ops::RangeInclusive<u64>, loads: &[Load]) {
@@ -204,9 +312,9 @@ mod tests {
         assert_eq!(retention.held_by(Instant::default(), Lsn::ZERO).log_bytes, 0);
         assert!(retention.marks.len() as u64 <= 100 * MARKS_PER_LIMIT_OF_LOADS);
         log(&mut retention, 10_001..=10_200, &[fills(1, 0.5)]);
-        assert_eq!(retention.horizon(), Lsn::ZERO);
+        assert_eq!(retention.log_start(), Lsn::ZERO);
         log(&mut retention, 10_201..=10_201, &[]);
-        assert_eq!(retention.horizon(), Lsn(10_001));
+        assert_eq!(retention.log_start(), Lsn(10_001));
     }
 
     #[test]
@@ -215,14 +323,14 @@ mod tests {
         log(&mut retention, 2..=1000, &[fills(1, 1.0)]);
         log(&mut retention, 1001..=2000, &[fills(2, 1.0)]);
         log(&mut retention, 2001..=2001, &[Load::Freed { tree: 1 }]);
-        assert_eq!(retention.horizon(), Lsn(899));
+        assert_eq!(retention.log_start(), Lsn(899));
     }
 
     #[test]
     fn loads_count_while_a_disk_is_full() {
         let mut retention = after(1, 100);
         log(&mut retention, 2..=1000, &[fills(1, 1.0)]);
-        retention.handle_disks(true);
-        assert_eq!(retention.horizon(), Lsn(899));
+        retention.handle_disks(true, 0);
+        assert_eq!(retention.log_start(), Lsn(899));
     }
 }

@@ -63,15 +63,18 @@ pub struct NodeStatus {
     pub oldest_snapshot: Option<OldestSnapshot>,
 }
 
-/// The snapshot that keeps storage from folding the most log.
+/// The oldest open snapshot, which is the first to be ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldestSnapshot {
     /// The database node that has it.
     pub node: String,
     pub age: Duration,
-    /// The log that the snapshot holds back, for one copy.
+    /// The log that has followed it, for one copy.
     pub log_bytes: u64,
-    /// The snapshot is ended when it holds back more log than this.
+    /// What it counts against the limit: the disk that old versions take, for one copy.
+    #[serde(default)]
+    pub held_bytes: u64,
+    /// The snapshot is ended when it holds more than this.
     pub limit_bytes: u64,
 }
 
@@ -120,6 +123,19 @@ pub struct FleetStatus {
 }
 
 impl FleetStatus {
+    /// What one copy of the volume keeps for old read points, going by the nodes that are up (R6).
+    pub fn held_bytes(&self) -> u64 {
+        let up = || {
+            self.storage
+                .iter()
+                .filter(|node| matches!(node.state, StorageState::Up | StorageState::DiskFull))
+        };
+        let bytes: u128 = up().map(|node| u128::from(node.health.held_bytes)).sum();
+        let segments: u32 = up().map(|node| node.segments + node.learners + node.standbys).sum();
+        let each = bytes * self.copies.len() as u128 / u128::from(segments.max(1));
+        each.try_into().unwrap_or(u64::MAX)
+    }
+
     pub fn standbys(&self) -> StandbyCount {
         let ready = |node: &StorageStatus| node.standbys.saturating_sub(node.standbys_behind);
         StandbyCount {

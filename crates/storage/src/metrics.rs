@@ -66,6 +66,7 @@ pub struct Metrics {
     pub layers: Gauge,
     pub layer_file_bytes: Gauge,
     pub live_bytes: Gauge,
+    pub held_bytes: Gauge,
     pub reserve_bytes: Gauge,
     pub journal_used_bytes: Gauge,
     pub disk_full: Gauge,
@@ -164,6 +165,8 @@ impl Metrics {
             layers: all.gauge("storage_layers", "Layers of all segments"),
             layer_file_bytes: all.gauge("storage_layer_file_bytes", "Size of the layer files"),
             live_bytes: all.gauge("storage_live_bytes", "Size of the layers that are in use"),
+            held_bytes: all
+                .gauge("storage_held_bytes", "Old versions that the layers keep for readers"),
             reserve_bytes: all.gauge("storage_reserve_bytes", "Free space that the node needs"),
             journal_used_bytes: all.gauge("storage_journal_used_bytes", "Journal not yet flushed"),
             disk_full: all.gauge("storage_disk_full", "1 while the disk refuses writes"),

@@ -392,7 +392,7 @@ impl Follower<'_> {
     }
 
     fn probe(&mut self, now: Instant) {
-        let floor = self.node.points.floor();
+        let held = self.node.points.held();
         let Some(leader) = &mut self.leader else { return };
         let inbox = self.node.feed_inbox.lock().upgrade();
         if inbox.as_ref().is_some_and(|inbox| inbox.has_backlog()) {
@@ -411,7 +411,8 @@ impl Follower<'_> {
             sent: now,
             applied: self.replica.freshness.applied(),
             received: inbox.and_then(|inbox| inbox.received()),
-            floor,
+            floor: held.as_ref().map(|held| held.floor()),
+            gaps: held.map_or_else(Vec::new, |held| held.gaps_above_floor().to_vec()),
             map: self.node.reader.map_version(),
             rewind: self.replica.freshness.poll_rewind(now),
             place: leader.place.clone(),

@@ -8,6 +8,7 @@ mod fleet_events;
 mod gauges;
 mod handover;
 mod room;
+mod snapshots;
 mod stewardship;
 
 use std::collections::VecDeque;
@@ -27,9 +28,8 @@ use ledgerline_protocol::confirmation::Panel;
 use ledgerline_protocol::feed::{Map, Notice, Probe};
 use ledgerline_protocol::leader::{Action, Leader, TICK};
 use ledgerline_protocol::message::Reply;
-use ledgerline_protocol::retention::Held;
 use ledgerline_protocol::rollback::Revision;
-use ledgerline_protocol::status::{OldestSnapshot, Role, StorageState};
+use ledgerline_protocol::status::{Role, StorageState};
 use ledgerline_protocol::{codec, failover};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -295,13 +295,7 @@ impl LeaderDriver<'_> {
     }
 
     fn tick(&mut self, now: Instant) -> Flow {
-        if let Some(publisher) = &self.publisher {
-            let (replicas, horizon) =
-                (publisher.subscribers.lock().floor, self.replica.retention.horizon());
-            self.node.points.end_below(horizon);
-            let wanted = self.node.points.floor().map_or(replicas, |own| own.min(replicas));
-            self.leader.set_floor(wanted.min(self.leader.archive_floor()).max(horizon));
-        }
+        self.review_snapshots(now);
         self.leader.tick(now);
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
         self.watch_for_isolation();
@@ -436,7 +430,6 @@ impl LeaderDriver<'_> {
         self.gauges.quorum.observe(decided.since(sent.unwrap_or(appended)));
         self.gauges.counting.observe(now.since(decided));
         self.room.take(batch.encoded_len() as u64);
-        self.node.points.note_durable(&point);
         let (bytes, loads) = (batch.encoded_len() as u64, self.node.points.loads.take(point.lsn()));
         self.replica.retention.handle_durable(now, point.lsn(), bytes, &loads);
         if let Some(publisher) = &self.publisher {
@@ -515,9 +508,8 @@ impl LeaderDriver<'_> {
             .flat_map(|publisher| publisher.subscribers.lock().replicas.clone());
         let replicas: Vec<_> = replicas.map(|(_, replica)| replica).collect();
         self.gauges.report(epoch, &fleet, &replicas);
-        self.replica
-            .retention
-            .handle_disks(fleet.storage.iter().any(|node| node.state == StorageState::DiskFull));
+        let is_any_full = fleet.storage.iter().any(|node| node.state == StorageState::DiskFull);
+        self.replica.retention.handle_disks(is_any_full, fleet.held_bytes());
         let oldest_snapshot = self.oldest_snapshot(now);
         self.gauges.report_snapshot(oldest_snapshot.as_ref());
         for event in self.fleet_events.since_last(now, &fleet) {
@@ -530,19 +522,6 @@ impl LeaderDriver<'_> {
         status.fleet = Some(fleet);
         status.replicas = replicas;
         status.oldest_snapshot = oldest_snapshot;
-    }
-
-    fn oldest_snapshot(&self, now: Instant) -> Option<OldestSnapshot> {
-        let on_replica = self.publisher.as_ref()?.subscribers.lock().oldest_reader.clone();
-        let own = self.node.points.floor().map(|floor| (floor, self.node.config.name.clone()));
-        let (floor, node) = own.into_iter().chain(on_replica).min()?;
-        let Held { log_bytes, age } = self.replica.retention.held_by(now, floor);
-        Some(OldestSnapshot {
-            node,
-            age,
-            log_bytes,
-            limit_bytes: self.replica.retention.limit_bytes(),
-        })
     }
 
     /// Reports the losses of commits that the registrations record. That keeps the alarm up even if
@@ -572,7 +551,7 @@ impl LeaderDriver<'_> {
         if let Some(retirement) = &self.retirement {
             self.release(retirement);
         }
-        self.replica.retention.handle_disks(false);
+        self.replica.retention.handle_disks(false, 0);
         self.gauges.clear();
         let SharedStatus { status, cut_off, .. } = &mut *self.node.shared_status.lock();
         *cut_off = false;

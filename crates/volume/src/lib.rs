@@ -31,7 +31,6 @@ mod reader;
 mod recorder;
 mod replica;
 mod restore;
-mod skipped;
 mod volume_key;
 
 use std::io;
@@ -127,7 +126,6 @@ impl Volume {
         node.reader.start();
         node.host.spawn(reach::watch_store(node.clone()));
         node.host.spawn(reach::watch_storage(node.clone()));
-        node.host.spawn(skipped::end_snapshots_over_the_limit(node.clone()));
         let roles = async move {
             namesake::refuse(&node).await;
             let mut replica = Box::new(Replica::new(node.clone(), compute));

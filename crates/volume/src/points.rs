@@ -1,4 +1,4 @@
-//! The read points that this node has handed out. The oldest still held is its floor (R6).
+//! The read points that this node has handed out. Storage keeps those that are still held (R6).
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -6,21 +6,16 @@ use std::sync::{Arc, Weak};
 
 use ledgerline_log::port::Tails;
 use ledgerline_log::{Lsn, ReadPoint};
+use ledgerline_protocol::PointSet;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::loads::LoadsInFlight;
 
 #[derive(Default)]
 pub struct Points {
     issued: Mutex<Vec<(Lsn, Weak<Tails>)>>,
-    /// The highest horizon that a writer has announced. Points below it hold nothing back.
-    horizon: AtomicU64,
-    /// The newest point that is known to be durable.
-    durable: Mutex<Weak<Tails>>,
-    /// Where the last skip ended. The node has counted all the log after that.
-    skipped_to: AtomicU64,
-    pub skipped: Notify,
+    /// A writer has ended the snapshots below this, so their points hold nothing back.
+    ended_below: AtomicU64,
     pub loads: LoadsInFlight,
 }
 
@@ -31,39 +26,23 @@ impl Points {
         ReadPoint(tails)
     }
 
-    pub fn note_durable(&self, point: &ReadPoint) {
-        *self.durable.lock() = Arc::downgrade(&point.0);
+    pub fn end_below(&self, lsn: Lsn) {
+        self.ended_below.fetch_max(lsn.0, Relaxed);
     }
 
-    pub fn note_skip(&self, to: Lsn) {
-        self.skipped_to.fetch_max(to.0, Relaxed);
-        self.skipped.notify_one();
+    pub fn ended_below(&self) -> Lsn {
+        Lsn(self.ended_below.load(Relaxed))
     }
 
-    /// The floor's point, if log has been skipped since, and the newest durable one. A deposed writer
-    /// has none of the latter until it next skips.
-    pub fn across_skip(&self) -> Option<(ReadPoint, ReadPoint)> {
-        let uncounted = self.horizon()..Lsn(self.skipped_to.load(Relaxed));
-        let oldest = (self.issued.lock().iter())
-            .filter(|(lsn, _)| uncounted.contains(lsn))
-            .filter_map(|(_, point)| point.upgrade())
-            .min_by_key(|point| point.lsn)?;
-        Some((ReadPoint(oldest), ReadPoint(self.durable.lock().upgrade()?)))
-    }
-
-    pub fn end_below(&self, horizon: Lsn) {
-        self.horizon.fetch_max(horizon.0, Relaxed);
-    }
-
-    pub fn horizon(&self) -> Lsn {
-        Lsn(self.horizon.load(Relaxed))
-    }
-
-    /// Returns the oldest read point that is still held and not below the horizon. It must be
-    /// called every so often, as it also forgets the points that were let go.
-    pub fn floor(&self) -> Option<Lsn> {
-        let (mut points, horizon) = (self.issued.lock(), self.horizon());
-        points.retain(|(lsn, point)| point.strong_count() > 0 && *lsn >= horizon);
-        points.iter().map(|&(lsn, _)| lsn).min()
+    /// Returns the points that are still held and have not been ended, and all after the newest. It
+    /// must be called every so often, as it also forgets the points that were let go.
+    pub fn held(&self) -> Option<PointSet> {
+        let mut held: Vec<Lsn> = {
+            let (mut points, ended_below) = (self.issued.lock(), self.ended_below());
+            points.retain(|(lsn, point)| point.strong_count() > 0 && *lsn >= ended_below);
+            points.iter().map(|&(lsn, _)| lsn).collect()
+        };
+        held.sort_unstable();
+        (!held.is_empty()).then(|| PointSet::of_points(held).bounded())
     }
 }

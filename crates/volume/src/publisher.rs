@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_host::{Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, Lsn, ReadPoint};
+use ledgerline_protocol::PointSet;
 use ledgerline_protocol::codec;
 use ledgerline_protocol::confirmation::Answer;
 use ledgerline_protocol::feed::{Feed, Notice, Probe};
@@ -55,7 +56,7 @@ pub enum Input {
 /// What the publisher knows of the replicas.
 #[derive(Clone, Default)]
 pub struct Subscribers {
-    pub floor: Lsn,
+    pub needed: PointSet,
     /// The replica that holds the lowest floor, with that floor.
     pub oldest_reader: Option<(Lsn, String)>,
     /// The replicas that are following, best successor first.
@@ -220,7 +221,8 @@ impl Sender {
                 }
             }
             Input::Confirmed { round, stalled_for } => {
-                let (horizon, map) = (self.node.points.horizon(), self.node.reader.map_version());
+                let (horizon, map) =
+                    (self.node.points.ended_below(), self.node.reader.map_version());
                 for (reader, answer) in self.feed.handle_confirmed(round, stalled_for, horizon, map)
                 {
                     self.tell(reader, &answer);
@@ -269,10 +271,10 @@ impl Sender {
     }
 
     fn review(&mut self, now: Instant) {
-        let floor = self.feed.floor(now);
+        let needed = self.feed.needed(now);
         self.links.retain(|&reader, _| self.feed.is_subscribed(reader));
         *self.subscribers.lock() = Subscribers {
-            floor,
+            needed,
             oldest_reader: self.feed.oldest_reader(),
             replicas: self.feed.replicas(now, FOLLOWING_WITHIN),
         };

@@ -80,7 +80,6 @@ impl Replica {
         self.compute.follow(point, &records);
         let bytes = batch.slices.len() as u64;
         self.retention.handle_durable(self.node.host.now(), batch.header.lsn, bytes, &[]);
-        self.node.points.end_below(self.retention.horizon());
         Ok(())
     }
 
@@ -97,7 +96,7 @@ impl Replica {
         if self.freshness.is_ahead(to.lsn) {
             tracing::debug!(to = %to.lsn, cache_kept = changed.is_some(), "skipping ahead");
             let point = self.move_to(to);
-            self.node.points.note_skip(point.lsn());
+            self.retention.handle_skip(point.lsn());
             self.compute.skip(point, changed);
         }
     }
@@ -129,7 +128,6 @@ impl Replica {
     fn move_to(&mut self, tails: Tails) -> ReadPoint {
         self.freshness.handle_applied(self.node.host.now(), tails.lsn);
         let point = self.node.points.issue(tails);
-        self.node.points.note_durable(&point);
         self.point.insert(point).clone()
     }
 }

@@ -9,8 +9,7 @@ use ledgerline_host::{Instant, MAX_MESSAGE_BYTES};
 use ledgerline_log::clock::{CLOCK_PAGE, clock_change};
 use ledgerline_log::page::frees_page;
 use ledgerline_log::port::{Load, Log};
-use ledgerline_log::tally::Tally;
-use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record, tally};
+use ledgerline_log::{Lsn, Malformed, PageId, ReadPoint, Record};
 use tokio::sync::Mutex;
 
 use super::progress::Shipped;
@@ -64,7 +63,6 @@ pub(super) struct Applier {
     threads: Threads,
     grain: Grain,
     next_lsn: Lsn,
-    tally: Tally,
     /// The read point of the last batch that was shipped.
     point: ReadPoint,
     last_close: Instant,
@@ -129,7 +127,6 @@ impl Applier {
             base: cut.clone(),
             log,
             next_lsn: first,
-            tally: Tally::default(),
             point: cut.point.clone(),
             last_close: Instant::default(),
             last_commits: 0,
@@ -471,15 +468,8 @@ impl Applier {
             self.log.note_loads(lsn, &self.loads);
         }
         let bytes: usize = records.iter().map(|record| record.change.len()).sum();
-        let with_headers = bytes + records.len() * RECORD_HEADER_BYTES;
-        let tallied = self.tally.add(lsn.epoch(), with_headers as u64);
-        let tally = tallied.as_ref().map(|change| Record { page: tally::PAGE, change });
-        records.extend(tally);
         check_batch(&records)?;
         self.point = self.log.append(lsn, &records);
-        if let Some(tally) = tally {
-            self.cache.apply_unheld(lsn, &[tally]);
-        }
         let counters = &self.writer.counters;
         counters.batches.inc();
         counters.log_bytes.inc_by(bytes as u64);

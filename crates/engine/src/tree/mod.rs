@@ -74,7 +74,8 @@ const MAX_CELL_BYTES: usize = CAPACITY / 3;
 pub(crate) const CATALOG_STAMP: PageId = PageId(5);
 /// This page holds what [`Space`] must remember across a failover.
 const SPACE_HEADER: PageId = PageId(6);
-/// The first bitmap, the roots of the built-in trees, the two pages above, the log's clock and tally, and spares.
+/// The first bitmap, the roots of the built-in trees, the two pages above, the log's clock, and spares.
+/// Page 8 is unused, but is not empty in every volume.
 const RESERVED_PAGES: usize = 16;
 /// The `tree` of a page that belongs to none.
 const NO_TREE: u64 = 0;

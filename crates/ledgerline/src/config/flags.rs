@@ -151,7 +151,7 @@ pub struct Tuning {
     /// When groups keep standby copies, which can take a lost copy's place at once [default: zone-out]
     #[arg(long, value_enum)]
     standbys: Option<Standbys>,
-    /// How much log an old snapshot may hold back before it is ended [default: 16384]
+    /// How much disk old snapshots, or a late archive, may hold on each copy [default: 16384]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     snapshot_log_mb: Option<u32>,
     /// How the writer reaches storage nodes [default: auto]

@@ -62,7 +62,7 @@ pub struct Cluster {
     /// How long a storage node's disk may stay slow before the node is drained.
     pub slow_grace_s: Option<u32>,
     pub standbys: Option<Standbys>,
-    /// How much log an old snapshot may keep storage from folding, before it is ended.
+    /// How much disk old snapshots, or a late archive, may hold on each copy.
     pub snapshot_log_mb: Option<u32>,
     pub fan_out: Option<FanOut>,
     /// The most storage nodes that an automatic fan-out sends to directly.

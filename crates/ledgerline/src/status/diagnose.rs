@@ -235,14 +235,14 @@ fn name_some(mut all: Vec<String>) -> Option<String> {
 }
 
 pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {
-    let OldestSnapshot { node, age, log_bytes, limit_bytes } = snapshot;
-    if *age < YOUNGEST_SNAPSHOT_SHOWN || *log_bytes < SHOWN_SNAPSHOT_BYTES.min(limit_bytes / 4) {
+    let OldestSnapshot { node, age, held_bytes, limit_bytes, .. } = snapshot;
+    if *age < YOUNGEST_SNAPSHOT_SHOWN || *held_bytes < SHOWN_SNAPSHOT_BYTES.min(limit_bytes / 4) {
         return None;
     }
-    let (seconds, held_mb, limit_mb) = (age.as_secs(), log_bytes >> 20, limit_bytes >> 20);
+    let (seconds, held_mb, limit_mb) = (age.as_secs(), held_bytes >> 20, limit_bytes >> 20);
     Some(problem(
         format!(
-            "A snapshot on {node}, {seconds} s old, holds back {held_mb} MB of log on every copy."
+            "A snapshot on {node}, {seconds} s old, holds back {held_mb} MB of disk on every copy."
         ),
         format!("It is ended at {limit_mb} MB. `pg_stat_activity` on {node} shows whose it is."),
     ))

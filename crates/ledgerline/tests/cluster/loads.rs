@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use ledgerline_testbed::{Cluster, query, until};
+use ledgerline_testbed::{Cluster, metric, query, until};
 
 /// The table is many times the cache and the limit, and storage folds with every few megabytes.
 const FLAGS: &str =
@@ -50,7 +50,7 @@ async fn statements_that_fill_new_trees_end_neither_their_own_snapshots_nor_each
 async fn a_pass_over_a_locked_table_outlives_any_amount_of_other_log() {
     let (cluster, client) = with_table().await;
     let other = cluster.writer().await;
-    let schema = "CREATE TABLE churn AS SELECT '' AS pad FROM generate_series(1, 5000);
+    let schema = "CREATE TABLE churn AS SELECT sha512(i::text::bytea) AS pad FROM generate_series(1, 100000) i;
         CREATE FUNCTION pause(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
             IF id = 1 THEN PERFORM pg_advisory_xact_lock(1); END IF;
             RETURN id;
@@ -69,9 +69,7 @@ async fn a_pass_over_a_locked_table_outlives_any_amount_of_other_log() {
             .await;
             let mut begun = None;
             until("the floor has passed its start", async || {
-                query(&other, "UPDATE churn SET pad = repeat(md5(random()::text), 6)")
-                    .await
-                    .unwrap();
+                query(&other, "UPDATE churn SET pad = sha512(pad)").await.unwrap();
                 begun = begun.or(point("durable").await);
                 point("floor").await.filter(|&floor| begun.is_some_and(|begun| floor > begun))
             })
@@ -84,19 +82,26 @@ async fn a_pass_over_a_locked_table_outlives_any_amount_of_other_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn loads_that_are_dropped_or_rolled_back_end_an_old_snapshot() {
+async fn loads_that_are_dropped_or_rolled_back_give_their_disk_back_beside_an_old_snapshot() {
     let (cluster, client) = with_table().await;
     let report = cluster.writer().await;
+    query(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t LIMIT 1").await.unwrap();
+    let status = cluster.until_healthy().await;
+    let stored = async |name| metric(status.node("store-a1"), name).await;
+    let flushed = async || stored(r#"storage_written_bytes_total{by="flush"}"#).await;
+    let fill =
+        "CREATE TABLE copy AS SELECT sha512(i::text::bytea) FROM generate_series(1, 1000000) i";
     for ending in ["DROP TABLE copy; COMMIT", "ROLLBACK"] {
-        query(&report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t LIMIT 1")
-            .await
-            .unwrap();
-        query(&client, &format!("BEGIN; CREATE TABLE copy AS TABLE t; {ending}")).await.unwrap();
-        let error = until("the snapshot is ended", async || {
-            query(&client, "INSERT INTO t VALUES (0, 0)").await.unwrap();
-            query(&report, "SELECT max(pad) FROM t").await.err()
-        });
-        assert_eq!(error.await.code(), Some(&SqlState::SNAPSHOT_TOO_OLD));
-        query(&report, "ROLLBACK").await.unwrap();
+        let before = flushed().await;
+        query(&client, &format!("BEGIN; {fill}; {ending}")).await.unwrap();
+        until("the disk is given back", async || {
+            query(&client, "UPDATE t SET pad = md5(pad) WHERE id <= 20000").await.unwrap();
+            (flushed().await > before && stored("storage_live_bytes").await < 45e6).then_some(())
+        })
+        .await;
+    }
+    match query(&report, "SELECT count(*), sum(n) FROM t WHERE length(pad) > 32").await {
+        Ok(summary) => assert_eq!(summary, SUMMARY),
+        Err(error) => assert_eq!(error.code(), Some(&SqlState::SNAPSHOT_TOO_OLD)),
     }
 }

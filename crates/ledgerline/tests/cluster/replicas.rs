@@ -162,13 +162,19 @@ async fn an_idle_read_committed_transaction_holds_back_no_garbage_collection() {
     load.finish().await;
 }
 
+/// About 14 MB that do not compress.
+const LARGE_TABLE: &str = "CREATE FUNCTION noise() RETURNS bytea LANGUAGE sql AS $$
+        SELECT sha512(random()::text::bytea) || sha512(random()::text::bytea)
+            || sha512(random()::text::bytea) || sha512(random()::text::bytea) $$;
+    CREATE TABLE t (id int PRIMARY KEY, v int, pad bytea);
+    INSERT INTO t SELECT i, 0, noise() FROM generate_series(1, 50000) i";
+const REWRITE: &str = "UPDATE t SET v = v + 1, pad = noise()";
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_snapshot_is_shown_and_then_ended_and_never_sees_a_newer_page() {
     let cluster = Cluster::up(&format!("{FORGETFUL} --snapshot-log-mb 8")).await;
     let writer = cluster.writer().await;
-    read(&writer, "CREATE TABLE t (id int PRIMARY KEY, v int, pad text)").await;
-    read(&writer, "INSERT INTO t SELECT i, 0, repeat('x', 200) FROM generate_series(1, 50000) i")
-        .await;
+    read(&writer, LARGE_TABLE).await;
     let status = cluster.until_healthy().await;
     let replica = status.with_role("replica")[0];
     let reports = [cluster.session(replica).await, cluster.writer().await];
@@ -176,21 +182,35 @@ async fn an_old_snapshot_is_shown_and_then_ended_and_never_sees_a_newer_page() {
         query(&reports[0], "SELECT count(*) FROM t").await.ok().filter(|rows| rows == "50000")
     })
     .await;
-    let rewrite = "UPDATE t SET v = v + 1, pad = repeat(md5(random()::text), 6)";
+    // A new writer keeps all the log until it has heard from the replicas.
+    until("the floor rises", async || {
+        read(&writer, "UPDATE t SET pad = noise() WHERE id = 1").await;
+        cluster.inspect("store-a1").await?["floor"].as_u64().filter(|&floor| floor > 0)
+    })
+    .await;
     for report in &reports {
         assert_eq!(take_snapshot(report, "SELECT max(v) FROM t").await, "0");
     }
 
-    for first in (0..20_000).step_by(1000) {
-        read(&writer, &format!("{rewrite} WHERE id BETWEEN {first} AND {first} + 999")).await;
-    }
+    // A quarter of the table is within the limit, however often it is rewritten.
+    let megabytes = async |name| metric(status.writer(), name).await / f64::from(1 << 20);
+    until("far more than the limit has been logged", async || {
+        read(&writer, &format!("{REWRITE} WHERE id <= 12000")).await;
+        let held = until("storage has heard that it may fold that", async || {
+            Some(megabytes("oldest_snapshot_held_bytes").await).filter(|&held| held < 5.0)
+        });
+        (held.await > 2.0 && megabytes("oldest_snapshot_log_bytes").await > 40.0).then_some(())
+    })
+    .await;
     let is_shown = |status: &Status| status.complaints().contains("holds back");
     cluster.until_status("the snapshot is shown", is_shown).await;
-    assert!(metric(status.writer(), "oldest_snapshot_log_bytes").await >= f64::from(2 << 20));
+    for report in &reports {
+        assert_eq!(read(report, "SELECT max(v), count(pad) FROM t").await, "0|50000");
+    }
 
     for report in &reports {
         let error = until("the snapshot is ended", async || {
-            read(&writer, rewrite).await;
+            read(&writer, REWRITE).await;
             query(report, "SELECT max(v) FROM t").await.map(|newest| assert_eq!(newest, "0")).err()
         });
         assert_eq!(error.await.code(), Some(&SqlState::SNAPSHOT_TOO_OLD));
@@ -203,19 +223,20 @@ async fn a_snapshot_is_ended_although_no_one_writer_logs_as_much_as_the_limit() 
     let cluster =
         Cluster::up("--replicas 2 --storage-nodes 6 --groups 8 --journal-mb 4 --snapshot-log-mb 8")
             .await;
-    read(&cluster.writer().await, "CREATE TABLE t (v bytea)").await;
+    read(&cluster.writer().await, LARGE_TABLE).await;
     let status = cluster.until_healthy().await;
     let [reader, other] = status.with_role("replica")[..] else { panic!("two replicas") };
     let report = cluster.session(reader).await;
-    until("the replica has the table", async || query(&report, "TABLE t").await.ok()).await;
-    take_snapshot(&report, "TABLE t").await;
+    until("the replica has the table", async || query(&report, "SELECT max(v) FROM t").await.ok())
+        .await;
+    take_snapshot(&report, "SELECT max(v) FROM t").await;
 
-    // About 3 MB of log in each term.
-    let grow = "INSERT INTO t SELECT sha512(random()::text::bytea) FROM generate_series(1, 36000)";
+    // About 5 MB of log in each term.
+    let rewrite = |term| format!("{REWRITE} WHERE id / 16667 = {term} % 3");
     let point = async |name: &str| cluster.inspect("store-a1").await?[name].as_u64();
     let mut after_snapshot = 0;
-    for successor in [other, status.writer()].into_iter().cycle().take(6) {
-        read(&cluster.writer().await, grow).await;
+    for (term, successor) in [other, status.writer()].into_iter().cycle().take(8).enumerate() {
+        read(&cluster.writer().await, &rewrite(term)).await;
         if after_snapshot == 0 {
             after_snapshot = until("the disk can be read", async || point("durable").await).await;
         }
@@ -227,11 +248,11 @@ async fn a_snapshot_is_ended_although_no_one_writer_logs_as_much_as_the_limit() 
     }
     let writer = cluster.writer().await;
     until("the floor passes the snapshot", async || {
-        read(&writer, "INSERT INTO t VALUES ('')").await;
+        read(&writer, "UPDATE t SET v = v + 1 WHERE id = 1").await;
         point("floor").await.filter(|&floor| floor > after_snapshot)
     })
     .await;
-    match query(&report, "SELECT count(*) FROM t").await {
+    match query(&report, "SELECT max(v) FROM t").await {
         Ok(rows) => assert_eq!(rows, "0"),
         Err(error) => {
             let refusals = [SqlState::SNAPSHOT_TOO_OLD, SqlState::CANNOT_CONNECT_NOW];

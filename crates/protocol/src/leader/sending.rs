@@ -12,7 +12,7 @@ use crate::message::{Append, Fence, Request, RequestBody};
 use crate::recovery::Facts;
 use crate::relay::Frames;
 use crate::shipping::Parcels;
-use crate::{DurablePoint, NodeId, codec};
+use crate::{DurablePoint, NodeId, PointSet, codec};
 
 /// The interval between heartbeats. It renews the lease ten times over, and bounds how long a
 /// replica's probe waits for its round.
@@ -217,10 +217,14 @@ impl Leader {
             // R7: until it is recorded, the cut is no durable point.
             Phase::Recovering(_) => DurablePoint::default(),
         };
-        let floor = self.floor.min(durable);
+        let floor = self.needed.floor().min(durable);
+        // Gaps matter only once they are seconds wide, so they do not lengthen every batch's message.
+        let needed = if ack_all { self.needed.and_all_from(durable) } else { PointSet::default() };
         let append = |(node, batches)| {
             let hears_you = self.roster.has_just_answered(now, node);
-            let append = Append { round, durable, digest, floor, hears_you, ack_all, batches };
+            let gaps = needed.gaps_above_floor().to_vec();
+            let append =
+                Append { round, durable, digest, floor, gaps, hears_you, ack_all, batches };
             (node, self.frame(node, RequestBody::Append(append)))
         };
         parcels.into_iter().map(append).collect()

@@ -68,7 +68,7 @@ impl Leader {
             }
             Phase::Open(shipping) => (None, shipping.durable().lsn),
         };
-        let floor = self.floor;
+        let floor = self.needed.floor();
         let relays = self.relays.is_some();
         let blockage = self.blockage(now);
         let headroom_bytes = self.headroom().saturating_mul(PAGE_SIZE as u64);

@@ -28,6 +28,7 @@ fn probe(millis: u64, applied: u64) -> Probe {
         received: None,
         applied,
         floor: applied,
+        gaps: Vec::new(),
         map,
         rewind: false,
         place: None,
@@ -187,13 +188,29 @@ fn a_probe_is_answered_only_by_a_round_begun_after_it_came() {
 fn a_dead_replica_holds_the_floor_only_for_its_lease() {
     let mut feed = Feed::new(at(0), Lsn(5));
     assert_eq!(
-        feed.floor(at(9000)),
+        feed.needed(at(9000)).floor(),
         Lsn::ZERO,
         "the old writer's replicas may not have been heard yet"
     );
     feed.handle_probe(at(9000), probe(0, 3), 0);
-    assert_eq!(feed.floor(at(18_000)), Lsn(3));
-    assert_eq!(feed.floor(at(19_000)), Lsn(5));
+    assert_eq!(feed.needed(at(18_000)).floor(), Lsn(3));
+    assert_eq!(feed.needed(at(19_000)).floor(), Lsn(5));
+}
+
+#[test]
+fn storage_is_told_only_of_the_gaps_that_every_replica_has_left_behind() {
+    let mut feed = Feed::new(at(0), Lsn(100));
+    let holding = |reader, floor, gap: std::ops::Range<u64>, applied| Probe {
+        reader,
+        floor: Some(Lsn(floor)),
+        gaps: Vec::from([Lsn(gap.start)..Lsn(gap.end)]),
+        ..probe(0, applied)
+    };
+    feed.handle_probe(at(9000), holding(1, 10, 11..90, 90), 0);
+    // This one was deposed, and still holds a point that the cut left out.
+    feed.handle_probe(at(9000), holding(2, 40, 41..120, 80), 0);
+    let gaps = [0..10, 11..40, 41..80].map(|gap| Lsn(gap.start)..Lsn(gap.end));
+    assert_eq!(feed.needed(at(11_000)).gaps(), gaps);
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl Forger {
             }
         }
         (append.durable, append.digest, append.floor) = (Lsn::ZERO, 0, Lsn::ZERO);
+        append.gaps.clear();
     }
 
     fn claim(&mut self, ack: &mut Ack) {

@@ -21,6 +21,7 @@ const MAX_RECORD_BYTES: usize = 3000;
 const MAX_BATCH_BYTES: u64 = 40_000;
 /// The volume grows by this many pages with each batch, up to the plan's number.
 const PAGES_PER_BATCH: u64 = 4;
+const MAX_OLD_POINTS: usize = 12;
 
 pub struct PageClient {
     world: Arc<World>,
@@ -51,6 +52,9 @@ impl PageClient {
         if let Load::Pages(count) = world.plan.load {
             host.spawn(client.clone().keep_writing(count));
             host.spawn(client.clone().keep_reading(count));
+            if world.plan.edition >= 5 {
+                host.spawn(client.clone().keep_reporting(count));
+            }
         }
         client
     }
@@ -125,6 +129,27 @@ impl PageClient {
             }
             if let Some(at) = if rng.chance(0.5) { old.clone() } else { self.point() } {
                 _ = self.read(rng.range(0..self.pages_in_use(limit)), at).await;
+            }
+        }
+    }
+
+    /// Holds some points for long, and goes on reading at those that it has let go. Storage may then
+    /// refuse, but the referee checks every page that it gives.
+    async fn keep_reporting(self: Arc<Self>, limit: u64) {
+        let (mut rng, mut points) = (self.world.sim.rng(), Vec::new());
+        loop {
+            self.world.workloads.think(&self.world, &mut rng, 1).await;
+            if let Some(point) = self.point().filter(|_| rng.chance(0.5)) {
+                // The volume does not know of a point that is a copy.
+                let is_held = rng.chance(0.3);
+                points.push(if is_held { point } else { ReadPoint(Arc::new((*point.0).clone())) });
+            }
+            if !points.is_empty() {
+                let at = rng.pick(&points).clone();
+                _ = self.read(rng.range(0..self.pages_in_use(limit)), at).await;
+            }
+            if points.len() > MAX_OLD_POINTS {
+                points.swap_remove(rng.below(points.len()));
             }
         }
     }

@@ -1,28 +1,39 @@
-//! How much log an old snapshot may keep storage from folding (R6).
+//! What an old snapshot costs storage, and how much it may (R6).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_engine::Isolation;
-use ledgerline_log::Lsn;
+use ledgerline_log::port::ReadError;
+use ledgerline_log::{Lsn, ReadPoint};
 use ledgerline_protocol::feed::FLOOR_LEASE;
 use ledgerline_protocol::message::RequestBody;
-use ledgerline_sim::cluster::{Kind, Node};
+use ledgerline_sim::cluster::{Above, Kind, Node};
 use ledgerline_sim::plan::Plan;
+use ledgerline_sim::workload::PageClient;
 use ledgerline_simhost::Fate;
 use ledgerline_storage::Limits;
 
 use crate::client::{engine, idle_engines, put};
 use crate::stage::{SECOND, Stage, play_times};
 
-/// Logs 3 MB that `reader` does not get, and restarts every node that did.
-async fn log_behind_its_back(stage: &Stage, reader: &Node) {
-    let (writer, alone) = (stage.await_writer().await, std::slice::from_ref(reader));
-    stage.set_partition(alone, true);
-    for key in 0..30 {
-        put(&writer, &key.to_string(), &"x".repeat(100 << 10)).await.unwrap();
+/// Writes 100 kB that do not compress under each key.
+async fn rewrite(stage: &Stage, keys: Range<u64>) {
+    let (writer, mut rng) = (stage.await_writer().await, stage.sim.rng());
+    for key in keys {
+        let value: String = (0..100 << 10).map(|_| char::from(rng.range(33..127) as u8)).collect();
+        put(&writer, &key.to_string(), &value).await.unwrap();
     }
+}
+
+/// Rewrites keys unseen by `reader`, and restarts every node that saw it.
+async fn log_behind_its_back(stage: &Stage, reader: &Node, keys: Range<u64>) {
+    stage.await_writer().await;
+    let alone = std::slice::from_ref(reader);
+    stage.set_partition(alone, true);
+    rewrite(stage, keys).await;
     let mut others = stage.of_kind(Kind::Database);
     others.retain(|node| node != reader);
     others.iter().for_each(|node| node.kill());
@@ -48,13 +59,15 @@ async fn settled_floor(stage: &Stage) -> Lsn {
 }
 
 #[test]
-fn a_snapshot_is_ended_by_log_that_no_running_node_has_seen() {
+fn a_snapshot_is_ended_by_changes_that_no_running_node_has_seen() {
     let small_limit = |plan: &mut Plan| {
         idle_engines(plan);
-        (plan.limits, plan.snapshot_log_bytes) = (Limits::default(), 5 << 20);
+        plan.limits = Limits { journal_bytes: 16 << 20, queue_bytes: 16 << 20, ..Limits::tiny() };
+        plan.snapshot_log_bytes = 1 << 20;
     };
     play_times(2, small_limit, async |stage| {
-        put(&stage.await_writer().await, "first", "").await.unwrap();
+        rewrite(stage, 0..20).await;
+        stage.wait(SECOND).await;
         let reader = stage.replicas().remove(0);
         let client = engine(&reader).connect(0);
         client.admit_requests().await;
@@ -62,9 +75,67 @@ fn a_snapshot_is_ended_by_log_that_no_running_node_has_seen() {
         report.statement().unwrap();
         let snapshot = engine(&reader).position();
 
-        log_behind_its_back(stage, &reader).await;
+        for _ in 0..3 {
+            log_behind_its_back(stage, &reader, 0..5).await;
+        }
         assert_eq!(settled_floor(stage).await, snapshot, "it is within the limit");
-        log_behind_its_back(stage, &reader).await;
-        assert!(settled_floor(stage).await > snapshot, "it holds back more than the limit");
+        log_behind_its_back(stage, &reader, 0..20).await;
+        settled_floor(stage).await;
+        assert!(settled_floor(stage).await > snapshot, "it holds more than the limit");
+    });
+}
+
+const PAGES: u64 = 12;
+
+fn pages(node: &Node) -> Arc<PageClient> {
+    let Above::Pages(client) = node.database().unwrap().above else { unreachable!() };
+    client
+}
+
+/// Logs 2.4 MB, all for the same few pages.
+async fn churn(stage: &Stage) {
+    let writer = pages(&stage.await_writer().await);
+    for _ in 0..100 {
+        let lsn = writer.append(0..PAGES, 2000).unwrap();
+        stage.until("it is durable", || writer.point().is_some_and(|it| it.lsn() >= lsn)).await;
+        stage.wait(SECOND / 8).await;
+    }
+}
+
+#[test]
+fn snapshots_outlive_many_times_the_limit_in_log_and_a_failover_and_every_disk() {
+    let small_limit = |plan: &mut Plan| plan.snapshot_log_bytes = 1 << 20;
+    play_times(2, small_limit, async |stage| {
+        churn(stage).await;
+        let readers = stage.replicas();
+        let mut snapshots = Vec::new();
+        for reader in readers.iter().map(pages) {
+            snapshots.push((reader.point().unwrap(), reader));
+            churn(stage).await;
+        }
+        let let_go = ReadPoint(Arc::new((*snapshots[0].1.point().unwrap().0).clone()));
+        // One of the readers takes over.
+        stage.writer().unwrap().kill();
+        stage.await_writer().await;
+        stage.wait(FLOOR_LEASE).await;
+        for zone in ["a1 a2", "b1 b2", "c1 c2"] {
+            for node in stage.nodes(zone) {
+                let node = [node];
+                stage.wipe(&node);
+                stage.restart(&node);
+                stage.wait(10 * SECOND).await;
+            }
+            churn(stage).await;
+        }
+        for (point, reader) in &snapshots {
+            for page in 0..PAGES {
+                reader.read(page, point.clone()).await.unwrap();
+            }
+            assert_eq!(reader.read(0, let_go.clone()).await.err(), Some(ReadError::TooOld));
+        }
+        let status = stage.writer().unwrap().status().unwrap();
+        let oldest = status.oldest_snapshot.unwrap();
+        assert!(oldest.log_bytes > 7 << 20 && oldest.held_bytes > 0, "{oldest:?}");
+        assert!(status.fleet.unwrap().storage.iter().all(|it| it.health.live_bytes < 1 << 20));
     });
 }

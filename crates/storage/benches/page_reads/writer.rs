@@ -212,6 +212,7 @@ impl Writer {
             durable: self.durable.lsn,
             digest: 0,
             floor,
+            gaps: Vec::new(),
             hears_you: true,
             ack_all: false,
             batches: vec![Shipment { header, slices: slices.into() }],

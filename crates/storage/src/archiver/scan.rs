@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_archive::{Error, LayerWriter};
 use ledgerline_log::page::starts_afresh;
-use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use ledgerline_log::{Lsn, Page, PageId};
 
 use super::snapshot::Snapshot;
 use crate::layer::changes::{Changes, Version};
@@ -90,30 +90,14 @@ pub async fn write_images(
     assert!(snapshot.after == Lsn::ZERO && (snapshot.folded..=snapshot.upto).contains(&upto));
     let mut scan = snapshot.scan(store, upto).await?;
     while let Some(page) = scan.page() {
-        let mut version = Version::unwritten();
+        let mut version = Some(Version::unwritten());
         while let Some(piece) = scan.take(page).await? {
-            advance(&mut version, piece, upto).map_err(|_| ScanError::Unreadable)?;
+            version = piece.advance(version, upto).map_err(|_| ScanError::Unreadable)?;
         }
-        if version.lsn > Lsn::ZERO {
+        if let Some(version) = version.filter(|it| it.lsn > Lsn::ZERO) {
             writer.add_image(page, &version.page);
             writer.spill().await?;
         }
     }
     Ok(())
-}
-
-/// Brings the page forward by one piece, as far as `upto`. It goes on from the piece's newest image
-/// or formatting record, if there is one, since the records before that may have been folded away.
-fn advance(version: &mut Version, piece: &PageInput, upto: Lsn) -> Result<(), Malformed> {
-    let PageInput { images, changes } = piece;
-    let usable = images.iter().filter(|image| version.lsn < image.lsn && image.lsn <= upto);
-    let image = usable.max_by_key(|image| image.lsn);
-    let later =
-        changes.count_upto(image.map_or(version.lsn, |it| it.lsn))..changes.count_upto(upto);
-    if let Some(fresh) = later.clone().rfind(|&at| starts_afresh(changes.get(at).1)) {
-        *version = Version { lsn: Lsn(changes.get(fresh).0.0 - 1), ..Version::unwritten() };
-    } else if let Some(image) = image {
-        *version = Version { page: image.open()?, lsn: image.lsn };
-    }
-    version.advance(changes, later.end).map(drop)
 }

@@ -63,8 +63,8 @@ impl Snapshot {
     }
 }
 
-/// Goes through a snapshot a page at a time, and through a page in pieces. While a reader holds the
-/// floor down, one page can have gigabytes of records.
+/// Goes through a snapshot a page at a time, and through a page in pieces. While the log is held for
+/// the archive, one page can have gigabytes of records.
 pub struct Scan<'a> {
     cursors: Vec<Cursor<'a>>,
     recent: &'a [(Key, Range<usize>)],

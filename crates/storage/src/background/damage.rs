@@ -73,7 +73,7 @@ async fn examine(store: &Store, layer: &Layer) -> Result<(), BadBlock> {
     while let Some(page) = cursor.page() {
         input.clear();
         cursor.take(page, &mut input, step_bytes).await?;
-        if input.images.iter().any(|image| image.open().is_err()) {
+        if input.images.iter().any(|image| image.version().is_err()) {
             return Err(BadBlock);
         }
     }

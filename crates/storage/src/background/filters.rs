@@ -9,10 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline_log::page::starts_afresh;
-use ledgerline_log::{Page, PageId};
+use ledgerline_log::{Lsn, Page, PageId};
 
-use super::fold::start;
 use crate::layer::{ALL_PAGES, BadBlock, Cursor, PageInput};
 use crate::segment::key_filter::Filter;
 use crate::segment::{Contents, Segment};
@@ -86,13 +84,7 @@ async fn walk(store: &Store, segment: &Segment, from: UnfilteredLeaf) -> Result<
 }
 
 /// Returns the page after all that a segment's layers have for it, if that is sound.
-fn newest_version(PageInput { images, changes }: &PageInput) -> Option<Page> {
-    let image = images.iter().max_by_key(|image| image.lsn);
-    let later = image.map_or(0, |image| changes.count_upto(image.lsn))..changes.len();
-    let mut version = match later.into_iter().rfind(|&at| starts_afresh(changes.get(at).1)) {
-        Some(fresh) => start(None, changes, fresh),
-        None => start(Some(image?), changes, 0),
-    }?;
-    version.advance(changes, changes.len()).ok()?;
+fn newest_version(input: &PageInput) -> Option<Page> {
+    let version = input.advance(None, Lsn::MAX).ok()??;
     version.page.check().is_ok().then_some(version.page)
 }

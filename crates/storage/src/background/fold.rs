@@ -1,8 +1,10 @@
 //! Decides, page by page, what a new layer keeps: records, an image, or both.
 //!
 //! Making an image costs as much as moving some hundreds of records, so a page is folded only once
-//! it has enough of them. That also bounds how many a read has to apply.
+//! it has enough of them. That also bounds how many a read has to apply. Each gap between the points
+//! that readers need is folded by itself, so a long snapshot keeps one version of each changed page.
 
+mod gaps;
 mod history;
 
 use std::io;
@@ -10,9 +12,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use ledgerline_log::page::{frees_page, starts_afresh};
+use ledgerline_log::page::frees_page;
 use ledgerline_log::{Lsn, PageId};
+use smallvec::SmallVec;
 
+use self::gaps::{Gaps, Stretch};
 use crate::layer::changes::{Changes, Version};
 use crate::layer::{ALL_PAGES, Builder, Draft, Key, Layer, Output, PageInput, SealedImage, Totals};
 use crate::segment::rebuild::rebuild;
@@ -21,8 +25,8 @@ use crate::store::Store;
 
 /// In place of a number of bytes: every page is folded, unless its image would take more room.
 pub const FOLD_IF_SMALLER: usize = 1;
-/// A page that has this many times its due of records above the floor gets an image as well, so
-/// that a long snapshot does not slow the readers at the head.
+/// A page that has this many times its due of records that cannot be folded gets an image as well,
+/// so that they do not slow the readers at the head.
 const EXTRA_IMAGE_FACTOR: usize = 2;
 /// Folding a page may take a random read of the layers below. So many are made side by side, or
 /// the disk's latency would bound how fast a node can fold.
@@ -38,20 +42,30 @@ const MAX_SPARE_BYTES: usize = 16 << 10;
 /// [`PageInput`].
 struct Verdict {
     page: PageId,
-    /// The newest image that every reader can start from.
-    base: Option<usize>,
+    /// The gaps in which it has something, each with whether to make an image at its end.
+    stretches: SmallVec<[(Stretch, bool); 2]>,
     /// The newest image, if it is above the horizon.
     extra: Option<usize>,
-    /// Records before this one are in the base, or are superseded.
-    kept: usize,
-    /// Records before this one are at or below the horizon.
-    foldable: usize,
-    /// These two say whether to make an image at the horizon, and one after the last record.
-    folds: bool,
+    /// Whether to make an image after the last record.
     adds_head: bool,
     /// If this is set, the first image that is made starts from the page as the layers below have
     /// it at this LSN.
     reads_below: Option<Lsn>,
+}
+
+/// What has been written of one page.
+struct Written {
+    page: PageId,
+    /// Bytes from the last base in a gap on.
+    bytes: usize,
+    is_freed: bool,
+}
+
+/// An image or a record, by its place in a [`PageInput`].
+#[derive(Clone, Copy)]
+enum Item {
+    Image(usize),
+    Record(usize),
 }
 
 pub struct PageFolder<'a, 's> {
@@ -60,13 +74,12 @@ pub struct PageFolder<'a, 's> {
     /// All of the segment's layers, and those before the ones that the new layer replaces.
     layers: &'a [Arc<Layer>],
     below: &'a [Arc<Layer>],
-    /// No reader needs a state before this. The inputs are all complete and durable (R4).
-    horizon: Lsn,
+    /// Where pages may be folded. The inputs are all complete and durable (R4).
+    gaps: Gaps,
     /// A page is folded once its records take this much.
     fold_bytes: usize,
     /// Unless set, a page keeps its records where its image would take more room.
     may_grow: bool,
-    folded: Lsn,
     backlog: u64,
     freed_pages: u64,
     /// No layer below has a later page. Once one has been written, where in the layer that was.
@@ -96,11 +109,9 @@ impl<'a, 's> PageFolder<'a, 's> {
             builder: Builder::new(output, store.host.random()),
             layers: stack.layers(),
             below,
-            // A peer that we copied from may have been told a higher floor.
-            horizon: store.known().floor.max(stack.folded()),
+            gaps: Gaps::new(&store.needed(), stack, replaced),
             fold_bytes,
             may_grow: fold_bytes != FOLD_IF_SMALLER,
-            folded: replaced.iter().map(|layer| layer.info.folded).max().unwrap_or_default(),
             backlog: 0,
             freed_pages: 0,
             last_old_page: *ALL_PAGES.end(),
@@ -130,6 +141,7 @@ impl<'a, 's> PageFolder<'a, 's> {
 
     /// Takes all that there is for the next page, and leaves `input` empty.
     pub async fn add(&mut self, page: PageId, input: &mut PageInput) -> io::Result<()> {
+        input.sort_images();
         let verdict = self.judge(page, input);
         if self.waiting.is_empty() && verdict.reads_below.is_none() {
             self.write(&verdict, input, None);
@@ -148,42 +160,32 @@ impl<'a, 's> PageFolder<'a, 's> {
         Ok(())
     }
 
-    fn judge(&mut self, page: PageId, PageInput { images, changes }: &PageInput) -> Verdict {
-        let newest_upto = |lsn| {
-            (0..images.len()).filter(|&at| images[at].lsn <= lsn).max_by_key(|&at| images[at].lsn)
-        };
-        let after = |image: Option<usize>| image.map_or(0, |at| changes.count_upto(images[at].lsn));
-        let mut base = newest_upto(self.horizon);
-        let extra = newest_upto(Lsn::MAX).filter(|&at| images[at].lsn > self.horizon);
-        let mut kept = after(base);
-        let foldable = changes.count_upto(self.horizon);
-        let all = changes.len();
-
-        // A record that formats the page supersedes all before it, once no reader needs that.
-        let fresh = (kept..foldable).rev().find(|&index| starts_afresh(changes.get(index).1));
-        if let Some(index) = fresh.filter(|&index| index > 0 || base.is_some()) {
-            base = None;
-            kept = index;
-            self.folded = self.folded.max(changes.get(index).0);
+    fn judge(&self, page: PageId, input: &PageInput) -> Verdict {
+        let PageInput { images, changes } = input;
+        let (mut stretches, mut reads_below) = (SmallVec::new(), None);
+        // Once the page has a base, this is the first record after it.
+        let mut after_base = None;
+        let all = (0..self.gaps.len()).map(|gap| self.gaps.stretch(gap, input));
+        for stretch in all.filter(|stretch| stretch.first.is_some()) {
+            if stretch.base(input).is_some() {
+                after_base = Some(stretch.kept);
+            }
+            let folds = changes.stored_bytes(stretch.kept..stretch.records.end) >= self.fold_bytes;
+            if folds {
+                reads_below = reads_below.or(after_base.is_none().then_some(stretch.points.end));
+                after_base = Some(stretch.records.end);
+            }
+            stretches.push((stretch, folds));
         }
-        let still_held = if self.below.is_empty() { foldable } else { kept };
-        self.freed_pages += u64::from((still_held..all).any(|it| frees_page(changes.get(it).1)));
 
-        let usual_fold_bytes = self.store.limits.fold_bytes;
-        self.backlog += changes.stored_bytes(foldable..all).saturating_sub(usual_fold_bytes) as u64;
-        let folds = changes.stored_bytes(kept..foldable) >= self.fold_bytes;
-        let covered = after(extra).max(if folds { foldable } else { kept });
-        let adds_head = foldable < all
-            && changes.stored_bytes(covered..all) >= EXTRA_IMAGE_FACTOR * usual_fold_bytes;
-
-        let first_image_at = match (folds, adds_head && extra.is_none()) {
-            (true, _) => Some(self.horizon),
-            (false, true) => Some(Lsn::MAX),
-            (false, false) => None,
-        };
-        let reads_below =
-            first_image_at.filter(|_| base.is_none() && !starts_afresh(changes.get(kept).1));
-        Verdict { page, base, extra, kept, foldable, folds, adds_head, reads_below }
+        let extra = images.len().checked_sub(1).filter(|&at| images[at].lsn > self.gaps.horizon);
+        let after_base = images.last().map(|image| changes.count_upto(image.lsn)).max(after_base);
+        let uncovered = changes.stored_bytes(after_base.unwrap_or(0)..changes.len());
+        let adds_head = uncovered >= EXTRA_IMAGE_FACTOR * self.store.limits.fold_bytes;
+        let reads_below = reads_below
+            .or((adds_head && after_base.is_none()).then_some(Lsn::MAX))
+            .filter(|&lsn| !input.has_base_upto(lsn));
+        Verdict { page, stretches, extra, adds_head, reads_below }
     }
 
     async fn write_waiting(&mut self) -> io::Result<()> {
@@ -208,57 +210,96 @@ impl<'a, 's> PageFolder<'a, 's> {
     /// Writes the page and empties `input`. If there is no version to start an image from, the page
     /// just keeps its records, so a bad block never stops a flush.
     fn write(&mut self, verdict: &Verdict, input: &mut PageInput, below: Option<Version>) {
-        let Verdict { page, mut kept, foldable, .. } = *verdict;
         let PageInput { images, changes } = &*input;
-        self.note_if_new(page);
-        let (base, extra) =
-            (verdict.base.map(|at| &images[at]), verdict.extra.map(|at| &images[at]));
+        let (mut written, mut version) = (self.begin_page(verdict.page), below);
+        let (horizon, mut from) = (self.gaps.horizon, Lsn::ZERO);
+        // A page that was freed and then formatted again is in use.
+        let last_kept = verdict.stretches.last().map_or(0, |(stretch, _)| stretch.kept);
+        self.note_if_freed(&mut written, changes, last_kept);
 
-        // Make the images that the verdict asks for: one at the horizon, and one at the head.
-        let mut version = below;
-        let mut new_base = None;
-        if verdict.folds {
-            version = version.or_else(|| start(base, changes, kept));
-            version = advance(page, version, changes, foldable);
-            new_base = version.as_ref().map(|version| self.seal(version));
-            if !self.may_grow {
-                let old_bytes = base.map_or(0, SealedImage::stored_bytes)
-                    + changes.stored_bytes(kept..foldable);
-                new_base = new_base.filter(|it| it.stored_bytes() < old_bytes);
+        // Each gap keeps its last base, old or new, and the records after that.
+        for (stretch, folds) in &verdict.stretches {
+            self.add_all(&mut written, input, from..stretch.points.start);
+            let (old, mut records) =
+                (stretch.image.map(|at| &images[at]), stretch.kept..stretch.records.end);
+            let mut new = None;
+            if *folds {
+                let old_bytes = old.map_or(0, SealedImage::stored_bytes)
+                    + changes.stored_bytes(records.clone());
+                new = self.image_at(verdict.page, input, &mut version, stretch.points.end);
+                new = new.filter(|it| self.may_grow || it.stored_bytes() < old_bytes);
             }
-        }
-        let mut head = None;
-        if verdict.adds_head {
-            if extra.is_some() || version.is_none() {
-                version = start(extra.or(base), changes, kept);
+            if new.is_some() {
+                records.start = records.end;
             }
-            head = advance(page, version, changes, changes.len()).map(|it| self.seal(&it));
+            if let Some(image) = new.as_ref().or(old) {
+                self.note_base(&mut written, stretch, image.lsn);
+                self.add_image(&mut written, image);
+            } else if let Some(formatted) = stretch.base(input)
+                && (stretch.first < Some(formatted) || written.bytes > 0)
+            {
+                self.note_base(&mut written, stretch, formatted);
+            }
+            self.add_records(&mut written, changes, records);
+            from = Lsn(stretch.points.end.0 + 1);
         }
+        self.add_all(&mut written, input, from..Lsn(horizon.0 + 1));
 
-        // Write the base image, then the upper image and the remaining records in the order of
-        // their LSNs.
-        if new_base.is_some() {
-            kept = foldable;
+        // Above the horizon every record stays, with one image among them at most.
+        let mut rest = changes.count_upto(horizon)..changes.len();
+        let unfoldable = changes.stored_bytes(rest.clone());
+        let make_head = || self.image_at(verdict.page, input, &mut version, Lsn::MAX);
+        let head = verdict.adds_head.then(make_head).flatten();
+        if let Some(upper) = head.as_ref().or(verdict.extra.map(|at| &images[at])) {
+            let covered = changes.count_upto(upper.lsn);
+            self.add_records(&mut written, changes, rest.start..covered);
+            self.add_image(&mut written, upper);
+            rest.start = covered;
         }
-        if let Some(base) = new_base.as_ref().or(base) {
-            self.builder.add_image(page, base);
-            self.folded = self.folded.max(base.lsn);
-        }
-        if let Some(upper) = head.as_ref().or(extra) {
-            let covered = changes.count_upto(upper.lsn).max(kept);
-            self.add_records(page, changes, kept..covered);
-            self.builder.add_image(page, upper);
-            kept = covered;
-        }
-        self.add_records(page, changes, kept..changes.len());
+        self.add_records(&mut written, changes, rest);
+        self.end_page(&written, unfoldable);
         input.clear();
     }
 
+    /// Brings `version` forward to `upto`, and makes an image of it.
+    fn image_at(
+        &mut self,
+        page: PageId,
+        input: &PageInput,
+        version: &mut Option<Version>,
+        upto: Lsn,
+    ) -> Option<SealedImage> {
+        *version = input.advance(version.take(), upto).unwrap_or_else(|error| {
+            tracing::error!("page {} cannot be rebuilt up to {upto}: {error}", page.0);
+            None
+        });
+        version.as_ref().map(|version| self.seal(version))
+    }
+
     /// To be called before anything of the page is written.
-    fn note_if_new(&mut self, page: PageId) {
+    fn begin_page(&mut self, page: PageId) -> Written {
         if page > self.last_old_page && self.new_pages_from.is_none() {
             self.new_pages_from = Some(self.builder.position());
         }
+        Written { page, bytes: 0, is_freed: false }
+    }
+
+    fn end_page(&mut self, written: &Written, unfoldable_bytes: usize) {
+        self.backlog += unfoldable_bytes.saturating_sub(self.store.limits.fold_bytes) as u64;
+        self.freed_pages += u64::from(written.is_freed);
+    }
+
+    /// Looks from the record `first` on for one that frees the page, and leaves its contents for a
+    /// later merge to drop.
+    fn note_if_freed(&self, written: &mut Written, changes: &Changes, first: usize) {
+        let first =
+            if self.below.is_empty() { changes.count_upto(self.gaps.horizon) } else { first };
+        written.is_freed |= (first..changes.len()).any(|at| frees_page(changes.get(at).1));
+    }
+
+    fn note_base(&mut self, written: &mut Written, stretch: &Stretch, base: Lsn) {
+        self.gaps.note_fold(stretch, base);
+        self.gaps.note_pinned(stretch, std::mem::take(&mut written.bytes));
     }
 
     fn seal(&mut self, version: &Version) -> SealedImage {
@@ -266,7 +307,27 @@ impl<'a, 's> PageFolder<'a, 's> {
         self.builder.seal_image(version)
     }
 
-    fn add_records(&mut self, page: PageId, changes: &Changes, range: Range<usize>) {
+    /// Copies all that the page has at these LSNs.
+    fn add_all(&mut self, written: &mut Written, input: &PageInput, lsns: Range<Lsn>) {
+        if lsns.is_empty() {
+            return;
+        }
+        for item in in_order(input, lsns) {
+            match item {
+                Item::Image(at) => self.add_image(written, &input.images[at]),
+                Item::Record(at) => self.add_records(written, &input.changes, at..at + 1),
+            }
+        }
+    }
+
+    fn add_image(&mut self, written: &mut Written, image: &SealedImage) {
+        self.builder.add_image(written.page, image);
+        written.bytes += image.stored_bytes();
+    }
+
+    fn add_records(&mut self, written: &mut Written, changes: &Changes, range: Range<usize>) {
+        let page = written.page;
+        written.bytes += changes.stored_bytes(range.clone());
         for (lsn, change) in range.map(|index| changes.get(index)) {
             self.builder.add_record(Key { page, lsn }, change);
         }
@@ -274,8 +335,8 @@ impl<'a, 's> PageFolder<'a, 's> {
 
     pub async fn finish(mut self, after: Lsn, upto: Lsn) -> io::Result<Draft> {
         self.write_waiting().await?;
-        let Self { folded, backlog, freed_pages, .. } = self;
-        let totals = Totals { folded, backlog, freed_pages };
+        let Self { backlog, freed_pages, .. } = self;
+        let totals = Totals { backlog, freed_pages, ..self.gaps.totals() };
         let draft = self.builder.finish((after, upto), totals);
         Ok(match self.new_pages_from {
             Some(offset) => draft.with_new_pages_from(offset),
@@ -284,22 +345,26 @@ impl<'a, 's> PageFolder<'a, 's> {
     }
 }
 
-/// Returns a version to which `changes` from `first` on can be applied, if the inputs have one.
-pub fn start(image: Option<&SealedImage>, changes: &Changes, first: usize) -> Option<Version> {
-    if let Some(image) = image {
-        return Some(Version { page: image.open().ok()?, lsn: image.lsn });
+impl Item {
+    fn lsn(self, input: &PageInput) -> Lsn {
+        match self {
+            Self::Image(at) => input.images[at].lsn,
+            Self::Record(at) => input.changes.get(at).0,
+        }
     }
-    // It passes for the version just before that record, so that earlier ones are skipped.
-    let lsn = first.checked_sub(1).map_or(Lsn::ZERO, |before| changes.get(before).0);
-    starts_afresh(changes.get(first).1).then(|| Version { lsn, ..Version::unwritten() })
 }
 
-/// Returns the page as it is after the first `end` records.
-fn advance(page: PageId, start: Option<Version>, changes: &Changes, end: usize) -> Option<Version> {
-    let mut version = start?;
-    if let Err(error) = version.advance(changes, end) {
-        tracing::error!("page {} cannot be rebuilt past {}: {error}", page.0, version.lsn);
-        return None;
-    }
-    Some(version)
+/// Gives what the page has at these LSNs, in the order of a layer. Its images must be sorted.
+fn in_order(input: &PageInput, lsns: Range<Lsn>) -> impl Iterator<Item = Item> {
+    let PageInput { images, changes } = input;
+    let mut image = images.partition_point(|image| image.lsn < lsns.start);
+    let mut records = changes.count_before(lsns.start)..changes.count_before(lsns.end);
+    std::iter::from_fn(move || {
+        let before = records.clone().next().map_or(lsns.end, |at| changes.get(at).0);
+        if images.get(image).is_some_and(|image| image.lsn < before) {
+            image += 1;
+            return Some(Item::Image(image - 1));
+        }
+        records.next().map(Item::Record)
+    })
 }

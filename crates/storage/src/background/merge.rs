@@ -173,10 +173,9 @@ async fn merge_some(
     // A merge that drops little is not worth trying unless it fits.
     let is_on_reserve = spare_bytes == 0 && store.room.fits_longest_merge();
     let unfolded_bytes = store.identity.journal_bytes / UNFOLDED_SHARE / stacks.len().max(1) as u64;
-    let planner =
-        Planner::new(&stacks, store.known().floor, store.identity.id.0, limits, spare_bytes)
-            .folding_above(is_on_reserve.then_some(unfolded_bytes))
-            .at_leisure(is_quiet && store.room.fits_longest_merge());
+    let planner = Planner::new(&stacks, store.needed(), store.identity.id.0, limits, spare_bytes)
+        .folding_above(is_on_reserve.then_some(unfolded_bytes))
+        .at_leisure(is_quiet && store.room.fits_longest_merge());
 
     let mut short = Vec::new();
     for (segment, stack) in stacks {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_log::{Lsn, PAGE_SIZE};
+use ledgerline_protocol::PointSet;
 
 use super::fold::FOLD_IF_SMALLER;
 use crate::Limits;
@@ -30,7 +31,7 @@ const OLD_SHARE_OF_EXTENSION: u64 = 8;
 /// fills that falls, as far as the second, so that freed pages take less than half of what is spare.
 const FREED_SHARE: u64 = 4;
 const FREED_SHARE_WHEN_SHORT: u64 = 64;
-/// Layers are rewritten once the records that the floor now lets go take this fraction of them, or
+/// Layers are rewritten once the versions that readers have let go take this fraction of them, or
 /// the second if the disk is short of room.
 const BACKLOG_SHARE: u64 = 4;
 const BACKLOG_SHARE_WHEN_SHORT: u64 = 32;
@@ -60,7 +61,7 @@ pub enum Reason {
     Shape,
     /// A file is mostly dead, and one of its last layers is here.
     File,
-    /// The floor has risen past records that it kept from being folded.
+    /// Readers no longer need some versions that were kept for them.
     Floor,
     Reads,
     /// Pages have been freed.
@@ -98,7 +99,7 @@ impl Merge {
 
 pub struct Planner<'a> {
     limits: &'a Limits,
-    floor: Lsn,
+    needed: PointSet,
     /// Differs between nodes, so that the copies of a group do not all merge at once.
     salt: u64,
     /// The number of a file that should be emptied.
@@ -114,7 +115,7 @@ pub struct Planner<'a> {
 impl<'a> Planner<'a> {
     pub fn new(
         stacks: &[(Arc<Segment>, Arc<Stack>)],
-        floor: Lsn,
+        needed: PointSet,
         salt: u64,
         limits: &'a Limits,
         spare_bytes: u64,
@@ -124,7 +125,7 @@ impl<'a> Planner<'a> {
         let freed_share = (2 * live_bytes).checked_div(spare_bytes).unwrap_or(u64::MAX);
         Self {
             limits,
-            floor,
+            needed,
             salt,
             wasteful: most_wasteful_file(layers, limits),
             is_short_of_room: spare_bytes == 0,
@@ -179,7 +180,7 @@ impl<'a> Planner<'a> {
         let for_file = layers.iter().position(|layer| Some(layer.file.number) == self.wasteful);
         let for_floor = (lowest..layers.len()).find(|&at| self.is_worth_folding(&layers[at..]));
         let for_reads = by_reads(&sizes[lowest..], &debts[lowest..]).map(|from| lowest + from);
-        let for_space = frees_enough(&stack, self.floor, self.freed_share).then_some(0);
+        let for_space = frees_enough(&stack, self.needed.horizon(), self.freed_share).then_some(0);
         let for_reserve = self.has_too_much_unfolded(layers).then_some(0);
         let for_rows = self.may_hold_removed_rows(layers).then_some(0);
         let reasons = [
@@ -217,17 +218,17 @@ impl<'a> Planner<'a> {
         self.is_tight && self.is_at_leisure && removed > all / self.freed_share
     }
 
-    /// Of the layers above the bottom one that the floor has passed.
+    /// Of the layers above the bottom one that the horizon has passed.
     fn unfolded_bytes(&self, layers: &[Arc<Layer>]) -> u64 {
-        let foldable = layers.iter().skip(1).filter(|layer| layer.info.upto <= self.floor);
+        let foldable =
+            layers.iter().skip(1).filter(|layer| layer.info.upto <= self.needed.horizon());
         foldable.map(|layer| layer.info.bytes).sum()
     }
 
-    /// Whether the first of `layers` has records that a snapshot kept and no longer needs, and all
+    /// Whether the first of `layers` has versions that a snapshot kept and no longer needs, and all
     /// of them have enough of those. No write may ever come to cause the merge by its size.
     fn is_worth_folding(&self, layers: &[Arc<Layer>]) -> bool {
-        let gain_in =
-            |it: &Arc<Layer>| if it.info.upto <= self.floor { it.info.backlog } else { 0 };
+        let gain_in = |it: &Arc<Layer>| it.info.released_bytes(&self.needed);
         let gain = layers.iter().map(gain_in).fold(0, u64::saturating_add);
         let bytes: u64 = layers.iter().map(|layer| layer.info.bytes).sum();
         let enough = match self.is_short_of_room {
@@ -350,12 +351,12 @@ fn by_depth(sizes: &[u64], depth: usize) -> Option<usize> {
     Some(from)
 }
 
-/// Says whether enough of the segment's pages have been freed, below every reader's floor, for
+/// Says whether enough of the segment's pages have been freed, below the horizon, for
 /// rewriting it to be worth the room that this gives back. The records that free them are too small
 /// to cause a merge by their size.
-fn frees_enough(stack: &Stack, floor: Lsn, share: u64) -> bool {
-    let infos = || stack.layers().iter().map(|layer| layer.info);
-    let freed: u64 = infos().filter(|info| info.upto <= floor).map(|info| info.freed_pages).sum();
+fn frees_enough(stack: &Stack, horizon: Lsn, share: u64) -> bool {
+    let infos = || stack.layers().iter().map(|layer| &layer.info);
+    let freed: u64 = infos().filter(|info| info.upto <= horizon).map(|info| info.freed_pages).sum();
     let bytes: u64 = infos().map(|info| info.bytes).sum();
     freed > 0 && freed.saturating_mul(PAGE_SIZE as u64 * share) >= bytes
 }

@@ -115,7 +115,7 @@ async fn write(
     let mut additions = BTreeMap::new();
     for ((segment, layer), offset) in tenants.iter().zip(offsets) {
         let (_, layers) = additions.entry(segment.id).or_insert((segment.clone(), Vec::new()));
-        layers.push(Arc::new(Layer::open(file.clone(), offset, layer.info)));
+        layers.push(Arc::new(Layer::open(file.clone(), offset, layer.info.clone())));
     }
     Ok(Some(additions.into_values().collect()))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::merge::SHARED_FILE_SHARE;
@@ -25,9 +26,21 @@ pub async fn run(store: Arc<Store>) {
             was_short = is_short;
         }
         store.measure_memory();
+        measure_held(&store);
         // The largest segment grows with each flush, and a load may make many of those in this time.
         store.host.timeout(CHECK_EVERY, store.files_changed.notified()).await;
     }
+}
+
+/// The writer ends snapshots by this count (R6).
+fn measure_held(store: &Store) {
+    let needed = store.needed();
+    let stacks: Vec<_> = store.segments().values().map(|segment| segment.stack()).collect();
+    let infos = stacks.iter().flat_map(|stack| stack.layers()).map(|layer| &layer.info);
+    let held = infos.map(|info| info.history_bytes() - info.released_bytes(&needed));
+    let bytes = held.fold(0, u64::saturating_add);
+    store.held_bytes.store(bytes, Relaxed);
+    store.metrics.held_bytes.set(bytes as i64);
 }
 
 fn upkeep(store: &Store) -> Upkeep {

@@ -1,6 +1,7 @@
 //! Writes one layer, given its images and records in key order.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,9 +37,11 @@ pub struct Builder<'o, 's> {
 }
 
 /// What the caller has counted while it wrote a layer. [`LayerInfo`] has the meaning of each.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Totals {
     pub folded: Lsn,
+    pub kept: Vec<Range<Lsn>>,
+    pub pinned: Vec<(Lsn, u64)>,
     pub backlog: u64,
     pub freed_pages: u64,
 }
@@ -158,7 +161,7 @@ impl<'o, 's> Builder<'o, 's> {
     }
 
     pub fn finish(mut self, (after, upto): (Lsn, Lsn), totals: Totals) -> Draft {
-        let Totals { folded, backlog, freed_pages } = totals;
+        let Totals { folded, kept, pinned, backlog, freed_pages } = totals;
         if !self.runs.is_empty() {
             self.close_block();
         }
@@ -170,6 +173,8 @@ impl<'o, 's> Builder<'o, 's> {
             after,
             upto,
             folded,
+            kept,
+            pinned,
             bytes: self.output.position() - self.start,
             index_bytes: encoded.len() as u32,
             index_checksum: crc32c::crc32c(&encoded),

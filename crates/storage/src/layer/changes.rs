@@ -36,6 +36,10 @@ impl Changes {
         self.records.partition_point(|&(at, _)| at <= lsn)
     }
 
+    pub fn count_before(&self, lsn: Lsn) -> usize {
+        self.records.partition_point(|&(at, _)| at < lsn)
+    }
+
     #[inline]
     fn start(&self, index: usize) -> usize {
         index.checked_sub(1).map_or(0, |before| self.records[before].1)

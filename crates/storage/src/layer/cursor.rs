@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use ledgerline_log::{Malformed, PageId};
+use ledgerline_log::page::starts_afresh;
+use ledgerline_log::{Lsn, Malformed, PageId};
 
 use super::block::{self, Extent, Items, Parts};
 use super::index::{Directory, IndexPlace};
 use super::{Access, BadBlock, Key, Layer, SealedImage};
-use crate::layer::changes::Changes;
+use crate::layer::changes::{Changes, Version};
 
 /// Some or all of what layers or slices have for one page.
 #[derive(Default)]
@@ -19,13 +20,45 @@ pub struct PageInput {
 }
 
 impl PageInput {
-    /// Of the records. A layer has no more than two images of a page, unless it has far more records.
+    /// Of the records. A layer has one image of a page for each of its gaps and one more, unless it has far more records.
     pub fn bytes(&self) -> usize {
         self.changes.stored_bytes(0..self.changes.len())
     }
 
     pub fn is_empty(&self) -> bool {
         self.images.is_empty() && self.changes.len() == 0
+    }
+
+    /// Puts the images in order. Layers that overlap may each have given the same one.
+    pub fn sort_images(&mut self) {
+        self.images.sort_by_key(|image| image.lsn);
+        self.images.dedup_by_key(|image| image.lsn);
+    }
+
+    /// Says whether there is an image, or a record that formats the page, no later than `upto`.
+    pub fn has_base_upto(&self, upto: Lsn) -> bool {
+        self.images.iter().any(|image| image.lsn <= upto)
+            || (0..self.changes.count_upto(upto)).any(|at| starts_afresh(self.changes.get(at).1))
+    }
+
+    /// Brings the page forward as far as `upto`. It goes on from the newest image or formatting record,
+    /// if there is one, since the records before that may have been folded away. Gives `None` if there
+    /// is nothing to start from.
+    pub fn advance(&self, from: Option<Version>, upto: Lsn) -> Result<Option<Version>, Malformed> {
+        let Self { images, changes } = self;
+        let known = from.as_ref().map_or(Lsn::ZERO, |version| version.lsn);
+        let usable = images.iter().filter(|image| known < image.lsn && image.lsn <= upto);
+        let image = usable.max_by_key(|image| image.lsn);
+        let later = changes.count_upto(image.map_or(known, |it| it.lsn))..changes.count_upto(upto);
+        let fresh = later.clone().rfind(|&at| starts_afresh(changes.get(at).1));
+        let mut version = match (fresh, image, from) {
+            (Some(at), ..) => Version { lsn: Lsn(changes.get(at).0.0 - 1), ..Version::unwritten() },
+            (None, Some(image), _) => image.version()?,
+            (None, None, Some(from)) => from,
+            (None, None, None) => return Ok(None),
+        };
+        version.advance(changes, later.end)?;
+        Ok(Some(version))
     }
 
     pub fn clear(&mut self) {

@@ -1,6 +1,7 @@
 //! A layer: all that one segment's slices in a range of LSNs did, sorted by page, and immutable.
 //!
 //! For each page it has either every record of the range, or an image and every record after that.
+//! Before that image it may have older versions, for the points that snapshots have pinned.
 //! So a run of records and a file of folded pages are one format, and each page is folded when
 //! that pays for it. A record that formats the page counts as an image. A layer holds only what is
 //! durable, so no cut ever touches one (R4).
@@ -28,12 +29,13 @@ pub use block::Key;
 pub use builder::{Builder, Draft, Totals};
 use bytes::Bytes;
 pub use cache::{Cache, ClockMap, Form, allocated};
+use changes::Version;
 pub use cursor::{Cursor, PageInput};
 pub use delta::{Delta, Flushed};
 pub use file::{LayerFile, ReadFrom, RemovedFiles, Unsound};
 pub use index::Run;
 use index::{Directory, IndexPage};
-use ledgerline_log::{Lsn, Malformed, Page, PageId};
+use ledgerline_log::{Lsn, Malformed, PageId};
 pub use output::{Destination, Output, remove_layer_file};
 
 use crate::format::manifest::LayerInfo;
@@ -68,8 +70,8 @@ impl SealedImage {
         self.section.len()
     }
 
-    pub fn open(&self) -> Result<Page, Malformed> {
-        block::open_image(&self.section)
+    pub fn version(&self) -> Result<Version, Malformed> {
+        Ok(Version { page: block::open_image(&self.section)?, lsn: self.lsn })
     }
 }
 
@@ -83,7 +85,7 @@ impl Layer {
     /// Opens a layer that is on disk. A layer whose directory is bad, and cannot be mended, comes
     /// back marked as damaged.
     pub async fn load(file: Arc<LayerFile>, offset: u64, info: LayerInfo) -> Self {
-        let mut layer = Self::open(file, offset, info);
+        let mut layer = Self::open(file, offset, info.clone());
         let mut directory = layer.read_directory().await;
         if directory.is_err() {
             let end = offset.saturating_add(info.bytes);

@@ -511,6 +511,6 @@ impl Holes {
 fn damaged_range(segment: &Segment, turn: u32) -> Option<(Lsn, Lsn)> {
     let stack = segment.stack();
     let damaged = Vec::from_iter(stack.layers().iter().filter(|layer| layer.is_damaged()));
-    let info = damaged[(turn as usize).checked_rem(damaged.len())?].info;
+    let info = &damaged[(turn as usize).checked_rem(damaged.len())?].info;
     Some((info.after, info.upto))
 }

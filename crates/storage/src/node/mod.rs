@@ -338,6 +338,7 @@ impl StorageNode {
             stored_bytes: layers.file_bytes + self.intake.journal.file_bytes(),
             copied_bytes: store.copied_bytes.load(Relaxed),
             live_bytes: layers.live_bytes,
+            held_bytes: store.held_bytes.load(Relaxed),
             copy_bytes_per_second: (store.urgent_copies.bytes_per_second())
                 .or(store.layer_writes.bytes_per_second().map(|disk| disk.min(link)))
                 .unwrap_or(0),

@@ -254,6 +254,9 @@ impl StorageNode {
             self.heard = self.store.host.now();
         }
         self.raise_durable(append.durable, append.digest, append.floor);
+        if !append.gaps.is_empty() {
+            self.store.learn_gaps(append.gaps);
+        }
         if !self.admitted {
             return;
         }

@@ -106,8 +106,11 @@ impl Pins {
         let pin = pins.get_mut(&number)?;
         pin.used = now;
         let sound = pin.layers.iter().take_while(|layer| !layer.is_damaged());
-        let describe =
-            |it: &Arc<Layer>| Offered { info: it.info, file: it.file.number, offset: it.offset };
+        let describe = |it: &Arc<Layer>| Offered {
+            info: it.info.clone(),
+            file: it.file.number,
+            offset: it.offset,
+        };
         Some((sound.map(describe).collect(), serving as u32))
     }
 

@@ -78,7 +78,7 @@ pub enum PeerReply {
 
 /// A layer, and where its source has it. Two offers of one source that are equal are of the same
 /// bytes, so a copy can go on from where it stopped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Offered {
     pub info: LayerInfo,

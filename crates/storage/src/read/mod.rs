@@ -266,7 +266,7 @@ async fn serve_read<T>(
 }
 
 /// Rebuilds a page as of the slice `read.upto`, and gives it to `take`. It refuses if the segment
-/// lacks that slice, or has folded later ones into its images (R6).
+/// lacks that slice, or has folded away some version of that time (R6).
 async fn read_page<T>(
     store: &Store,
     remembered: &Remembered,
@@ -287,7 +287,7 @@ async fn read_page<T>(
         contents.tail.read(page, after, upto, &mut recent);
         contents.stack.clone()
     };
-    if stack.folded() > upto {
+    if !stack.is_readable_at(upto) {
         return Err(Refusal::TooOld);
     }
 

@@ -14,7 +14,7 @@ use crate::layer::block::{self, Items};
 use crate::layer::changes::{Changes, Version};
 use crate::layer::{Access, BadBlock, Delta, Form, Key, Layer, Run};
 
-/// Bounds the memory of a read. Only a page with a long history above the floor needs more runs.
+/// Bounds the memory of a read. Only a page with a long history above the horizon needs more runs.
 const RUNS_AT_ONCE: usize = 64;
 
 /// A block is bad, or a record does not fit its page.
@@ -62,8 +62,8 @@ enum Contents {
     Block(Vec<u8>),
 }
 
-/// Returns the page with all that `layers` hold up to `upto`, which must not be before their fold
-/// point. `known` is a version no later than `upto`, if one is at hand.
+/// Returns the page with all that `layers` hold up to `upto`, which must be in none of their
+/// gaps. `known` is a version no later than `upto`, if one is at hand.
 pub async fn rebuild<'a>(
     access: Access<'_>,
     layers: &'a [Arc<Layer>],

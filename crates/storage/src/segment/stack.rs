@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_log::Lsn;
+use ledgerline_protocol::PointSet;
 
 use crate::layer::Layer;
 
@@ -27,6 +28,16 @@ impl Stack {
 
     pub fn folded(&self) -> Lsn {
         self.0.iter().map(|layer| layer.info.folded).max().unwrap_or_default()
+    }
+
+    /// The points at which pages can be rebuilt (R6).
+    pub fn readable(&self) -> PointSet {
+        PointSet::without(self.0.iter().flat_map(|layer| layer.info.gaps()))
+    }
+
+    pub fn is_readable_at(&self, point: Lsn) -> bool {
+        let mut folded_later = self.0.iter().filter(|layer| layer.info.folded > point);
+        !folded_later.any(|layer| layer.info.gaps().any(|gap| gap.contains(&point)))
     }
 
     pub fn damaged(&self) -> Option<&Arc<Layer>> {

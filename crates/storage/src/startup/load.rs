@@ -129,14 +129,14 @@ async fn load_stack(
     files: &mut BTreeMap<u64, Arc<LayerFile>>,
 ) -> Result<Stack, LoadError> {
     let mut layers = Vec::new();
-    for &StoredLayer { file: number, offset, info, damaged } in stored {
+    for &StoredLayer { file: number, offset, ref info, damaged } in stored {
         let file = match files.entry(number) {
             Entry::Occupied(open) => open.get().clone(),
             Entry::Vacant(slot) => {
                 slot.insert(LayerFile::open(disk, identity, number).await?).clone()
             }
         };
-        let layer = Layer::open(file, offset, info);
+        let layer = Layer::open(file, offset, info.clone());
         // The scrubber reads only as much as the file has.
         if damaged || offset.saturating_add(info.bytes) > layer.file.bytes {
             layer.mark_damaged();

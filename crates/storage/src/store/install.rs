@@ -209,7 +209,7 @@ fn stored_layers(stack: &Stack) -> Vec<StoredLayer> {
     let stored = |it: &Arc<Layer>| StoredLayer {
         file: it.file.number,
         offset: it.offset,
-        info: it.info,
+        info: it.info.clone(),
         damaged: it.is_damaged(),
     };
     stack.layers().iter().map(stored).collect()

@@ -11,6 +11,7 @@ mod unfiltered;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
@@ -20,7 +21,7 @@ use install::Installed;
 use ledgerline_host::{BadFrames, Counter, Disk, Host, Instant, Link, Priority};
 use ledgerline_log::{Epoch, GroupId, Lsn};
 use ledgerline_protocol::message::{Reply, ReplyBody};
-use ledgerline_protocol::{DurablePoint, Generation, History, View, codec};
+use ledgerline_protocol::{DurablePoint, Generation, History, PointSet, View, codec};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use unfiltered::Unfiltered;
@@ -99,6 +100,10 @@ pub struct Store {
     pub removed_files: Arc<RemovedFiles>,
 
     pub known: Mutex<Known>,
+    /// Leaves out the gaps that leaders have told this boot of. See [`Self::needed`].
+    outside_gaps: Mutex<PointSet>,
+    /// The bytes that the layers keep only for old read points that are still needed.
+    pub held_bytes: AtomicU64,
     pub segments: Mutex<Segments>,
     pub ring: Mutex<Ring>,
     /// Held while the manifest is replaced.
@@ -164,6 +169,8 @@ impl Store {
             identity,
             limits,
             known: Mutex::new(known),
+            outside_gaps: Mutex::default(),
+            held_bytes: AtomicU64::new(0),
             segments: Mutex::default(),
             ring: Mutex::new(ring),
             manifest_generation: AtomicU64::new(manifest.generation),
@@ -192,6 +199,19 @@ impl Store {
 
     pub fn known(&self) -> Known {
         self.known.lock().clone()
+    }
+
+    /// The points at which a reader may still ask for a page (R6).
+    pub fn needed(&self) -> PointSet {
+        let floor = self.known.lock().floor;
+        self.outside_gaps.lock().at_or_above(floor)
+    }
+
+    /// A point that nobody needs is never needed again, so gaps add up, whoever told of them and when.
+    pub fn learn_gaps(&self, gaps: Vec<Range<Lsn>>) {
+        let told = PointSet::without(gaps).and_all_from(self.known.lock().durable);
+        let needed = self.needed().intersection(&told).bounded();
+        *self.outside_gaps.lock() = needed;
     }
 
     pub fn view(&self) -> View {

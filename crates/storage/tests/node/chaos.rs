@@ -53,15 +53,7 @@ fn the_same_holds_at_every_old_point_while_snapshots_keep_long_histories() {
         println!("seed {seed}");
         simulate(seed, NODES, async |fleet| {
             let mut rng = fleet.sim.rng();
-            for node in 0..NODES {
-                fleet.limits.step_bytes = *rng.pick(&[64, 128, 512]);
-                fleet.limits.block_bytes = *rng.pick(&[16, 64, 256]);
-                fleet.limits.fold_bytes = *rng.pick(&[8, 32, 1024]);
-                fleet.limits.flush_bytes = *rng.pick(&[2 << 10, 16 << 10]);
-                fleet.limits.cache_bytes = *rng.pick(&[16 << 10, 1 << 20]);
-                fleet.machines[node].kill();
-                fleet.start_and_admit(node).await;
-            }
+            vary_limits(fleet, &mut rng).await;
             for _ in 0..25 {
                 write(fleet, &mut rng, true).await;
                 if rng.chance(0.2) {
@@ -69,13 +61,7 @@ fn the_same_holds_at_every_old_point_while_snapshots_keep_long_histories() {
                     fleet.floor = points.take(1 + rng.below(400)).last().unwrap_or(fleet.floor);
                 }
                 if rng.chance(0.3) {
-                    // Too much for parity to mend.
-                    let drive = fleet.machines[1 + rng.below(NODES - 1)].drive();
-                    let files = drive.files().into_iter();
-                    let layers = files.filter(|(name, _)| name.contains("layers"));
-                    if let Some((name, size)) = layers.max_by_key(|&(_, size)| size) {
-                        (0..size).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 3));
-                    }
+                    ruin_a_file(fleet, &mut rng);
                 }
                 fault(fleet, &mut rng).await;
                 let points: Vec<_> = durable_points(fleet).collect();
@@ -86,6 +72,64 @@ fn the_same_holds_at_every_old_point_while_snapshots_keep_long_histories() {
             }
             recover(fleet).await;
         });
+    }
+}
+
+#[test]
+fn the_same_holds_while_pinned_points_come_and_go() {
+    for seed in seeds(0..12) {
+        println!("seed {seed}");
+        simulate(seed, NODES, async |fleet| {
+            let (mut rng, mut pins, mut former) = (fleet.sim.rng(), Vec::new(), Vec::new());
+            if seed % 3 > 0 {
+                vary_limits(fleet, &mut rng).await;
+            }
+            let (most_new, ending) = (*rng.pick(&[2, 4, 12]), *rng.pick(&[0.02, 0.2]));
+            for _ in 0..25 {
+                let horizon = fleet.durable;
+                write(fleet, &mut rng, true).await;
+                former.extend(pins.extract_if(.., |_| rng.chance(ending)));
+                let recent: Vec<_> = durable_points(fleet).filter(|&lsn| lsn >= horizon).collect();
+                pins.extend((0..rng.below(most_new).min(recent.len())).map(|_| *rng.pick(&recent)));
+                pins.sort_unstable();
+                fleet.keep_only(&pins);
+                if rng.chance(0.2) {
+                    ruin_a_file(fleet, &mut rng);
+                }
+                fault(fleet, &mut rng).await;
+                for points in [&pins, &former, &durable_points(fleet).collect()] {
+                    for _ in 0..(4 * points.len()).min(25) {
+                        let at = *rng.pick(points);
+                        read_at(fleet, &mut rng, at).await;
+                    }
+                }
+            }
+            recover(fleet).await;
+            for (node, &pin) in (0..NODES).cycle().zip(&pins).take(6) {
+                fleet.until_pages_are_served_at(node, pin).await;
+            }
+        });
+    }
+}
+
+async fn vary_limits(fleet: &mut Fleet, rng: &mut Rng) {
+    for node in 0..NODES {
+        fleet.limits.step_bytes = *rng.pick(&[64, 128, 512]);
+        fleet.limits.block_bytes = *rng.pick(&[16, 64, 256]);
+        fleet.limits.fold_bytes = *rng.pick(&[8, 32, 1024]);
+        fleet.limits.flush_bytes = *rng.pick(&[2 << 10, 16 << 10]);
+        fleet.limits.cache_bytes = *rng.pick(&[16 << 10, 1 << 20]);
+        fleet.machines[node].kill();
+        fleet.start_and_admit(node).await;
+    }
+}
+
+/// Does too much damage for parity to mend.
+fn ruin_a_file(fleet: &Fleet, rng: &mut Rng) {
+    let drive = fleet.machines[1 + rng.below(NODES - 1)].drive();
+    let layers = drive.files().into_iter().filter(|(name, _)| name.contains("layers"));
+    if let Some((name, size)) = layers.max_by_key(|&(_, size)| size) {
+        (0..size).step_by(64).for_each(|offset| drive.flip_bit(&name, offset, 3));
     }
 }
 
@@ -286,5 +330,6 @@ async fn probe(fleet: &mut Fleet, rng: &mut Rng) {
 async fn read_at(fleet: &mut Fleet, rng: &mut Rng, at: Lsn) {
     let pages = *rng.pick(&[1, PAGES, PAGES]);
     let read = fleet.read(rng.below(NODES), PageId(rng.range(0..pages)), at).await;
-    assert!(read != Err(Refusal::TooOld) || at < fleet.floor, "folded above the floor");
+    let is_given_up = at < fleet.floor || fleet.gaps.iter().any(|gap| gap.contains(&at));
+    assert!(read != Err(Refusal::TooOld) || is_given_up, "folded across {at}, which is needed");
 }

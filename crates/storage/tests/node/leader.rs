@@ -14,7 +14,7 @@ use ledgerline_protocol::history::Cut;
 use ledgerline_protocol::message::*;
 use ledgerline_protocol::metadata::{Mark, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState};
 use ledgerline_protocol::{
-    DurablePoint, Geometry, History, Layout, NodeId, SegmentId, View, codec,
+    DurablePoint, Geometry, History, Layout, NodeId, PointSet, SegmentId, View, codec,
 };
 use ledgerline_simhost::Rng;
 use parking_lot::Mutex;
@@ -35,6 +35,7 @@ pub struct Leader {
     pub history: History,
     pub durable: Lsn,
     pub floor: Lsn,
+    pub gaps: Vec<std::ops::Range<Lsn>>,
     pub marks: BTreeMap<NodeId, Mark>,
     pub copy_budget: u64,
     /// Numbers assignments and questions.
@@ -92,6 +93,7 @@ impl Leader {
             history: History::default(),
             durable: Lsn::ZERO,
             floor: Lsn::ZERO,
+            gaps: Vec::new(),
             marks: BTreeMap::new(),
             copy_budget: 64 << 20,
             serial: 0,
@@ -279,6 +281,7 @@ impl Leader {
             durable,
             digest,
             floor,
+            gaps: self.gaps.clone(),
             hears_you: true,
             ack_all,
             batches,
@@ -346,6 +349,12 @@ impl Leader {
             self.floor = self.durable;
             self.commit(1, nodes).await;
         }
+    }
+
+    /// Gives up every point before the durable one, but for `pins`, which are in order.
+    pub fn keep_only(&mut self, pins: &[Lsn]) {
+        let needed = PointSet::of_points(pins.iter().copied().chain([self.durable]));
+        (self.floor, self.gaps) = (needed.floor(), needed.gaps_above_floor().to_vec());
     }
 
     pub fn catch_up(&self, node: usize, upto: Lsn, urgent: bool) {
@@ -434,9 +443,13 @@ impl Leader {
 
     /// Like [`Self::check_pages`], but waits for repairs.
     pub async fn until_pages_are_served(&mut self, node: usize) {
+        self.until_pages_are_served_at(node, self.durable).await;
+    }
+
+    pub async fn until_pages_are_served_at(&mut self, node: usize, at: Lsn) {
         let started = self.host.now();
         for page in (0..PAGES).map(PageId) {
-            while self.read(node, page, self.durable).await.is_err() {
+            while self.read(node, page, at).await.is_err() {
                 assert!(self.host.now().since(started) < PATIENCE, "{page:?} is never served");
                 self.host.sleep(20 * TICK).await;
             }

@@ -15,6 +15,7 @@ mod largest_allocation;
 mod leader;
 mod model;
 mod pages;
+mod pins;
 mod probes;
 mod reads;
 mod real_files;

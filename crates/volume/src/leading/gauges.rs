@@ -25,6 +25,7 @@ pub struct Gauges {
     replica_lag: Gauge,
     snapshot_age: Gauge,
     snapshot_log: Gauge,
+    snapshot_held: Gauge,
     snapshot_log_limit: Gauge,
     archive_lag: Gauge,
     archive_gap: Gauge,
@@ -63,14 +64,14 @@ impl Gauges {
                 .gauge("blocked_groups", "Groups that a commit or recovery is waiting for"),
             replica_lag: metrics
                 .gauge("replica_lag_milliseconds", "The lag of the replica furthest behind"),
-            snapshot_age: metrics.gauge(
-                "oldest_snapshot_seconds",
-                "The age of the snapshot that holds back most log",
-            ),
+            snapshot_age: metrics
+                .gauge("oldest_snapshot_seconds", "The age of the oldest snapshot"),
             snapshot_log: metrics
-                .gauge("oldest_snapshot_log_bytes", "The log that it holds back, for one copy"),
+                .gauge("oldest_snapshot_log_bytes", "The log that has followed it, for one copy"),
+            snapshot_held: metrics
+                .gauge("oldest_snapshot_held_bytes", "The disk that it holds, for one copy"),
             snapshot_log_limit: metrics
-                .gauge("snapshot_log_limit_bytes", "A snapshot that holds back more is ended"),
+                .gauge("snapshot_log_limit_bytes", "A snapshot that holds more is ended"),
             archive_lag: metrics.gauge(
                 "archive_lag_milliseconds",
                 "Commits acknowledged within this time may not be in the archive",
@@ -121,6 +122,7 @@ impl Gauges {
     pub fn report_snapshot(&self, oldest: Option<&OldestSnapshot>) {
         self.snapshot_age.set(oldest.map_or(0, |it| it.age.as_secs() as i64));
         self.snapshot_log.set(oldest.map_or(0, |it| it.log_bytes as i64));
+        self.snapshot_held.set(oldest.map_or(0, |it| it.held_bytes as i64));
         self.snapshot_log_limit.set(oldest.map_or(0, |it| it.limit_bytes as i64));
     }
 

@@ -34,9 +34,9 @@ impl CopyPlan {
     }
 
     /// The layer that holds the file's byte at `position`, and where in that layer it is.
-    pub fn locate(&self, position: u64) -> Option<(Offered, u64)> {
+    pub fn locate(&self, position: u64) -> Option<(&Offered, u64)> {
         let before = self.whole_layers(position);
-        Some((*self.layers.get(before)?, position - bytes_of(&self.layers[..before])))
+        Some((self.layers.get(before)?, position - bytes_of(&self.layers[..before])))
     }
 
     /// Has a restart keep layer file `number`, and go on with it.
@@ -57,7 +57,7 @@ pub fn bytes_of(layers: &[Offered]) -> u64 {
 
 /// Where the layers end, if they leave no gap after `start`.
 pub fn covered_from(start: Lsn, layers: &[Offered]) -> Option<Lsn> {
-    layers.iter().map(|layer| layer.info).try_fold(start, |end, info| {
+    layers.iter().map(|layer| &layer.info).try_fold(start, |end, info| {
         (info.after <= end && info.after < info.upto && info.folded <= info.upto)
             .then_some(end.max(info.upto))
     })

@@ -184,7 +184,7 @@ impl Transfer<'_> {
         let file = finished.map_err(|error| self.copier.refused(self.job, &error))?;
         let (mut layers, mut offset) = (Vec::new(), 0);
         for offered in &self.plan.layers {
-            let layer = Layer::load(file.clone(), offset, offered.info).await;
+            let layer = Layer::load(file.clone(), offset, offered.info.clone()).await;
             let step_bytes = self.copier.store.limits.step_bytes;
             if layer.is_damaged() || layer.verify(step_bytes, |_| async {}).await.is_err() {
                 let group = self.job.segment.group.0;
