@@ -10,7 +10,6 @@ import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import urlsplit
 
 from rebuild import Cluster, total
 
@@ -37,8 +36,7 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> None:
     cluster.sql(f"""CREATE TABLE accounts (id bigint PRIMARY KEY, passes bigint, token uuid);
         INSERT INTO accounts SELECT i, 0, gen_random_uuid() FROM generate_series(1, {args.rows}) i""")
     nodes = {node["role"]: node for node in cluster.status()["nodes"]}
-    url = urlsplit(cluster.dsn)
-    replica = url._replace(netloc=f"{url.netloc.rpartition('@')[0]}@{nodes['replica']['sql']}", query="").geturl()
+    replica = nodes["replica"]["dsn"]
     pipe = subprocess.PIPE
     with subprocess.Popen(["psql", replica, "-XAtq"], text=True, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT) as report:
         # A new writer keeps all the log until it has had time to hear from every replica.

@@ -36,8 +36,8 @@ QUIET_SECONDS = 3
 
 
 class Cluster(Testbed):
-    def __init__(self, args, folder, shape="--groups 1", replicas=0):
-        shape += f" --group-mb {max(4 * args.mb, 1024)} --storage-nodes 9 --replicas {replicas} --cache-mb 512"
+    def __init__(self, args, folder, shape="--groups 1", replicas=0, nodes=9):
+        shape += f" --group-mb {max(4 * args.mb, 1024)} --storage-nodes {nodes} --replicas {replicas} --cache-mb 512"
         super().__init__(args.binary, Path(folder, "cluster"), args.port, shape.split())
 
     def sql(self, text):
@@ -145,7 +145,7 @@ def measure(args: argparse.Namespace, cached: bool) -> None:
     # Standbys start once the zone has been out for the grace.
     shape = f"--groups 3 --journal-mb 128 --repair-grace-s {5 if args.standbys else 100_000}"
     with (tempfile.TemporaryDirectory(prefix="ledgerline-rebuild-") as folder,
-          Cluster(args, folder, shape, replicas=int(args.writer)) as cluster):
+          Cluster(args, folder, shape, replicas=int(args.writer), nodes=18 if args.one_segment else 9) as cluster):
         cluster.kill(cluster.storage("c"))
         fill(cluster, 3 * args.mb)
         cluster.wait_until_quiet()
@@ -160,6 +160,7 @@ def main():
     parser.add_argument("--mb", type=int, default=3000, help="each segment's size; the disk needs about 24 times this")
     parser.add_argument("--standbys", action="store_true", help="wait for standbys before the node is killed")
     parser.add_argument("--writer", action="store_true", help="kill the writer too")
+    parser.add_argument("--one-segment", action="store_true", help="give each node one segment, so that one copy has the whole disk")
     parser.add_argument("--runs", type=int, default=4)
     parser.add_argument("--port", type=int, default=5440)
     args = parser.parse_args()

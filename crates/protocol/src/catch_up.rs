@@ -42,17 +42,18 @@ pub fn wants(
         }
         // A group with fewer than four current voters cannot commit, so it is urgent.
         let up = |segment: &Segment| roster.condition(now, segment.node) == Condition::Up;
+        let heard = |segment: &Segment| up(segment) && !roster.is_suspect(now, segment.node);
         let current =
-            |segment: &Segment| up(segment) && quorum.complete(segment.id) >= durable.of(group);
+            |segment: &Segment| heard(segment) && quorum.complete(segment.id) >= durable.of(group);
         let copies = members.iter().map(|member| member.voter).filter(current).count();
 
-        // Name the sources of each segment that is behind, with slow disks last.
+        // Name the sources of each segment that is behind, with slow and silent ones last.
         for behind in segments().filter(up) {
             // No commit waits for a standby unless a voter of its zone is missing.
             let standby_of = members.iter().position(|member| member.standby == Some(behind));
             let is_spare = standby_of.is_some_and(|at| {
                 let mut zone = layout.sibling(members, at).into_iter().chain([at]);
-                zone.all(|at| up(&members[at].voter))
+                zone.all(|at| heard(&members[at].voter))
             });
             let copies = if is_spare { COPIES + copies } else { copies };
             let urgent = copies < WRITE_QUORUM;
@@ -67,7 +68,7 @@ pub fn wants(
                 .map(|source| source.node)
                 .collect();
             let slow = |node| roster.get(node).is_some_and(|contact| contact.slow_since.is_some());
-            sources.sort_by_key(|&node| (slow(node), scramble(node, behind.id.0.into())));
+            sources.sort_by_key(|&node| (roster.is_suspect(now, node), slow(node), scramble(node, behind.id.0.into())));
             if !sources.is_empty() {
                 wants
                     .entry(behind.node)

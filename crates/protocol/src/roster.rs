@@ -323,6 +323,17 @@ impl Roster {
         self.answers(now, node) && heard.is_some_and(|heard| now.since(heard) < JUST_NOW)
     }
 
+    /// Whether the node is away, or has been silent for long enough to begin a copy in its place. That
+    /// changes no seat, so a wrong suspicion costs only the copy.
+    pub fn is_suspect(&self, now: Instant, node: NodeId) -> bool {
+        let heard = self.get(node).and_then(|contact| contact.heard).unwrap_or_default();
+        match self.condition(now, node) {
+            Condition::Up => now.since(heard.max(self.attentive_since)) > JUST_NOW,
+            Condition::Away(time) => time > JUST_NOW,
+            Condition::Gone => true,
+        }
+    }
+
     /// Returns the size of the smallest journal that any node has reported, or `u64::MAX` while
     /// none has.
     pub fn smallest_journal(&self) -> u64 {

@@ -18,7 +18,7 @@ use crate::membership::Changes;
 use crate::placement::Placer;
 use crate::recovery::Facts;
 use crate::repair::Repair;
-use crate::roster::{Condition, UP_WITHIN};
+use crate::roster::Condition;
 use crate::{Layout, NodeId};
 
 /// When groups have standbys. A group that cannot commit gets one in any case.
@@ -69,7 +69,7 @@ impl Standbys {
         }
         let usurpers = roster.usurpers(now, next);
         let may_hold = |node| !repair.is_leaving(now, roster, node) && !usurpers.contains(&node);
-        let mut placer = Placer::for_standbys(next, |node| may_hold(node) && is_up(node));
+        let mut placer = Placer::for_standbys(next, |node| may_hold(node) && is_up(node) && !roster.is_suspect(now, node));
         let mut room = SpareRoom::new(now, next, facts, recent, &mut self.evictions);
 
         for group in (0..next.groups.len() as u32).map(GroupId).filter(|&it| !changes.contains(it))
@@ -136,8 +136,9 @@ impl Judge<'_> {
             other != zone && !has_learner(other) && other.iter().all(is_away)
         };
         // The copy begins before repair's grace is over. With fewer voters no seat can change (R13).
-        let is_awaited = voters().filter(is_up).count() == READ_QUORUM
-            && zone.iter().any(|&at| self.has_been_away(members[at].voter.node, UP_WITHIN));
+        let is_suspect = |voter: Segment| roster.is_suspect(self.now, voter.node);
+        let is_awaited = voters().filter(is_up).filter(|&it| !is_suspect(it)).count() == READ_QUORUM
+            && zone.iter().any(|&at| is_suspect(members[at].voter));
         let need = if is_awaited
             || policy.standbys == StandbyPolicy::Always
             || self.repair.have_arrivals_settled(self.now) && zones.iter().any(is_out)

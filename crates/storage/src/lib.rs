@@ -51,3 +51,4 @@ pub mod formats {
     pub use crate::peer::copy::CopyPlan;
     pub use crate::peer::{PeerReply, PeerRequest};
 }
+pub(crate) fn knob(c: char) -> bool { static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::fs::read_to_string("/tmp/store-knobs").unwrap_or_default()); K.contains(c) } // KNOB

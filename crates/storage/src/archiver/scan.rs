@@ -69,7 +69,7 @@ pub async fn write_records(
 async fn page_at(store: &Store, segment: &Arc<Segment>, page: PageId, upto: Lsn) -> Option<Page> {
     let mut recent = Changes::default();
     let stack = {
-        let mut contents = segment.contents.lock();
+        let mut contents = segment.lock_after(|it| it.tail.index_step(upto));
         contents.tail.read(page, Lsn::ZERO, upto, &mut recent);
         Some(contents.stack.clone()).filter(|stack| stack.folded() <= upto)?
     };

@@ -27,12 +27,8 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn take(store: &Store, segment: Arc<Segment>, after: Lsn) -> Self {
-        let durable = store.known().durable;
-        let (slices, stack) = {
-            let contents = segment.contents.lock();
-            let upto = segment.complete().min(durable);
-            (contents.tail.copy_between(after, upto), contents.stack.clone())
-        };
+        let mut slices = tail::Tail::default();
+        let stack = segment.copy_tail(after, store.known().durable, &mut slices);
         let mut recent = Vec::new();
         let mut recent_bytes = Vec::new();
         for (lsn, encoded) in slices.between(after, Lsn::MAX) {

@@ -65,11 +65,7 @@ async fn write_layers(
     let mut flushed = FxHashMap::default();
     let mut slices = Tail::default();
     for segment in store.segments().values() {
-        let stack = {
-            let contents = segment.contents.lock();
-            contents.tail.copy_upto(segment.complete().min(durable), &mut slices);
-            contents.stack.clone()
-        };
+        let stack = segment.copy_tail(Lsn::ZERO, durable, &mut slices);
         if slices.end() > slices.base() {
             assert!(slices.end() <= durable, "a layer holds only durable slices (R4)");
             let (draft, pages) = write_layer(store, output, &stack, &slices).await?;

@@ -103,7 +103,7 @@ async fn write(
         offsets.push(output.position());
         for start in (0..layer.info.bytes).step_by(store.limits.step_bytes) {
             let length = (layer.info.bytes - start).min(store.limits.step_bytes as u64);
-            let Ok(bytes) = layer.read_sound_bytes(start, length as usize).await else {
+            let Ok((bytes, _)) = layer.read_sound_bytes(start, length as usize).await else {
                 return Ok(None);
             };
             output.buffer().extend(bytes);

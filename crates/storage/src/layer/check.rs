@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use super::block::{self, Extent};
 use super::index::IndexPage;
-use super::{ALL_PAGES, BadBlock, Layer, Unsound};
+use super::{ALL_PAGES, BadBlock, Boundaries, Layer, Unsound};
 
 /// Some bytes of a layer, and where in it they start.
 #[derive(Clone, Copy)]
@@ -32,19 +32,19 @@ impl<'a> Sample<'a> {
 
 impl Layer {
     /// Some of the layer's bytes as they are stored, mended if need be, and fit to be stored again.
-    pub async fn read_sound_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, BadBlock> {
+    pub async fn read_sound_bytes(&self, offset: u64, length: usize) -> Result<(Vec<u8>, Boundaries), BadBlock> {
         let (start, mut bytes) = (self.offset + offset, Vec::new());
         match self.file.read_checked(start..start + length as u64, &mut bytes).await {
             Ok(()) => {}
             Err(Unsound::NoRecord) => self.read(offset, length, &mut bytes).await?,
             Err(error @ Unsound::Unmendable(_)) => return Err(self.bad(error)),
         }
-        self.check_bytes(start, &bytes).await.map(|()| bytes)
+        self.check_bytes(start, &bytes).await.map(|boundaries| (bytes, boundaries))
     }
 
     /// Checks what the layer has of `bytes`, which were read at `file_offset` of its file. It is
     /// these very bytes that are judged, whatever the disk would give now.
-    pub async fn check_bytes(&self, file_offset: u64, bytes: &[u8]) -> Result<(), BadBlock> {
+    pub async fn check_bytes(&self, file_offset: u64, bytes: &[u8]) -> Result<Boundaries, BadBlock> {
         let skipped = self.offset.saturating_sub(file_offset).min(bytes.len() as u64) as usize;
         let offset = file_offset.saturating_sub(self.offset);
         let sample = Sample { offset, bytes: &bytes[skipped..] };
@@ -56,15 +56,21 @@ impl Layer {
         let sealed = |extent: Extent| {
             self.complete(sample, extent, move |it| directory.salt.is_sound(extent.offset, it))
         };
+        let mut ends = Vec::new();
         for place in directory.concerning(range.clone()).collect::<Vec<_>>() {
             let index = IndexPage::decode(place, block::body(&sealed(place.extent).await?));
             for block in index.map_err(|error| self.bad(error))?.blocks(&ALL_PAGES) {
                 if block.overlaps(&range) {
                     sealed(block).await?;
+                    ends.push(block.end());
                 }
             }
+            ends.push(place.extent.end());
         }
-        Ok(())
+        ends.retain(|&end| range.start < end && end <= range.end);
+        ends.sort_unstable();
+        ends.dedup();
+        Ok(Boundaries { salt: directory.salt.0, ends })
     }
 
     /// The extent's bytes, if they are sound: from the sample as far as it has them, and otherwise

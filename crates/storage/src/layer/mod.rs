@@ -7,6 +7,7 @@
 //! durable, so no cut ever touches one (R4).
 
 mod access;
+mod arrival;
 pub mod block;
 mod builder;
 mod cache;
@@ -24,6 +25,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 pub use access::Access;
+pub use arrival::{Arrival, Boundaries};
 use block::Extent;
 pub use block::Key;
 pub use builder::{Builder, Draft, Totals};

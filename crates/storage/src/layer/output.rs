@@ -60,6 +60,7 @@ pub struct Output<'s> {
     /// If set, it makes all writes to the layer file.
     behind: Option<WriteBehind>,
     resumable: bool,
+    direct: Option<Arc<dyn File>>, // KNOB
     encoder: Encoder,
     buffer: Vec<u8>,
     written: u64,
@@ -91,6 +92,7 @@ impl<'s> Output<'s> {
             files: None,
             behind: None,
             resumable: false,
+            direct: None, // KNOB
             encoder: Encoder::new(to.identity.stripe, number, 0),
             buffer: Vec::new(),
             written: 0,
@@ -203,6 +205,7 @@ impl<'s> Output<'s> {
     /// Writes the buffer out if it holds a step's worth.
     pub async fn spill(&mut self) -> io::Result<()> {
         let step = self.to.limits.step_bytes;
+        if self.behind.is_some() && crate::knob('d') && self.buffer.len() < 8 << 20 { return Ok(()); } // KNOB
         if self.buffer.len() < step {
             return Ok(());
         }
@@ -221,8 +224,10 @@ impl<'s> Output<'s> {
         if self.written - self.synced >= steps * step as u64 {
             let host = self.to.host;
             let started = host.now();
-            self.sync(&files).await?;
+            self.begin_sync(&files).await?;
+            if crate::knob('s') { self.end_sync().await?; } // KNOB
             if !hurried {
+                self.end_sync().await?;
                 host.sleep(host.now().since(started).min(MAX_REST)).await;
             }
         }
@@ -242,6 +247,8 @@ impl<'s> Output<'s> {
             self.encoder.add(&self.buffer[..length]);
             let rest = self.buffer.split_off(length);
             let bytes = std::mem::replace(&mut self.buffer, rest);
+            let file = if crate::knob('d') { if self.direct.is_none() { self.direct = Some(self.to.disk.open_uncached(&self.to.identity.layer_file(self.number)).await?); } self.buffer.reserve(9 << 20); self.direct.clone().unwrap() } else { files.layers.clone() }; // KNOB
+            let files = Files { layers: file, parity: files.parity.clone() }; // KNOB
             behind.write(files.layers.clone(), self.written, bytes).await;
         } else {
             files.layers.write_at(self.written, &self.buffer[..length]).await?;
@@ -281,28 +288,42 @@ impl<'s> Output<'s> {
         }
     }
 
-    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
     async fn sync(&mut self, files: &Files) -> io::Result<()> {
-        let started = self.to.host.now();
-        if let Some(behind) = &self.behind {
-            behind.drain().await?;
-        }
-        synced(self.to.host, files.layers.sync().await).await;
-        self.time_disk(0, started);
-        self.synced = self.written;
+        self.begin_sync(files).await?;
+        self.end_sync().await
+    }
+
+    /// Syncs the layer file, and then writes the records of the stripes that are now whole in it.
+    /// If another thread does the writing, this does not wait for that.
+    async fn begin_sync(&mut self, files: &Files) -> io::Result<()> {
+        let (host, files, resumable) = (self.to.host.clone(), files.clone(), self.resumable);
         let records = self.encoder.take_records();
-        if !records.is_empty() {
-            files.parity.write_at(self.parity_written, &records).await?;
-            let start = self.parity_written;
-            self.parity_written += records.len() as u64;
-            if self.resumable {
-                synced(self.to.host, files.parity.sync().await).await;
-            } else {
-                files.parity.write_back(start..self.parity_written);
+        let place = self.parity_written..self.parity_written + records.len() as u64;
+        (self.synced, self.parity_written) = (self.written, place.end);
+        self.written_metric.inc_by(records.len() as u64);
+        let sync = async move {
+            synced(&host, files.layers.sync().await).await;
+            if !records.is_empty() {
+                files.parity.write_at(place.start, &records).await?;
+                match resumable {
+                    true => synced(&host, files.parity.sync().await).await,
+                    false => files.parity.write_back(place),
+                }
             }
-            self.written_metric.inc_by(records.len() as u64);
+            Ok(())
+        };
+        if let Some(behind) = &mut self.behind {
+            return behind.begin_sync(Box::pin(sync)).await;
         }
-        Ok(())
+        let started = self.to.host.now();
+        sync.await.inspect(|()| self.time_disk(0, started))
+    }
+
+    async fn end_sync(&mut self) -> io::Result<()> {
+        match &mut self.behind {
+            Some(behind) => behind.end_sync().await,
+            None => Ok(()),
+        }
     }
 
     /// Makes the files' contents durable. `Store::install` does the same for their names.

@@ -9,7 +9,7 @@ use ledgerline_log::{GroupId, Lsn};
 use parking_lot::Mutex;
 
 use super::{CopyStep, Offered, PeerReply, answer};
-use crate::layer::Layer;
+use crate::layer::{Boundaries, Layer};
 use crate::queue::Queue;
 use crate::store::{Known, Store};
 
@@ -55,6 +55,7 @@ pub async fn run(store: Arc<Store>, donations: Arc<Queue<Donation>>, pins: Arc<P
         pins.release(|_, pin| now.since(pin.used) >= PIN_LIFE);
         let Some(Donation { link, call, step }) = next else { continue };
         // Serve the step. One that cannot be served is declined, and `Close` has no answer.
+        let chunk = |bytes: Vec<u8>, boundaries| PeerReply::Chunk { call, bytes: bytes.into(), boundaries };
         let given = match step {
             CopyStep::Open { pin, group, after, until, .. } => {
                 let offer = pins.open(&store, pin, group, (after, until));
@@ -71,12 +72,12 @@ pub async fn run(store: Arc<Store>, donations: Arc<Queue<Donation>>, pins: Arc<P
             {
                 Some((group, layer)) => {
                     let bytes = read(&store, group, &layer, offset, length).await;
-                    bytes.map(|bytes| PeerReply::Chunk { call, bytes: bytes.into() })
+                    bytes.map(|(bytes, boundaries)| chunk(bytes, boundaries))
                 }
                 None => None,
             },
             CopyStep::Trial { length } => (length <= MAX_CHUNK_BYTES)
-                .then(|| PeerReply::Chunk { call, bytes: vec![0; length as usize].into() }),
+                .then(|| chunk(vec![0; length as usize], Boundaries::default())),
             CopyStep::Close { pin } => {
                 pins.release(|&number, _| number == pin);
                 continue;
@@ -153,7 +154,7 @@ async fn read(
     layer: &Layer,
     offset: u64,
     length: u32,
-) -> Option<Vec<u8>> {
+) -> Option<(Vec<u8>, Boundaries)> {
     let end = offset.checked_add(length.into())?;
     if length > MAX_CHUNK_BYTES || end > layer.offset + layer.info.bytes {
         return None;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::format::manifest::LayerInfo;
+use crate::layer::Boundaries;
 use crate::store::Store;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +71,8 @@ pub enum PeerReply {
     Chunk {
         call: u64,
         bytes: Bytes,
+        #[serde(default, skip_serializing_if = "codec::is_default")]
+        boundaries: Boundaries,
     },
     Declined {
         call: u64,

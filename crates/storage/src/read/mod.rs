@@ -279,7 +279,7 @@ async fn read_page<T>(
     // Under the segment's lock, copy the page's records from the tail, and note the layers.
     let mut recent = Changes::default();
     let stack = {
-        let mut contents = segment.contents.lock();
+        let mut contents = segment.lock_after(|it| it.tail.index_step(upto));
         if contents.tail.end() < upto {
             return Err(Refusal::TryAnother);
         }

@@ -184,6 +184,13 @@ impl Filters {
         true
     }
 
+    /// Takes the filters a step towards the durable slice `upto`. Says whether that was the last.
+    pub fn step(&mut self, tail: &Tail, upto: Lsn) -> bool {
+        let Some(series) = self.0.as_mut().filter(|_| upto <= tail.end()) else { return true };
+        series.advance(tail, tail.step_end(series.covered, upto));
+        series.covered >= upto
+    }
+
     /// Advances the filters to `base`, or drops them. It must be called before the slices up to
     /// `base` leave the tail.
     pub fn before_rebase(&mut self, tail: &Tail, base: Lsn) {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use ledgerline_host::Instant;
 use ledgerline_log::{GroupId, Lsn};
 use ledgerline_protocol::SegmentId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::segment::key_filter::Filters;
 use crate::segment::stack::Stack;
@@ -77,8 +77,37 @@ impl Segment {
         self.contents.lock().stack.clone()
     }
 
-    pub fn set_stack(&self, stack: Arc<Stack>) {
+    /// Takes steps until one says that it was the last, and keeps the lock from that one on. Whoever
+    /// waits for the lock has it between two steps.
+    pub fn lock_after(&self, mut step: impl FnMut(&mut Contents) -> bool) -> MutexGuard<'_, Contents> {
         let mut contents = self.contents.lock();
+        while !step(&mut contents) {
+            MutexGuard::bump(&mut contents);
+        }
+        contents
+    }
+
+    /// Copies the tail's complete slices in `after < lsn <= durable`, and gives layers that have those
+    /// before the copy's first.
+    pub fn copy_tail(&self, after: Lsn, durable: Lsn, copy: &mut Tail) -> Arc<Stack> {
+        let mut copied_from = None;
+        let contents = self.lock_after(|Contents { tail, .. }| {
+            let upto = self.complete().min(durable);
+            // No cut touches durable slices, but new layers may take them between two steps.
+            if copied_from.replace(tail.base()) != Some(tail.base()) {
+                copy.restart(tail.last_upto(after.min(upto)), tail.bytes_between(after, upto));
+            }
+            let end = tail.step_end(copy.end(), upto);
+            for (lsn, records) in tail.between(copy.end(), end) {
+                copy.push(lsn, records);
+            }
+            end == upto
+        });
+        contents.stack.clone()
+    }
+
+    pub fn set_stack(&self, stack: Arc<Stack>) {
+        let mut contents = self.lock_after(|it| it.filters.step(&it.tail, stack.upto()));
         let Contents { tail, filters, .. } = &mut *contents;
         filters.before_rebase(tail, stack.upto());
         tail.rebase(stack.upto());

@@ -16,6 +16,9 @@ use crate::layer::changes::Changes;
 const LEAST_GROWTH: usize = 64;
 /// A reader is seldom more than this many slices behind.
 const RECENT_SLICES: usize = 32;
+/// The journal's task waits while a tail is locked, and one busy segment's may have all of the journal.
+/// So long work on a tail is done in steps of about this much, a fraction of a millisecond each.
+const STEP_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Tail {
@@ -135,26 +138,37 @@ impl Tail {
         })
     }
 
-    /// Copies the slices up to `lsn` into `copy`.
-    pub fn copy_upto(&self, lsn: Lsn, copy: &mut Tail) {
-        let count = self.count_upto(lsn);
-        copy.base = self.base;
-        self.bytes[..self.start(count)].clone_into(&mut copy.bytes);
-        self.slices[..count].clone_into(&mut copy.slices);
-        copy.index = PageIndex::default();
+    /// Returns the last slice of a step that begins after `after`, and goes no further than `upto`.
+    pub fn step_end(&self, after: Lsn, upto: Lsn) -> Lsn {
+        let first = self.count_upto(after);
+        let limit = self.start(first) + STEP_BYTES;
+        if self.bytes.len() <= limit {
+            return upto;
+        }
+        if crate::knob('l') { return upto; } // KNOB
+        let rest = &self.slices[first..];
+        upto.min(rest[rest.partition_point(|&(_, end)| end < limit)].0)
     }
 
-    /// Returns a copy of the slices in `after < lsn <= upto`.
-    pub fn copy_between(&self, after: Lsn, upto: Lsn) -> Tail {
-        let after = after.min(upto);
-        let (first, end) = (self.count_upto(after), self.count_upto(upto));
-        let start = self.start(first);
-        Tail {
-            base: self.last_upto(after),
-            bytes: self.bytes[start..self.start(end)].to_vec(),
-            slices: self.slices[first..end].iter().map(|&(lsn, end)| (lsn, end - start)).collect(),
-            index: PageIndex::default(),
-        }
+    /// Empties the tail, and gives it room for so many bytes after the slice `base`.
+    pub fn restart(&mut self, base: Lsn, bytes: usize) {
+        (self.base, self.index) = (base, PageIndex::default());
+        self.slices.clear();
+        self.bytes.clear();
+        self.bytes.reserve_exact(bytes);
+    }
+
+    /// Returns the size of the slices in `after < lsn <= upto`.
+    pub fn bytes_between(&self, after: Lsn, upto: Lsn) -> usize {
+        self.start(self.count_upto(upto)).saturating_sub(self.start(self.count_upto(after)))
+    }
+
+    /// Takes the index a step towards `upto`. Says whether it has come that far.
+    pub fn index_step(&mut self, upto: Lsn) -> bool {
+        let indexed = self.slices[..self.index.slices].last().map_or(self.base, |&(lsn, _)| lsn);
+        let end = self.step_end(indexed, upto);
+        self.extend_index(end);
+        end == upto
     }
 
     /// Drops the slices from the first annulled one on. True if there was one.

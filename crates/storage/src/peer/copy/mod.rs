@@ -13,6 +13,7 @@ mod sources;
 mod transfer;
 pub mod trial;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -150,7 +151,7 @@ impl Copier {
         if job.replaced.is_none() && self.is_large(&plan.layers) {
             holdings.saved = plan.save(store, output.number()).await.ok().map(|()| output.number());
         }
-        let transfer = Transfer { copier: self, job, plan, output, invested: Duration::ZERO };
+        let transfer = Transfer { copier: self, job, plan, output, invested: Duration::ZERO, arrivals: BTreeMap::new() };
         self.complete(transfer, Some(&job.source), true, holdings).await
     }
 
@@ -168,7 +169,7 @@ impl Copier {
             self.store.remove_layer_file(number).await;
             return Err(CopyError::Failed);
         }
-        let transfer = Transfer { copier: self, job, plan, output, invested: RESUMED_PATIENCE };
+        let transfer = Transfer { copier: self, job, plan, output, invested: RESUMED_PATIENCE, arrivals: BTreeMap::new() };
         self.complete(transfer, source.as_ref(), false, holdings).await
     }
 

@@ -1,5 +1,6 @@
 //! Moves one copy's bytes from its source into a file, through any interruptions.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use ledgerline_protocol::DurablePoint;
 
 use super::plan::{CopyPlan, bytes_of};
 use super::{Copier, CopyError, CopyJob, budget, sources};
-use crate::layer::{Layer, Output};
+use crate::layer::{Arrival, Layer, Output};
 use crate::peer::{CopyStep, Peer, PeerReply};
 
 /// How soon a source that failed a step is asked again.
@@ -30,6 +31,8 @@ pub struct Transfer<'a> {
     pub output: Output<'a>,
     /// The time that went into fetching the layer that is not yet whole.
     pub invested: Duration,
+    /// By their places in the plan, the layers of which this boot has fetched something.
+    pub arrivals: BTreeMap<usize, Arrival>,
 }
 
 /// Why the bytes stopped coming.
@@ -141,10 +144,10 @@ impl Transfer<'_> {
                 let read = CopyStep::Read { pin, file: layer.file, offset, length };
                 let ends_layer = fetched + u64::from(length) == layer.info.bytes;
                 let chunk = sources::call(store, source, read);
-                asked.push_back(chunk.map(move |answer| (answer, length, ends_layer)));
+                asked.push_back(chunk.map(move |answer| (answer, fetched, length, ends_layer)));
                 requested += u64::from(length);
             }
-            let Some((answer, length, ends_layer)) = asked.next().await else { return Ok(()) };
+            let Some((answer, offset, length, ends_layer)) = asked.next().await else { return Ok(()) };
             let answer = answer.map_err(Stop::Source)?;
             // Each chunk is paid for as it arrives, so none waits for the budget of later ones.
             copier.budget.spend(store, segment, length as usize).await;
@@ -152,7 +155,9 @@ impl Transfer<'_> {
                 return Err(Stop::Needless);
             }
             match answer {
-                PeerReply::Chunk { bytes, .. } if bytes.len() == length as usize => {
+                PeerReply::Chunk { bytes, boundaries, .. } if bytes.len() == length as usize => {
+                    let layer = self.plan.whole_layers(self.output.position());
+                    self.arrivals.entry(layer).or_default().add(offset, &bytes, &boundaries);
                     self.output.buffer().extend_from_slice(&bytes);
                 }
                 _ => return Err(Stop::Source(CopyError::Failed)),
@@ -171,7 +176,8 @@ impl Transfer<'_> {
     }
 
     /// Ends the file after the plan's first `whole` layers, and reads them back. Otherwise one disk's
-    /// bad block could be handed on until every copy had it.
+    /// bad block could be handed on until every copy had it. Commits do not wait for that if a layer was
+    /// sound as it came: it is then as good as one that was flushed here.
     async fn finish(&mut self, whole: usize) -> Result<Vec<Arc<Layer>>, CopyError> {
         self.plan.layers.truncate(whole);
         if !self.copier.is_of_use(self.job, &self.plan.layers) {
@@ -183,10 +189,13 @@ impl Transfer<'_> {
         };
         let file = finished.map_err(|error| self.copier.refused(self.job, &error))?;
         let (mut layers, mut offset) = (Vec::new(), 0);
-        for offered in &self.plan.layers {
+        for (place, offered) in self.plan.layers.iter().enumerate() {
             let layer = Layer::load(file.clone(), offset, offered.info.clone()).await;
             let step_bytes = self.copier.store.limits.step_bytes;
-            if layer.is_damaged() || layer.verify(step_bytes, |_| async {}).await.is_err() {
+            let came_sound = self.arrivals.get(&place).is_some_and(|it| it.vouches_for(&layer));
+            let is_excused = came_sound && self.job.segment.urgent.load(Relaxed);
+            let is_excused = is_excused && !crate::knob('r'); // KNOB
+            if layer.is_damaged() || (!is_excused && layer.verify(step_bytes, |_| async {}).await.is_err()) {
                 let group = self.job.segment.group.0;
                 tracing::warn!("a layer of group {group} that a peer gave has a bad block");
                 return Err(CopyError::Failed);
