@@ -12,12 +12,14 @@ use super::fold::PageFolder;
 use crate::layer::{Draft, Flushed, Output, PageInput};
 use crate::segment::stack::Stack;
 use crate::segment::tail::Tail;
-use crate::segment::{Segment, tail};
+use crate::segment::Segment;
 use crate::store::{Store, WRITE_RETRY};
 
 /// A flush writes this many bytes for each that is journaled meanwhile, so the journal and the tails
 /// grow by no more than that fraction while it runs.
 const BYTES_PER_RECORD_BYTE: u64 = 3;
+/// A busy segment's tail is far larger than the processor's caches, so records are prefetched this far ahead.
+const RECORDS_AHEAD: usize = 16;
 
 pub async fn run(store: Arc<Store>) {
     let host = &store.host;
@@ -86,10 +88,39 @@ async fn write_layer(
     stack: &Stack,
     slices: &Tail,
 ) -> io::Result<(Draft, Vec<PageId>)> {
+    if crate::knob('o') && std::env::args().any(|it| it.starts_with("store-") && it.ends_with('1')) { return Box::pin(old_write_layer(store, output, stack, slices)).await; } // KNOB
+    let order = slices.sort_by_page();
+    let mut ahead = order.iter().skip(RECORDS_AHEAD);
+    let mut folder =
+        PageFolder::new(store, output, stack, stack.layers().len(), store.limits.fold_bytes);
+    let mut input = PageInput::default();
+    let mut pages = Vec::new();
+    for of_page in order.chunk_by(|one, next| one.page == next.page) {
+        for &record in of_page {
+            if let Some(&later) = ahead.next() {
+                slices.prefetch(later);
+            }
+            let (lsn, change) = slices.get(record);
+            input.changes.push(lsn, change);
+        }
+        let page = of_page[0].page;
+        pages.push(page);
+        store.cache.extend_delta(page, (slices.base(), slices.end()), &input.changes);
+        folder.add(page, &mut input).await?;
+    }
+    Ok((folder.finish(slices.base(), slices.end()).await?.flushed(), pages))
+}
+// KNOBS FOLLOW
+async fn old_write_layer(
+    store: &Store,
+    output: &mut Output<'_>,
+    stack: &Stack,
+    slices: &Tail,
+) -> io::Result<(Draft, Vec<PageId>)> {
     let mut records: Vec<(Lsn, &[u8])> = Vec::new();
     let mut order: Vec<(PageId, usize)> = Vec::new();
     for (lsn, encoded) in slices.between(Lsn::ZERO, Lsn::MAX) {
-        for record in tail::records(encoded) {
+        for record in crate::segment::tail::records(encoded) {
             order.push((record.page, records.len()));
             records.push((lsn, record.change));
         }

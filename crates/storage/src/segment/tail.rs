@@ -52,6 +52,15 @@ struct RecordPlace {
     previous: u32,
 }
 
+/// One record of a tail that is being flushed.
+#[derive(Clone, Copy)]
+pub struct SortedRecord {
+    pub page: PageId,
+    slice: u32,
+    /// Of the encoded record.
+    offset: u32,
+}
+
 /// Says where a tail's next slice will go, unless a flush has moved that.
 #[derive(Clone, Copy, Default)]
 pub struct Ends {
@@ -169,6 +178,34 @@ impl Tail {
         let end = self.step_end(indexed, upto);
         self.extend_index(end);
         end == upto
+    }
+
+    /// Lists the records by page, and each page's in the order of the log.
+    pub fn sort_by_page(&self) -> Vec<SortedRecord> {
+        let mut sorted = Vec::new();
+        for (slice, &(_, end)) in (0..).zip(&self.slices) {
+            let mut rest = Records(&self.bytes[self.start(slice as usize)..end]);
+            let mut start = end - rest.0.len();
+            while let Some(Ok(Record { page, .. })) = rest.next() {
+                let offset = u32::try_from(start).expect("a tail is no larger than the journal");
+                sorted.push(SortedRecord { page, slice, offset });
+                start = end - rest.0.len();
+            }
+        }
+        sorted.sort_by_key(|record| record.page);
+        sorted
+    }
+
+    #[inline]
+    pub fn prefetch(&self, record: SortedRecord) {
+        prefetch::for_reading(&self.bytes[record.offset as usize]);
+    }
+
+    /// Returns the record's LSN and change.
+    #[inline]
+    pub fn get(&self, SortedRecord { slice, offset, .. }: SortedRecord) -> (Lsn, &[u8]) {
+        let record = records(&self.bytes[offset as usize..]).next().expect("it was listed");
+        (self.slices[slice as usize].0, record.change)
     }
 
     /// Drops the slices from the first annulled one on. True if there was one.
