@@ -92,7 +92,7 @@ At a fixed rate the loops and the generator each take 4 µs more. So the loops m
 - **A large commit could get a seventh of the batch's room.** The ranges follow the round before, so one worker often has all of such a commit. It then copied leaves that four workers
   would have changed in place, and that the commit's need of storage may not have counted. A round with a large commit now has at most four workers.
 - No simulated node had more than eight cores, so no seed had more than four workers. A quarter of the nodes now have 32.
-- An idle node mapped the same headroom twenty times a second, for 1.6 ms of CPU in each second with huge pages. It now does so only when the allocator has moved on.
+- An idle node mapped the same headroom twenty times a second, for 1.6 ms of CPU in each second with huge pages. It now does so only when the allocator has moved on, and its thread takes 1.0 ms.
 
 ## Against dc51cbb9
 Release builds took turns on one quiet machine, three runs each, with the later load generator for both. *After* has all of the above, and the new statement counters, planner statistics and several databases.
