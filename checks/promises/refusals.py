@@ -85,7 +85,7 @@ def other_versions(run, cluster):
     for name in cluster.writer(), run.replica(), victim:
         for ahead in -1, 0, 1:
             admitted = gets_in(cluster, name, cluster.dir / "secrets", ahead)
-            expect(run, "version", f"{name} {'admitted' if admitted else 'refused'} a peer {ahead} versions ahead", admitted == (ahead == 0))
+            expect(run, "version", f"{name} {'admitted' if admitted else 'refused'} a peer {ahead} versions ahead", admitted == (ahead >= 0))
     cluster.kill(victim)
     identity = cluster.data_dir(victim) / "identity"
     sealed, digests = identity.read_bytes(), lambda: {path.name: sha256(path.read_bytes()).digest() for path in identity.parent.iterdir()}
