@@ -14,7 +14,7 @@ Nodes refused any peer of another wire version, so each release that changed a m
 | A command that finishes the upgrade | It keeps the way back open for longer, but every new cluster would need it too |
 | **The writer raises the version once all nodes answer that they read it** | There is no way back after the last node. A node that is down holds the old version in force, which harms nothing |
 
-A node that restarts sends the older form until it has read the metadata, so receivers always take both. If a node is put back just after the writer has asked it, it is shut out until it is upgraded again. To the others it is a node that is down.
+A node that restarts sends the older form until it has read the metadata, so receivers always take both. If a node is put back just after the writer has asked it, its new connections are refused. Those that it has already made stay open, and it drops what it cannot decode. A release that changes only a message's meaning would have to close them.
 
 A review found a gap by reading, which opens only when a release first deletes an old form. During the move from N+1 to N+2, an N+1 node that restarts sends N's form until it has read
 the metadata, and N+1's commands always do, but N+2 cannot read it. So the old form of a message to the metadata store, or from a command, must stay for one release more.
