@@ -33,3 +33,8 @@ None.
 ## Test
 That seed, in `crates/sim/seeds-that-failed.txt`. `a_deposed_claimants_cut_on_old_metadata_raises_no_alarm`, in `crates/sim/tests/scenarios/rollback.rs`, shows the false alarm and is expected to fail.
 `a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch` fails with the fix that was undone.
+
+## A claim on the copy (open)
+Seed 9300492, of edition 6, fails with the same words at e90ff1c1. The store is swapped for a copy from between the claim and the cut of epoch 3, and a replica claims epoch 4 on it 30 ms later.
+That replica's page reads already carried the third cut, so it could have known that the copy was old. This looks like the system's fault under R13. We have not yet read why the claim did not compare the two.
+With a referee that passes over shorter histories, the claimant never becomes the writer, and the seed passes every other check, so it loses no commit. That referee was not kept.
