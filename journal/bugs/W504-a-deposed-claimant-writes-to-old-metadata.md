@@ -36,5 +36,6 @@ That seed, in `crates/sim/seeds-that-failed.txt`. `a_deposed_claimants_cut_on_ol
 
 ## A claim on the copy (open)
 Seed 9300492, of edition 6, fails with the same words at e90ff1c1. The store is swapped for a copy from between the claim and the cut of epoch 3, and a replica claims epoch 4 on it 30 ms later.
-That replica's page reads already carried the third cut, so it could have known that the copy was old. This looks like the system's fault under R13. We have not yet read why the claim did not compare the two.
+We first blamed the replica, since its page reads already carried the third cut. The trace clears it. It read the true store at 3.367 s, 20 ms before the cut was recorded, and then sent nothing until 3.549 s.
+Its conditional write left before it heard of the cut, and the copy had just the version that it had read. So this is the neighbouring case above, with a claim in place of a cut.
 With a referee that passes over shorter histories, the claimant never becomes the writer, and the seed passes every other check, so it loses no commit. That referee was not kept.
