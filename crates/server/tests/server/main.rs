@@ -16,6 +16,7 @@ mod generated_calls;
 mod grouping_keys;
 mod handshakes;
 mod held_replies;
+mod hidden_rows;
 mod imported_snapshots;
 mod interrupts;
 mod isolation;
