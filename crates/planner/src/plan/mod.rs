@@ -9,7 +9,6 @@
 
 mod access;
 mod alternatives;
-mod barrier;
 mod call_order;
 mod cost;
 mod divisible;
@@ -462,7 +461,7 @@ impl<'c> Planner<'c> {
             }
             Logical::Barrier { input } => {
                 self.shuns_statistics = true;
-                let above = need.hold_back(barrier::is_leakproof);
+                let above = need.hold_back(crate::expr::is_leakproof);
                 (self.plan(input, need)?, above)
             }
             Logical::Append { branches, columns } => {

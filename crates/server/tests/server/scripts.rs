@@ -108,3 +108,4 @@ scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
+scripts!(writable_views instead_of_triggers append_only_rules);

@@ -35,6 +35,7 @@ mod rename;
 mod retype;
 mod rewrite;
 mod role;
+mod rule;
 mod schema;
 mod sequence;
 mod stored_sql;
@@ -176,6 +177,7 @@ async fn change(
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
+        RuleStmt(it) => Box::pin(rule::create(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
         DropStmt(it) => Box::pin(drop::drop(cx, it)),
         TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),

@@ -37,7 +37,7 @@ pub(super) fn find_or_miss(
         ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
             class(cx, Name::from_parts(cx, &parts)?, kind)
         }
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
+        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectRule => {
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
@@ -66,7 +66,7 @@ pub(super) fn find_or_miss(
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
         ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
-        | ObjectRule | ObjectStatisticExt
+        | ObjectStatisticExt
             if is_lenient =>
         {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
@@ -105,14 +105,16 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     }
 }
 
-/// Finds a table's column, constraint or trigger by its name.
+/// Finds a table's column, constraint, rule or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
         ObjectType::ObjectColumn => column(table, name),
         ObjectType::ObjectTabconstraint => constraint(table, name),
+        ObjectType::ObjectRule => {
+            Ok(Item::Rule(table.oid, table.rules()[super::rule::position(table, name)?].oid))
+        }
         _ => {
-            let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
-            let trigger = triggers.find(|trigger| trigger.name == name);
+            let trigger = table.triggers().iter().find(|trigger| trigger.name == name);
             Ok(Item::Trigger(table.oid, trigger.ok_or_else(|| no_trigger(table, name))?.oid))
         }
     }

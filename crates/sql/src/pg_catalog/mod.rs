@@ -16,6 +16,7 @@ pub(crate) mod partitions;
 mod publications;
 mod rights;
 mod routines;
+mod rules;
 mod sets;
 mod summaries;
 mod support_functions;
@@ -53,6 +54,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         crate::statistics::relations(),
         crate::session::subscriber::relations(),
         routines::relations(),
+        rules::relations(),
         summaries::relations(),
         types::relations(),
     ];
