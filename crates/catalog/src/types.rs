@@ -84,9 +84,7 @@ impl Object {
                 let keys = keys.chain(parts.map(|part| &part.ty));
                 relation.columns.iter().map(|column| &column.ty).chain(keys).collect()
             }
-            Object::Function(function) => {
-                function.parameters.iter().map(|p| &p.ty).chain([&function.returns]).collect()
-            }
+            Object::Function(function) => function.types().collect(),
             _ => Vec::new(),
         }
     }
@@ -104,13 +102,7 @@ impl Object {
                     }
                 }
             }
-            Object::Function(function) => {
-                let function = Arc::make_mut(function);
-                for parameter in &mut function.parameters {
-                    visit(&mut parameter.ty);
-                }
-                visit(&mut function.returns);
-            }
+            Object::Function(function) => Arc::make_mut(function).types_mut().for_each(visit),
             _ => {}
         }
     }

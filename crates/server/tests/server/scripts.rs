@@ -52,6 +52,9 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "with_writes",
         "routine_loops",
         "altering_tables",
+        "writable_views",
+        "instead_of_triggers",
+        "user_aggregates",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -109,3 +112,4 @@ scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
 scripts!(writable_views instead_of_triggers append_only_rules);
+scripts!(polymorphic user_aggregates);

@@ -5,6 +5,7 @@
 //! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
 mod access;
+mod aggregate;
 mod alter;
 mod attempt;
 pub(crate) mod bound_body;
@@ -175,6 +176,9 @@ async fn change(
         CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
         AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
+        DefineStmt(it) if it.kind() == ObjectType::ObjectAggregate => {
+            Box::pin(aggregate::create(cx, it))
+        }
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
         RuleStmt(it) => Box::pin(rule::create(cx, it)),

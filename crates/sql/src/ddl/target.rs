@@ -41,7 +41,7 @@ pub(super) fn find_or_miss(
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
-        ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
+        ObjectAggregate | ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
             Some(NodeEnum::ObjectWithArgs(function)) => routine(cx, kind, function),
             _ => Err(SqlError::internal("a function without its arguments")),
         },
@@ -65,7 +65,7 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
+        ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
         | ObjectStatisticExt
             if is_lenient =>
         {
@@ -170,6 +170,9 @@ pub(super) fn routine(cx: &Context, kind: ObjectType, object: &ObjectWithArgs) -
     }
     match found[..] {
         [] => bail!(UNDEFINED_FUNCTION, "{noun} {shown} does not exist"),
+        [function] if kind == ObjectType::ObjectAggregate && function.aggregate.is_none() => {
+            bail!(WRONG_OBJECT_TYPE, "function {shown} is not an aggregate")
+        }
         [function] if kind == ObjectType::ObjectRoutine || function.noun() == noun => {
             Ok(Item::Function(function.oid))
         }

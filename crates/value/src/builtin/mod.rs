@@ -18,6 +18,7 @@ mod lsn;
 mod missing;
 mod network;
 mod number_format;
+mod operator_functions;
 mod partition_hash;
 mod pattern;
 mod regex;
@@ -196,6 +197,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         array::register,
         send::register,
         series::register,
+        operator_functions::register,
         missing::register,
         crate::aggregate::register,
     ] {
