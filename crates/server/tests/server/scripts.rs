@@ -52,6 +52,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "with_writes",
         "routine_loops",
         "altering_tables",
+        "domains",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -108,3 +109,4 @@ scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
+scripts!(domains);

@@ -192,6 +192,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
         let columns = relation.columns.iter().enumerate();
         rows.extend(columns.map(|(id, column)| {
             attribute(
+                cx,
                 relation.oid,
                 id,
                 column,
@@ -204,14 +205,20 @@ fn attributes(cx: &Context) -> Vec<Row> {
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false)
+                attribute(cx, index.oid, position, &Column::new(name, ty.clone(), typmod), false)
             }));
         }
     }
     rows
 }
 
-fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -> Row {
+fn attribute(
+    cx: &Context,
+    relation: Oid,
+    id: ColumnId,
+    column: &Column,
+    is_inherited: bool,
+) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
     let option =
         column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
@@ -238,7 +245,10 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -
         column.dropped,
         !is_inherited,
         i32::from(is_inherited),
-        column.collation.map_or(collation, Collation::oid),
+        column
+            .collation
+            .or(cx.catalog.domain_collation(&column.ty))
+            .map_or(collation, Collation::oid),
         list(option.as_deref()),
     ]
 }
