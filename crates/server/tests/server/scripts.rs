@@ -53,6 +53,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "routine_loops",
         "altering_tables",
         "domains",
+        "composite_columns",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -111,3 +112,4 @@ scripts!(null_guards);
 scripts!(partitions);
 scripts!(domains);
 scripts!(unlogged);
+scripts!(composite_columns);
