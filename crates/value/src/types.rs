@@ -24,6 +24,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -189,6 +190,8 @@ types! {
     Xid8 5069 271 "xid8" "xid8" 8 User,
     PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User,
     TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot" -1 User,
+    Bit 1560 1561 "bit" "bit" -1 BitString,
+    VarBit 1562 1563 "varbit" "bit varying" -1 BitString,
 }
 
 impl Type {
@@ -223,7 +226,7 @@ impl Type {
 
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet)
+        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet | VarBit)
     }
 
     pub fn is_integer(&self) -> bool {

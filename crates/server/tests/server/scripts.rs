@@ -113,3 +113,4 @@ scripts!(partitions);
 scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);
+scripts!(bit_strings);
