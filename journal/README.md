@@ -56,7 +56,7 @@ Nobody but their authors has tried them, and their stored forms are not pinned.
 |---|---|
 | GIN indexes and text search | 34d68465..87e6a91a |
 | Row security, column privileges and grant options | 34d68465..c7cd896f |
-| Domains, unlogged tables, composite columns and `bit` | 211244d7..7fe0d594 |
+| Domains, unlogged tables, composite columns and `bit` | 211244d7..57cbf7d5 |
 | Writable views, `INSTEAD OF` triggers, polymorphic functions, aggregates and append-only rules | 0ad73d65..226bb646 |
 
 ## Records
