@@ -134,6 +134,22 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} refuses new clients, as all its connections are in use" }
 
+      - alert: CertificateExpiring
+        expr: min(ledgerline_certificate_remaining_seconds) < 7 * 86400
+        labels: { severity: page }
+        annotations: { summary: "In {{ $value | humanizeDuration }} a certificate expires, and new connections fail" }
+
+      - alert: CertificateExpiring
+        expr: min(ledgerline_certificate_remaining_seconds) < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "A certificate expires in {{ $value | humanizeDuration }}" }
+
+      - alert: CertificateRefused
+        expr: sum(ledgerline_certificate_refused) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} nodes cannot use the certificates on their disks, and may not restart" }
+
       - alert: NodeDown
         expr: count by (zone) (up{job="ledgerline"} == 0)
         for: 1m

@@ -41,7 +41,7 @@ x-etcd-settings: &etcd-settings
 
 services:
   # Makes the secrets once, and exits. Every container can read the authority's key, which a real
-  # cluster keeps off its nodes.
+  # cluster keeps off its nodes, so an end to the certificate would protect nothing.
   certs:
     build: ../..
     image: ledgerline
@@ -49,7 +49,7 @@ services:
     command:
       - >-
         test -e /etc/ledgerline/secrets/node.key ||
-        ledgerline certs --out /etc/ledgerline/secrets --hosts etcd-a,etcd-b,etcd-c,db-1,db-2,db-3
+        ledgerline certs --valid-for forever --out /etc/ledgerline/secrets --hosts etcd-a,etcd-b,etcd-c,db-1,db-2,db-3
     volumes: ["secrets:/etc/ledgerline/secrets"]
 
   # Zone a

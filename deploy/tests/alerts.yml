@@ -201,3 +201,18 @@ tests:
       - { series: 'ledgerline_old_metadata{instance="db-2"}', values: "0x3" }
     promql_expr_test:
       - { <<: *firing, exp_samples: [{ labels: '{alertname="OldMetadata"}', value: 1 }] }
+
+  - name: a certificate's end makes one ticket a month ahead, and pages a week ahead
+    interval: 1m
+    input_series:
+      - *writable
+      - { series: 'ledgerline_certificate_remaining_seconds{instance="a1"}', values: "3e6 2e6 5e5 3e7" }
+      - { series: 'ledgerline_certificate_remaining_seconds{instance="b1"}', values: "3e6 2e6 3e7 3e7" }
+      - { series: 'ledgerline_certificate_refused{instance="b1"}', values: "1x8" }
+    promql_expr_test:
+      - { <<: *firing, eval_time: 30s, exp_samples: [] }
+      - { <<: *firing, eval_time: 1m, exp_samples: [{ labels: '{alertname="CertificateExpiring"}', value: 1 }] }
+      - { expr: 'count(ALERTS{severity="page"})', eval_time: 1m, exp_samples: [] }
+      - { expr: 'count(ALERTS{severity="page"})', eval_time: 2m, exp_samples: [{ labels: '{}', value: 1 }] }
+      - { <<: *firing, eval_time: 3m, exp_samples: [] }
+      - { <<: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="CertificateRefused"}', value: 1 }] }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_host::real::{self, Folder, NODE_NAME, Tls};
+use ledgerline_host::real::{self, Current, Folder, NODE_NAME, Tls};
 use ledgerline_host::{Disk, Host, Inbox, Link, MAX_MESSAGE_BYTES, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -14,7 +14,7 @@ fn free_address() -> String {
 }
 
 /// Certificates from a new authority.
-fn new_cluster() -> Tls {
+fn new_cluster() -> Current<Tls> {
     let authority_key = rcgen::KeyPair::generate().unwrap();
     let mut params = rcgen::CertificateParams::default();
     params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
@@ -24,6 +24,7 @@ fn new_cluster() -> Tls {
     let node = params.signed_by(&key, &authority, &authority_key).unwrap();
     Tls::from_pem(authority.pem().as_bytes(), node.pem().as_bytes(), key.serialize_pem().as_bytes())
         .unwrap()
+        .into()
 }
 
 fn echo() -> Inbox {

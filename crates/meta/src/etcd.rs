@@ -11,6 +11,7 @@ mod parts;
 mod unity;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ use etcd_client::{
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_host::BoxFuture;
+use ledgerline_host::real::Current;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use crate::{Delete, Patience, Put, Store, Unavailable, Version, Versioned};
@@ -46,28 +47,32 @@ pub struct Config {
     pub endpoints: Vec<String>,
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
-    pub tls: Option<Tls>,
+    pub tls: Option<Current<Tls>>,
     /// This says whether to wait longer for an etcd that is slow. See [`Patience`].
     pub patient: bool,
 }
 
 /// Holds the certificates and key for TLS connections to etcd, all in PEM.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Tls {
     pub authority: Vec<u8>,
     /// A certificate and its key, if etcd asks clients for one.
     pub identity: Option<(Vec<u8>, Vec<u8>)>,
 }
 
-impl std::fmt::Debug for Tls {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.debug_struct("Tls").finish_non_exhaustive()
+impl Tls {
+    fn options(&self) -> TlsOptions {
+        let options = TlsOptions::new().ca_certificate(Certificate::from_pem(&self.authority));
+        match &self.identity {
+            Some((certificate, key)) => options.identity(Identity::from_pem(certificate, key)),
+            None => options,
+        }
     }
 }
 
 pub struct Client {
     members: Vec<Member>,
-    options: ConnectOptions,
+    tls: Option<Current<Tls>>,
     prefix: String,
     /// The member that last answered first, or else the last that was tried.
     preferred: AtomicUsize,
@@ -78,30 +83,25 @@ pub struct Client {
 
 struct Member {
     endpoint: String,
-    connection: OnceCell<etcd_client::Client>,
+    connection: tokio::sync::Mutex<Option<Connection>>,
     /// As of when it was last found to belong with the others. A proxy answers for several members.
     trusted: Mutex<Vec<unity::Term>>,
     /// It was last found not to, and the log says so.
     is_stray: AtomicBool,
 }
 
+/// It redials by itself with the certificates that it was made with, so new ones need a new one.
+struct Connection {
+    client: etcd_client::Client,
+    tls: Option<Arc<Tls>>,
+}
+
 impl Client {
     /// Connects on first use, so etcd need not be up yet. Calls need a tokio runtime.
     pub fn new(config: Config) -> Self {
-        let mut options = ConnectOptions::new()
-            .with_connect_timeout(CONNECTION_TIMEOUT)
-            .with_keep_alive(PING_INTERVAL, CONNECTION_TIMEOUT)
-            .with_keep_alive_while_idle(false);
-        if let Some(Tls { authority, identity }) = config.tls {
-            let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
-            if let Some((certificate, key)) = identity {
-                tls = tls.identity(Identity::from_pem(certificate, key));
-            }
-            options = options.with_tls(tls);
-        }
         let member = |endpoint| Member {
             endpoint,
-            connection: OnceCell::new(),
+            connection: Default::default(),
             trusted: Mutex::default(),
             is_stray: AtomicBool::default(),
         };
@@ -109,7 +109,7 @@ impl Client {
         let endpoints = config.endpoints.into_iter().filter(|it| listed.insert(it.clone()));
         Self {
             members: endpoints.map(member).collect(),
-            options,
+            tls: config.tls,
             prefix: config.prefix,
             preferred: AtomicUsize::new(0),
             hedge_after: Mutex::new(HEDGE_AFTER),
@@ -122,10 +122,22 @@ impl Client {
         format!("{}{key}", self.prefix)
     }
 
-    async fn connect<'a>(&self, member: &'a Member) -> Result<&'a etcd_client::Client, String> {
-        let connect =
-            || etcd_client::Client::connect([&member.endpoint], Some(self.options.clone()));
-        member.connection.get_or_try_init(connect).await.map_err(|error| gist(&error))
+    async fn connect(&self, member: &Member) -> Result<etcd_client::Client, String> {
+        let mut connection = member.connection.lock().await;
+        let tls = self.tls.as_ref().map(Current::get);
+        if let Some(connection) = connection.as_ref().filter(|it| it.tls == tls) {
+            return Ok(connection.client.clone());
+        }
+        let mut options = ConnectOptions::new()
+            .with_connect_timeout(CONNECTION_TIMEOUT)
+            .with_keep_alive(PING_INTERVAL, CONNECTION_TIMEOUT)
+            .with_keep_alive_while_idle(false);
+        if let Some(tls) = &tls {
+            options = options.with_tls(tls.options());
+        }
+        let client = etcd_client::Client::connect([&member.endpoint], Some(options)).await;
+        let client = client.map_err(|error| gist(&error))?;
+        Ok(connection.insert(Connection { client, tls }).client.clone())
     }
 
     async fn read_from(

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_host::real::Current;
 use ledgerline_sql::session::SUPERUSER_RESERVED_CONNECTIONS;
 
 /// How one database node meets its clients.
@@ -28,11 +29,16 @@ pub struct Config {
 
 #[derive(Clone)]
 pub struct Tls {
-    pub server: Arc<rustls::ServerConfig>,
-    /// The certificate that `server` presents, in PEM, for SCRAM's channel binding.
-    pub certificate_pem: Vec<u8>,
+    pub certificate: Current<Certificate>,
     /// Refuse clients that do not ask for TLS.
     pub required: bool,
+}
+
+/// What the server presents to its clients.
+pub struct Certificate {
+    pub server: Arc<rustls::ServerConfig>,
+    /// The certificate that `server` presents, for SCRAM's channel binding.
+    pub pem: Vec<u8>,
 }
 
 /// The role that a new volume is given. Once the volume has it, this is not looked at again.

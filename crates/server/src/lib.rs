@@ -39,7 +39,7 @@ use ledgerline_sql::session::{
 };
 use tokio::task::JoinHandle;
 
-pub use config::{Config, Superuser, Tls};
+pub use config::{Certificate, Config, Superuser, Tls};
 pub use ledgerline_sql::session::{Blocker, Overview, SESSION_LOG, TableSize, TopStatement};
 pub use ledgerline_value::panics::install_hook as install_panic_hook;
 pub use stats::{Stats, WAIT_BOUNDS_MICROS};

@@ -22,7 +22,7 @@ use crate::loops::Loop;
 use crate::replies::Replies;
 use crate::requests::{Fields, MAX_SMALL_MESSAGE_BYTES, take_frame, violation};
 use crate::socket::Stream;
-use crate::{Config, Shared, Superuser};
+use crate::{Config, Shared, Superuser, Tls};
 
 // What a first message has in place of a protocol version.
 const CANCEL_REQUEST: i32 = 80877102;
@@ -42,10 +42,8 @@ const SCRAM_PLUS: &str = "SCRAM-SHA-256-PLUS";
 /// Every failed login is counted, but an outsider must not be able to fill the log.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Holds what all logins share: the server's certificate, and its side of SCRAM.
+/// Holds what all logins share.
 pub struct Authenticator {
-    tls: Option<TlsAcceptor>,
-    scram: ScramServerAuth,
     /// Makes up a steady salt for each name that is no role's, until the volume has a key for that.
     decoy_key: RandomState,
     /// A role, and the verifier to use in place of its own.
@@ -59,6 +57,8 @@ pub struct Handshake {
     pub input: BytesMut,
     pub replies: Replies,
     is_secure: bool,
+    /// This is bound to the certificate that this client saw, which may have been replaced since.
+    scram: ScramServerAuth,
 }
 
 #[derive(Default)]
@@ -74,24 +74,14 @@ impl Authenticator {
         let (tls, Superuser { name, password }) = (config.tls.as_ref(), &config.superuser);
         let overridden = (config.superuser_password_overrides)
             .then(|| (name.clone(), ScramVerifier::from_password(password, rand::random())));
-        let mut scram = ScramServerAuth::new();
         // Some signature algorithms, such as Ed25519, name no hash for channel binding to use.
-        if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate_pem)) {
+        if let Some(tls) = tls
+            && let Err(error) =
+                ScramServerAuth::new().configure_certificate(&tls.certificate.get().pem)
+        {
             tracing::warn!(%error, "this certificate does not allow SCRAM channel binding");
         }
-        let tls = tls.map(|tls| {
-            let mut server = rustls::ServerConfig::clone(&tls.server);
-            server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
-            server.alpn_protocols = vec![ALPN_NAME.into()];
-            TlsAcceptor::from(Arc::new(server))
-        });
-        Authenticator {
-            tls,
-            scram,
-            decoy_key: RandomState::new(),
-            overridden,
-            last_warning: Mutex::default(),
-        }
+        Authenticator { decoy_key: RandomState::new(), overridden, last_warning: Mutex::default() }
     }
 
     /// Logs a failed login, unless one was logged lately. Give `user` only if it is a role, since
@@ -147,9 +137,10 @@ pub async fn admit(
         input: BytesMut::new(),
         replies: Replies::default(),
         is_secure: false,
+        scram: ScramServerAuth::new(),
     };
     if first == [TLS_HANDSHAKE] {
-        handshake = handshake.secure(shared.authenticator.tls.as_ref()?).await?;
+        handshake = handshake.secure(shared.config.tls.as_ref()?).await?;
     }
     // Answer requests for encryption until a startup message or a cancel request comes.
     let mut requests = 0;
@@ -159,7 +150,7 @@ pub async fn admit(
             Err(error) => break Err(error),
         };
         requests += 1;
-        match (packet.get_i32(), &shared.authenticator.tls) {
+        match (packet.get_i32(), &shared.config.tls) {
             (CANCEL_REQUEST, _) => {
                 cancel(shared, Fields(&packet));
                 // libpq takes TLS that ends without `close_notify` for a failure of the cancel.
@@ -212,16 +203,19 @@ fn lost(error: io::Error) -> SqlError {
 }
 
 impl Handshake {
-    async fn secure(self, tls: &TlsAcceptor) -> Option<Handshake> {
+    async fn secure(mut self, tls: &Tls) -> Option<Handshake> {
         // Bytes sent before the handshake would pass for having come through it.
         if !self.input.is_empty() {
             return None;
         }
-        Some(Handshake {
-            stream: Box::new(tls.accept(self.stream).await.ok()?),
-            is_secure: true,
-            ..self
-        })
+        let certificate = tls.certificate.get();
+        // A certificate that allows no channel binding leaves plain SCRAM.
+        self.scram.configure_certificate(&certificate.pem).ok();
+        let mut server = rustls::ServerConfig::clone(&certificate.server);
+        server.max_fragment_size = Some(MAX_TLS_RECORD_BYTES);
+        server.alpn_protocols = vec![ALPN_NAME.into()];
+        let stream = TlsAcceptor::from(Arc::new(server)).accept(self.stream).await.ok()?;
+        Some(Handshake { stream: Box::new(stream), is_secure: true, ..self })
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -287,7 +281,7 @@ impl Handshake {
         };
         let verifier = shared.gate.pass(shared.config.login_timeout / 2, look_up_role).await?;
         let secret = shared.authenticator.secret(&session, &startup.user, verifier);
-        if !self.authenticate(shared.authenticator.scram.clone(), secret).await? {
+        if !self.authenticate(secret).await? {
             assignment.counters.failed_logins.fetch_add(1, Ordering::Relaxed);
             let role = Some(&*startup.user).filter(|name| session.knows_role(name));
             shared.authenticator.warn_of_failure(peer, role);
@@ -348,11 +342,8 @@ impl Handshake {
     }
 
     /// Checks whether the client knows the password.
-    async fn authenticate(
-        &mut self,
-        mut scram: ScramServerAuth,
-        secret: ScramSecret,
-    ) -> Result<bool> {
+    async fn authenticate(&mut self, secret: ScramSecret) -> Result<bool> {
+        let mut scram = self.scram.clone();
         scram.set_channel_binding_supported(self.is_secure);
         let offered =
             if scram.supports_channel_binding() { &[SCRAM_PLUS, SCRAM][..] } else { &[SCRAM] };

@@ -1,5 +1,6 @@
 //! The machine itself: tokio, TCP and a folder of files.
 
+mod current;
 pub mod descriptors;
 mod disk;
 mod frame;
@@ -20,6 +21,7 @@ mod vmclock;
 
 use std::sync::Arc;
 
+pub use current::Current;
 pub use disk::Folder;
 pub use network::{TcpNetwork, bind};
 pub use objects::{check_object_store_url, object_store};
@@ -31,7 +33,7 @@ use crate::{Host, Metrics, Wire};
 
 /// Returns a host on the current tokio runtime. With `tls`, it talks only to holders of a
 /// certificate from the same authority.
-pub fn host(tls: Option<Tls>) -> Host {
+pub fn host(tls: Option<Current<Tls>>) -> Host {
     let (metrics, wire) = (Metrics::default(), Wire::default());
     Host {
         runtime: Arc::new(TokioRuntime::current()),

@@ -15,7 +15,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{Channel, Connection, Handle, Traffic};
-use super::{PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent};
+use super::{
+    Current, PendingConnections, Tls, descriptors, greeting, runtime, strangers_thread, urgent,
+};
 use crate::{Counter, DialFailure, HANDSHAKE_LIMIT, Inbox, Link, Metrics, Network, Redials, Wire};
 
 /// TCP retransmits after 0.2, 0.6, 1.4 and 3 s, and ever more rarely. Giving up between the third
@@ -53,7 +55,7 @@ enum Readers {
 
 struct Endpoint {
     runtime: tokio::runtime::Handle,
-    tls: Option<Tls>,
+    tls: Option<Current<Tls>>,
     wire: Wire,
     traffic: Traffic,
     refused: Counter,
@@ -63,7 +65,7 @@ struct Endpoint {
 
 impl TcpNetwork {
     /// Makes the network. It must be called inside a tokio runtime.
-    pub fn new(tls: Option<Tls>, metrics: &Metrics, wire: Wire) -> Self {
+    pub fn new(tls: Option<Current<Tls>>, metrics: &Metrics, wire: Wire) -> Self {
         let endpoint = Endpoint {
             runtime: tokio::runtime::Handle::current(),
             tls,
@@ -275,8 +277,8 @@ impl Endpoint {
             greeting::exchange(&mut socket, self.tls.is_some(), self.wire.in_force()).await?;
             let (socket, session) = match (&self.tls, side) {
                 (None, _) => return Ok((socket, None)),
-                (Some(tls), Side::Dialler) => tls.connect(socket).await?,
-                (Some(tls), Side::Listener) => tls.accept(socket).await?,
+                (Some(tls), Side::Dialler) => tls.get().connect(socket).await?,
+                (Some(tls), Side::Listener) => tls.get().accept(socket).await?,
             };
             Ok((socket, Some(session)))
         };

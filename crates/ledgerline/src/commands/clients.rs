@@ -10,7 +10,8 @@ use ledgerline_host::real::NODE_NAME;
 use ledgerline_source::ConnInfo;
 
 use crate::config::Cluster;
-use crate::config::secrets::{AUTHORITY, DATABASE, SUPERUSER};
+use crate::config::certificates::AUTHORITY;
+use crate::config::secrets::{DATABASE, SUPERUSER};
 use crate::status::{Observer, Status};
 
 /// The cluster's database nodes, and nobody who pretends to be one: this is the superuser's password.

@@ -19,6 +19,7 @@ use anyhow::ensure;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{Parser, Subcommand};
 
+use crate::config::certificates::issue::Life;
 use crate::config::{Cluster, DbFlags, Locate, MetaFlags, Role, StorageFlags, secrets};
 use crate::node;
 use crate::status::{Health, Observer};
@@ -206,7 +207,7 @@ pub enum Command {
         #[command(flatten)]
         cluster: Locate,
     },
-    /// Make a cluster's certificates, password and console token, or issue a new node certificate
+    /// Make a cluster's certificates, password and console token, or renew the nodes' certificate
     Certs {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -214,6 +215,9 @@ pub enum Command {
         /// of an earlier certificate are kept
         #[arg(long, value_delimiter = ',')]
         hosts: Vec<String>,
+        /// The certificate's life, as in 90d, or forever [default: that of the last one, or 365d]
+        #[arg(long, value_name = "TIME")]
+        valid_for: Option<Life>,
     },
     /// Run one node of a configuration file
     Node {
@@ -324,12 +328,18 @@ async fn run_tool(command: Command) -> anyhow::Result<()> {
             offline::rebuild_metadata(&observer, sources, &lost, stopped_together, disks_suffice)
                 .await
         }
-        Command::Certs { out, hosts } => {
-            secrets::create(&out, &hosts)?;
+        Command::Certs { out, hosts, valid_for } => {
+            let expires = secrets::create(&out, &hosts, valid_for)?;
             println!(
                 "Wrote {}. Nodes need all of it but ca.key; clients need only ca.pem.",
                 out.display()
             );
+            match expires {
+                Some(end) => println!(
+                    "node.pem expires at {end}. Before then, run this again and copy node.* out."
+                ),
+                None => println!("node.pem never expires; --valid-for would give it an end."),
+            }
             Ok(())
         }
         Command::Node { .. } | Command::Db(_) | Command::Storage(_) | Command::Meta(_) => {

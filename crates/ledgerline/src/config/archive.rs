@@ -47,10 +47,10 @@ pub fn checked_url(url: &str) -> Result<String, String> {
 }
 
 fn checked_retention(text: &str) -> Result<String, String> {
-    retention(text).map(|_| text.to_owned())
+    length_of_time(text).map(|_| text.to_owned())
 }
 
-fn retention(text: &str) -> Result<Duration, String> {
+pub(super) fn length_of_time(text: &str) -> Result<Duration, String> {
     let span = text.parse::<Span>();
     let span = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()));
     let duration = span.ok().and_then(|span| Duration::try_from(span).ok());
@@ -85,7 +85,8 @@ impl ledgerline_storage::Origins for RealOrigins {
 impl Cluster {
     pub fn archive_settings(&self) -> anyhow::Result<Option<Settings>> {
         let Some(url) = &self.archive else { return Ok(None) };
-        let retention = self.archive_retention.as_deref().map_or(Ok(DEFAULT_RETENTION), retention);
+        let retention =
+            self.archive_retention.as_deref().map_or(Ok(DEFAULT_RETENTION), length_of_time);
         Ok(Some(Settings {
             location: location(url, self.archive_key.as_deref())?,
             retention: retention.map_err(|why| anyhow!(why))?,
@@ -96,7 +97,7 @@ impl Cluster {
     /// Fails with the key that is wrong, and how.
     pub(super) fn check_archive(&self) -> Result<(), (&'static str, String)> {
         self.archive.as_deref().map(checked_url).transpose().map_err(|why| ("archive", why))?;
-        let retention = self.archive_retention.as_deref().map(retention).transpose();
+        let retention = self.archive_retention.as_deref().map(length_of_time).transpose();
         retention.map_err(|why| ("archive_retention", why))?;
         let stray = match (&self.archive, &self.archive_key, &self.archive_retention) {
             (None, Some(_), _) => "archive_key",
@@ -160,9 +161,9 @@ mod tests {
 
     #[test]
     fn retention_needs_a_unit_of_fixed_length() {
-        assert_eq!(retention("1d 12h"), Ok(Duration::from_secs(36 * 3600)));
+        assert_eq!(length_of_time("1d 12h"), Ok(Duration::from_secs(36 * 3600)));
         for text in ["7", "0s", "-1d", "1mo"] {
-            assert!(retention(text).is_err(), "{text}");
+            assert!(length_of_time(text).is_err(), "{text}");
         }
     }
 }

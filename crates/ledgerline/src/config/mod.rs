@@ -4,6 +4,7 @@
 mod address;
 pub mod archive;
 mod cache_size;
+pub mod certificates;
 mod file;
 mod flags;
 pub mod metadata;

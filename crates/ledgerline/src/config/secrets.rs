@@ -2,104 +2,80 @@
 //!
 //! They are never flags, since any user can list a process's arguments.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
-use std::sync::Arc;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ledgerline_host::real::{NODE_NAME, Tls, crypto_provider};
-use ledgerline_meta::etcd;
+use jiff::Timestamp;
 use rand::distr::{Alphanumeric, SampleString};
-use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::Cluster;
+use super::certificates::issue::{Life, issue};
 
 pub const SUPERUSER: &str = "ledgerline";
 pub const DATABASE: &str = "ledgerline";
 
-/// Public: clients check servers against it.
-pub const AUTHORITY: &str = "ca.pem";
-/// Needed only to issue certificates, so it stays off the nodes.
-const AUTHORITY_KEY: &str = "ca.key";
-/// Membership of the cluster, and with it the right to make admin calls.
-const CERTIFICATE: &str = "node.pem";
-const KEY: &str = "node.key";
-/// The names in the certificate, one a line. A renewal that forgot etcd's would cut every node off.
-const HOSTS: &str = "hosts";
 const PASSWORD: &str = "password";
 const CONSOLE_TOKEN: &str = "console-token";
-/// These files are for an etcd that has an authority of its own.
-const ETCD_FILES: [&str; 3] = ["etcd-ca.pem", "etcd.pem", "etcd.key"];
 /// A secret of this many characters has about 140 bits.
 const SECRET_CHARS: usize = 24;
 
-/// Makes whatever is missing from `folder`, and issues a node certificate that is good for `hosts`
-/// and for those of the last one.
-pub fn create(folder: &Path, hosts: &[String]) -> anyhow::Result<()> {
-    // Make the folder, and whichever of the password and the console's token are missing.
+/// Makes whatever is missing from `folder`, and [issues](issue) a new certificate for the nodes.
+pub fn create(
+    folder: &Path,
+    hosts: &[String],
+    life: Option<Life>,
+) -> anyhow::Result<Option<Timestamp>> {
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(folder)
         .with_context(|| folder.display().to_string())?;
+    // Two commands at once could leave the key of one beside the certificate of the other.
+    let locked = fs::File::open(folder)?;
+    locked.lock()?;
     for name in [PASSWORD, CONSOLE_TOKEN] {
         if !folder.join(name).exists() {
-            write(folder, name, &Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARS))?;
+            replace(
+                folder,
+                &[(name, &Alphanumeric.sample_string(&mut rand::rng(), SECRET_CHARS))],
+            )?;
         }
     }
-    // Make the certificate authority, or reuse the key of the one that exists.
-    let is_new = !folder.join(AUTHORITY).exists();
-    let authority_key = if is_new {
-        KeyPair::generate()?
-    } else {
-        KeyPair::from_pem(&read_secret(folder, AUTHORITY_KEY)?)?
-    };
-    let mut params = CertificateParams::default();
-    params.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
-    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
-    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = params.self_signed(&authority_key)?;
-    if is_new {
-        write(folder, AUTHORITY_KEY, &authority_key.serialize_pem())?;
-        write(folder, AUTHORITY, &authority.pem())?;
-    }
+    issue(folder, hosts, life)
+}
 
-    // Issue the nodes' certificate anew, for the earlier hosts as well as the given ones.
-    let earlier = read(folder, HOSTS).unwrap_or_default();
-    let always = [NODE_NAME, "localhost", "127.0.0.1"];
-    let names = always.into_iter().chain(earlier.lines()).chain(hosts.iter().map(String::as_str));
-    let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
-    let mut params = CertificateParams::new(names.clone())?;
-    write(folder, HOSTS, &(names.join("\n") + "\n"))?;
-    params.distinguished_name.push(DnType::CommonName, NODE_NAME);
-    params.use_authority_key_identifier_extension = true;
-    params.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
-    write(folder, CERTIFICATE, &params.signed_by(&key, &authority, &authority_key)?.pem())?;
-    write(folder, KEY, &key.serialize_pem())?;
+/// Writes every file before it renames any, so that a full disk changes nothing.
+pub(super) fn replace(folder: &Path, files: &[(&str, &str)]) -> anyhow::Result<()> {
+    let mut written = Vec::new();
+    for (name, text) in files {
+        let path = folder.join(name);
+        let path = fs::canonicalize(&path).unwrap_or(path);
+        written
+            .push((write_beside(&path, text).with_context(|| path.display().to_string())?, path));
+    }
+    for (new, path) in written {
+        fs::rename(new, &path).with_context(|| path.display().to_string())?;
+    }
     Ok(fs::File::open(folder)?.sync_all()?)
 }
 
-pub fn exist(folder: &Path) -> bool {
-    folder.join(KEY).exists()
-}
-
-fn write(folder: &Path, name: &str, text: &str) -> anyhow::Result<()> {
-    let path = folder.join(name);
-    let mut options = fs::OpenOptions::new();
-    let file = options.write(true).create(true).truncate(true).mode(0o600).open(&path);
-    let mut file = file.with_context(|| path.display().to_string())?;
+fn write_beside(path: &Path, text: &str) -> std::io::Result<PathBuf> {
+    let new = path.with_added_extension("new");
+    fs::remove_file(&new).ok();
+    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&new)?;
+    // When root renews a certificate, the node's user must still be able to read it.
+    if let Ok(old) = fs::metadata(path) {
+        fchown(&file, Some(old.uid()), None)?;
+    }
     file.write_all(text.as_bytes())?;
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    Ok(new)
 }
 
-fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
+pub(super) fn read(folder: &Path, name: &str) -> anyhow::Result<String> {
     read_file(&folder.join(name))
 }
 
@@ -109,7 +85,7 @@ fn read_file(path: &Path) -> anyhow::Result<String> {
     Ok(text.trim_end().to_owned())
 }
 
-fn read_secret(folder: &Path, name: &str) -> anyhow::Result<String> {
+pub(super) fn read_secret(folder: &Path, name: &str) -> anyhow::Result<String> {
     read_private(&folder.join(name))
 }
 
@@ -122,47 +98,7 @@ pub(super) fn read_private(path: &Path) -> anyhow::Result<String> {
     Ok(text)
 }
 
-/// A server's side of TLS for SQL and HTTP clients, which need no certificate of their own.
-pub struct PublicTls {
-    pub server: Arc<rustls::ServerConfig>,
-    pub certificate_pem: Vec<u8>,
-}
-
 impl Cluster {
-    fn tls_folder(&self) -> Option<&Path> {
-        self.secrets.as_deref().filter(|_| self.uses_tls())
-    }
-
-    pub fn node_tls(&self) -> anyhow::Result<Option<Tls>> {
-        let Some(folder) = self.tls_folder() else { return Ok(None) };
-        let (authority, certificate) = (read(folder, AUTHORITY)?, read(folder, CERTIFICATE)?);
-        let key = read_secret(folder, KEY)?;
-        let tls = Tls::from_pem(authority.as_bytes(), certificate.as_bytes(), key.as_bytes());
-        Ok(Some(tls.with_context(|| format!("bad certificates in {}", folder.display()))?))
-    }
-
-    pub fn public_tls(&self) -> anyhow::Result<Option<PublicTls>> {
-        let Some(folder) = self.tls_folder() else { return Ok(None) };
-        let certificate_pem = read(folder, CERTIFICATE)?.into_bytes();
-        let chain = CertificateDer::pem_slice_iter(&certificate_pem).collect::<Result<_, _>>()?;
-        let key = PrivateKeyDer::from_pem_slice(read_secret(folder, KEY)?.as_bytes())?;
-        let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)?;
-        Ok(Some(PublicTls { server: Arc::new(server), certificate_pem }))
-    }
-
-    pub fn etcd_tls(&self) -> anyhow::Result<Option<etcd::Tls>> {
-        let encrypted = self.etcd.iter().any(|url| url.starts_with("https:"));
-        let Some(folder) = self.secrets.as_deref().filter(|_| encrypted) else { return Ok(None) };
-        let own = folder.join(ETCD_FILES[0]).exists();
-        let [authority, certificate, key] =
-            if own { ETCD_FILES } else { [AUTHORITY, CERTIFICATE, KEY] };
-        let identity = (read(folder, certificate)?.into(), read_secret(folder, key)?.into());
-        Ok(Some(etcd::Tls { authority: read(folder, authority)?.into(), identity: Some(identity) }))
-    }
-
     /// Returns the superuser's password.
     pub fn password(&self) -> anyhow::Result<String> {
         self.secret(PASSWORD, "LEDGERLINE_PASSWORD")

@@ -353,9 +353,8 @@ pub fn server_config(cluster: &Cluster, node: &Node) -> anyhow::Result<server::C
         let most = config.max_connections;
         tracing::warn!("a limit of {open_files} open files allows only {most} connections");
     }
-    config.tls = cluster.public_tls()?.map(|tls| server::Tls {
-        server: tls.server,
-        certificate_pem: tls.certificate_pem,
+    config.tls = cluster.public_tls()?.map(|certificate| server::Tls {
+        certificate,
         required: !address.is_loopback() && !cluster.insecure,
     });
     Ok(config)

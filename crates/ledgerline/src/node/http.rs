@@ -1,6 +1,5 @@
 //! A bounded HTTP server, for metrics, health checks and the console.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -10,7 +9,8 @@ use axum::response::Response;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use ledgerline_host::real::{PendingConnections, descriptors, strangers_thread};
+use ledgerline_host::real::{Current, PendingConnections, descriptors, strangers_thread};
+use ledgerline_server::Certificate;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// Serves until the process ends, on a thread that does nothing else, since anyone may ask.
 pub fn start(
     listener: TcpListener,
-    tls: Option<Arc<rustls::ServerConfig>>,
+    tls: Option<Current<Certificate>>,
     routes: Router,
 ) -> std::io::Result<()> {
     let thread = Box::leak(Box::new(strangers_thread("http")?));
@@ -44,14 +44,15 @@ async fn take_turns(request: Request, next: Next) -> Response {
     next.run(request).await
 }
 
-async fn serve(listener: TcpListener, tls: Option<Arc<rustls::ServerConfig>>, routes: Router) {
+async fn serve(listener: TcpListener, tls: Option<Current<Certificate>>, routes: Router) {
     let pending = PendingConnections::new(descriptors::for_strangers(MAX_CONNECTIONS));
     loop {
         let Ok((socket, peer)) = listener.accept().await else {
             sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let (tls, routes) = (tls.clone().map(TlsAcceptor::from), routes.clone());
+        let tls = tls.as_ref().map(|tls| TlsAcceptor::from(tls.get().server.clone()));
+        let routes = routes.clone();
         tokio::spawn(pending.enter(peer.ip()).during(async move {
             match tls {
                 None => serve_connection(socket, routes).await,

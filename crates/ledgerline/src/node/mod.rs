@@ -30,7 +30,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 
 use crate::config::archive::RealOrigins;
-use crate::config::{Cluster, Node, Role, metadata};
+use crate::config::{Cluster, Node, Role, certificates, metadata};
 use crate::process::Home;
 use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
 use crate::status::{DbReport, Report};
@@ -148,7 +148,7 @@ async fn start(
     drop(real::bind(&node.listen.to_string())?);
     let http_address = node.http_listen();
     let listener = real::bind(&http_address.to_string())?;
-    let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback()).map(|tls| tls.server);
+    let tls = cluster.public_tls()?.filter(|_| !http_address.is_loopback());
     let url = node.public(&http_address).http_url(tls.is_some());
     let metrics = host.metrics.clone();
     let scrape = async move || ([(header::CONTENT_TYPE, OPEN_METRICS)], metrics.render());
@@ -244,6 +244,7 @@ impl Controls {
                     pid: std::process::id(),
                     release: env!("CARGO_PKG_VERSION").into(),
                     wire_version: ledgerline_host::WIRE_VERSION,
+                    certificates: certificates::state(),
                     home: Home::of_this_process(),
                     events: if history { self.recent.events() } else { Vec::new() },
                     db: db
@@ -293,6 +294,13 @@ fn measure_process(metrics: &Metrics, data: Option<PathBuf>) {
             rustix::fs::statvfs(&data).map_or(0.0, |it| it.f_bavail as f64 * it.f_frsize as f64)
         });
     }
+    let help = "Time until the first certificate in use expires";
+    metrics.sampled("certificate_remaining_seconds", help, || {
+        certificates::state().map_or(i64::MAX, |it| it.seconds_left) as f64
+    });
+    metrics.sampled("certificate_refused", "1 if the certificates on disk cannot be used", || {
+        certificates::state().is_some_and(|it| it.refusal.is_some()).into()
+    });
     let help = "Lines that were dropped because the log was not being read";
     metrics.sampled_counter("log_lines_dropped", help, logging::dropped_lines);
     metrics

@@ -113,7 +113,8 @@ pub(super) fn status(
     status.problems.extend(diagnose::set_aside_disks(reports.clone()));
     status.problems.extend(status.blockers.iter().filter_map(sessions::stall));
     status.problems.extend(diagnose::damaged_layers(reports.clone()));
-    status.problems.extend(diagnose::crowded_disks(reports, &status.nodes));
+    status.problems.extend(super::certificates::refused(reports.clone()));
+    status.problems.extend(diagnose::crowded_disks(reports.clone(), &status.nodes));
     let write_error = databases.iter().find_map(|db| db.volume.metadata_write_error.as_deref());
     status.problems.extend(write_error.filter(|_| records.is_ok()).map(diagnose::read_only_store));
     status.problems.extend(databases.iter().find_map(|db| diagnose::uncompacted_store(db)));
@@ -130,7 +131,9 @@ pub(super) fn status(
     if status.writable {
         status.health = if status.problems.is_empty() { Health::Healthy } else { Health::Degraded };
     }
-    // A small cache costs only time, so the cluster still counts as healthy.
+    // A small cache costs only time, and a certificate works until its end, so the cluster still
+    // counts as healthy.
+    status.problems.extend(super::certificates::expiring(reports));
     status.problems.extend(databases.iter().filter_map(|db| diagnose::small_cache(db)));
     status.headline = match is_unlisted {
         true => "no node could be asked".to_owned(),
@@ -457,6 +460,7 @@ mod tests {
             release: String::new(),
             wire_version: 0,
             home: None,
+            certificates: None,
             events: vec![],
             db: None,
             damaged_groups: 0,

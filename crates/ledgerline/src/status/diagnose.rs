@@ -226,7 +226,7 @@ pub(super) fn set_aside_disks<'a>(reports: impl Iterator<Item = &'a Report>) -> 
 }
 
 /// The first few, unless there are none.
-fn name_some(mut all: Vec<String>) -> Option<String> {
+pub(super) fn name_some(mut all: Vec<String>) -> Option<String> {
     if all.len() > NAMED_NODES {
         let more = all.split_off(NAMED_NODES).len();
         all.push(format!("and {more} more"));
@@ -248,7 +248,7 @@ pub(super) fn old_snapshot(snapshot: &OldestSnapshot) -> Option<Problem> {
     ))
 }
 
-fn problem(what: impl Into<String>, remedy: impl Into<String>) -> Problem {
+pub(super) fn problem(what: impl Into<String>, remedy: impl Into<String>) -> Problem {
     Problem { what: what.into(), remedy: remedy.into() }
 }
 

@@ -3,6 +3,7 @@
 
 mod archive;
 mod assemble;
+mod certificates;
 pub mod control;
 mod diagnose;
 mod observation;
@@ -57,6 +58,8 @@ pub struct Report {
     pub wire_version: u16,
     #[serde(default)]
     pub home: Option<Home>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificates: Option<crate::config::certificates::State>,
     pub events: Vec<Event>,
     pub db: Option<DbReport>,
     /// On a storage node: groups with a layer that its own parity cannot mend.

@@ -30,7 +30,7 @@ fn identity(trusted: &Path, own: &Path) -> Tls {
 /// The node's reply, or `None` if it hung up.
 async fn ask(tls: Option<Tls>, address: &str, request: &Request) -> Option<Reply> {
     let (sender, mut replies) = tokio::sync::mpsc::unbounded_channel();
-    let link = real::host(tls)
+    let link = real::host(tls.map(Into::into))
         .network
         .dial(address, Arc::new(move |_: &Link, reply| drop(sender.send(reply))));
     link.send(codec::encode(request));

@@ -7,6 +7,7 @@ mod audit;
 mod backups;
 mod bad_disks;
 mod bad_input;
+mod certificates;
 mod clients;
 mod commands;
 mod console;

@@ -97,7 +97,7 @@ impl Client {
     }
 
     async fn roll(&self, member: &Member) -> Result<Roll, String> {
-        let mut connection = self.connect(member).await?.clone();
+        let mut connection = self.connect(member).await?;
         let mut list = connection.member_list().await.map_err(|error| gist(&error))?;
         let (header, members) = match list.take_header() {
             Some(header) => (header, Some(list.members().iter().map(|it| it.id()).collect())),

@@ -57,7 +57,7 @@ impl Etcd {
     async fn start(with_tls: bool) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let ip = own_loopback_address();
-        let tls = with_tls.then(|| make_certificate(folder.path(), ip));
+        let tls = with_tls.then(|| make_certificate(folder.path(), ip).into());
         let scheme = if with_tls { "https" } else { "http" };
         let client_url = |index: usize| format!("{scheme}://{ip}:{}", FIRST_PORT + index);
         let peer_url = |index: usize| format!("http://{ip}:{}", FIRST_PORT + MEMBERS + index);
@@ -258,7 +258,8 @@ async fn clusters_with_different_prefixes_share_nothing() {
 async fn tls_admits_only_a_client_with_a_certificate() {
     let etcd = Etcd::start(true).await;
     put(&etcd.client(), "key", None, "value").await;
-    let tls = etcd.config.tls.clone().map(|tls| Tls { identity: None, ..tls });
+    let tls =
+        etcd.config.tls.clone().map(|tls| Tls { identity: None, ..Tls::clone(&tls.get()) }.into());
     assert!(Client::new(Config { tls, ..etcd.config.clone() }).get("key").await.is_err());
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_host::real::crypto_provider;
-use ledgerline_server::Tls;
+use ledgerline_server::{Certificate, Tls};
 use parking_lot::Mutex;
 use rustls::pki_types::PrivateKeyDer;
 
@@ -31,8 +31,8 @@ async fn handshakes_do_not_run_on_the_loops_that_run_statements() {
         .unwrap();
     let threads = Arc::new(Threads::default());
     server.key_log = threads.clone();
-    let tls =
-        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let presented = Certificate { server: server.into(), pem: made.cert.pem().into() };
+    let tls = Tls { certificate: presented.into(), required: true };
     let node = Node::writer_with(|config| config.tls = Some(tls));
 
     let dsn = format!("{} sslmode=require", node.dsn());

@@ -9,7 +9,7 @@ use ledgerline_catalog::encoding::encode;
 use ledgerline_catalog::{Catalog, CatalogCache, Database, Object};
 use ledgerline_engine::{Isolation, TreeId};
 use ledgerline_host::real::crypto_provider;
-use ledgerline_server::Tls;
+use ledgerline_server::{Certificate, Tls};
 use postgres_protocol::message::frontend;
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -113,11 +113,8 @@ async fn tls_can_be_required_and_binds_the_login_to_its_channel() {
         .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![made.cert.der().clone()], key);
-    let tls = Tls {
-        server: Arc::new(server.unwrap()),
-        certificate_pem: made.cert.pem().into(),
-        required: true,
-    };
+    let presented = Certificate { server: Arc::new(server.unwrap()), pem: made.cert.pem().into() };
+    let tls = Tls { certificate: presented.into(), required: true };
     let node = Node::writer_with(|config| config.tls = Some(tls));
     assert_eq!(code(connect(&node.dsn()).await), "28000");
 
@@ -155,8 +152,8 @@ async fn direct_tls_selects_the_protocol_and_a_cancel_ends_it_in_good_order() {
         .with_no_client_auth()
         .with_single_cert(vec![certificate.clone()], key)
         .unwrap();
-    let tls =
-        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let presented = Certificate { server: server.into(), pem: made.cert.pem().into() };
+    let tls = Tls { certificate: presented.into(), required: true };
     let node = Node::writer_with(|config| config.tls = Some(tls));
 
     let mut roots = rustls::RootCertStore::empty();
@@ -210,8 +207,8 @@ async fn no_tls_record_holds_more_than_libpq_makes_room_for() {
         .with_no_client_auth()
         .with_single_cert(vec![made.cert.der().clone()], key)
         .unwrap();
-    let tls =
-        Tls { server: server.into(), certificate_pem: made.cert.pem().into(), required: true };
+    let presented = Certificate { server: server.into(), pem: made.cert.pem().into() };
+    let tls = Tls { certificate: presented.into(), required: true };
     let node = Node::writer_with(|config| config.tls = Some(tls));
 
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();

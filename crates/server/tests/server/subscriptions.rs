@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use ledgerline_host::real::crypto_provider;
-use ledgerline_server::{Tls, engine_config};
+use ledgerline_server::{Certificate, Tls, engine_config};
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -295,11 +295,8 @@ async fn the_sources_certificate_is_checked_as_sslmode_says() {
         .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![made.cert.der().clone()], key);
-    let tls = Tls {
-        server: Arc::new(server.unwrap()),
-        certificate_pem: made.cert.pem().into(),
-        required: true,
-    };
+    let presented = Certificate { server: Arc::new(server.unwrap()), pem: made.cert.pem().into() };
+    let tls = Tls { certificate: presented.into(), required: true };
     let (source, node) = (Node::writer_with(|config| config.tls = Some(tls)), Node::writer());
     let (ours, root) = (node.client().await, tempfile::NamedTempFile::new().unwrap());
     // A login that succeeds gets as far as finding that there is no publication.

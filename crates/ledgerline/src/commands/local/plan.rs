@@ -7,6 +7,7 @@ use clap::value_parser;
 use ledgerline_protocol::origin::Origin;
 
 use crate::config::archive::ArchiveFlags;
+use crate::config::certificates::issue::{self, Life};
 use crate::config::secrets;
 use crate::config::{
     Address, Cluster, DEFAULT_GROUPS, LOCAL_FILE, MAX_REPLICAS, Node, Role, StorageTuning, Tuning,
@@ -14,6 +15,7 @@ use crate::config::{
 use crate::process::Process;
 
 pub const ZONES: [&str; 3] = ["a", "b", "c"];
+const SECRETS_FOLDER: &str = "secrets";
 const DEFAULT_PORT: u16 = 5440;
 const DEFAULT_STORAGE_NODES: usize = 9;
 const DEFAULT_REPLICAS: usize = 2;
@@ -150,7 +152,7 @@ impl Shape {
         );
         let prefix = format!("/ledgerline/{:016x}/", rand::random::<u64>());
         Ok(Cluster {
-            secrets: Some(dir.join("secrets")),
+            secrets: Some(dir.join(SECRETS_FOLDER)),
             etcd: self.etcd.clone(),
             etcd_prefix: (!self.etcd.is_empty()).then_some(prefix),
             groups: Some(self.tuning.groups.unwrap_or(DEFAULT_GROUPS)),
@@ -162,14 +164,23 @@ impl Shape {
 
 /// Writes the cluster's secrets, unless it has some, and its file, and reads that back.
 pub fn save(cluster: &Cluster, dir: &Path) -> anyhow::Result<Cluster> {
-    if let Some(folder) = cluster.secrets.as_deref().filter(|folder| !secrets::exist(folder)) {
+    if let Some(folder) = cluster.secrets.as_deref().filter(|folder| !issue::exists(folder)) {
         if dir.join("data").exists() {
             cluster.password().context(
                 "the volume knows only the password that it had, so `up` will not make another; \
                  write the superuser's password to that file",
             )?;
         }
-        secrets::create(folder, &[])?;
+        secrets::create(folder, &[], Some(Life::Forever))?;
+    }
+    // Nobody renews a local cluster's certificate, and with the authority's key beside it an end
+    // would protect nothing.
+    let own = dir.join(SECRETS_FOLDER);
+    if issue::expires_and_is_renewable(&own) {
+        match secrets::create(&own, &[], Some(Life::Forever)) {
+            Ok(_) => eprintln!("note: renewed the certificate, so that it never expires"),
+            Err(error) => eprintln!("warning: the certificate will expire: {error:#}"),
+        }
     }
     cluster.write(&dir.join(LOCAL_FILE))?;
     Cluster::read_local(dir)

@@ -1,0 +1,149 @@
+//! Making the cluster's authority, and issuing the nodes' certificate under it.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use jiff::Timestamp;
+use ledgerline_host::real::NODE_NAME;
+use rcgen::{CertificateParams, DnType, ExtendedKeyUsagePurpose, KeyPair, KeyUsagePurpose};
+
+use super::load::{Files, Pem, parse};
+use super::{AUTHORITY, CERTIFICATE, KEY};
+use crate::config::archive::length_of_time;
+use crate::config::secrets::{read, read_secret, replace};
+
+/// Needed only to issue certificates, so it stays off the nodes.
+const AUTHORITY_KEY: &str = "ca.key";
+/// The names in the certificate, one a line. A renewal that forgot etcd's would cut every node off.
+const HOSTS: &str = "hosts";
+/// The life that was last asked for, which a renewal gives again.
+const VALID_FOR: &str = "valid-for";
+const DEFAULT_LIFE: Life = Life::Limited(Duration::from_secs(365 * 24 * 3600));
+/// The start of the year 4096, at which a certificate that "never" expires does.
+const NEVER: Timestamp = Timestamp::constant(67_090_118_400, 0);
+
+/// How long a certificate is valid after it is issued.
+#[derive(Clone, Copy)]
+pub enum Life {
+    Limited(Duration),
+    Forever,
+}
+
+impl FromStr for Life {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "forever" => Ok(Self::Forever),
+            _ => length_of_time(text).map(Self::Limited).map_err(|why| why + ", or as forever"),
+        }
+    }
+}
+
+impl std::fmt::Display for Life {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Limited(life) => write!(f, "{}s", life.as_secs().max(1)),
+            Self::Forever => f.write_str("forever"),
+        }
+    }
+}
+
+impl Life {
+    /// Returns the life of the folder's last certificate. One that had no end gets none unasked,
+    /// since nobody would be ready to renew it.
+    fn last(folder: &Path) -> anyhow::Result<Self> {
+        if end_of_certificate(folder) == Some(NEVER) {
+            return Ok(Self::Forever);
+        }
+        let Ok(text) = read(folder, VALID_FOR) else { return Ok(DEFAULT_LIFE) };
+        let path = folder.join(VALID_FOR);
+        text.parse().map_err(|why| anyhow::anyhow!("{}: {why}", path.display()))
+    }
+
+    fn end(self) -> Timestamp {
+        match self {
+            Self::Limited(life) => Timestamp::now().checked_add(life).unwrap_or(NEVER).min(NEVER),
+            Self::Forever => NEVER,
+        }
+    }
+}
+
+pub fn exists(folder: &Path) -> bool {
+    folder.join(KEY).exists()
+}
+
+/// Says whether the folder has a certificate that expires, and the key with which to renew it.
+pub fn expires_and_is_renewable(folder: &Path) -> bool {
+    folder.join(AUTHORITY_KEY).exists() && end_of_certificate(folder).is_some_and(|end| end < NEVER)
+}
+
+fn end_of_certificate(folder: &Path) -> Option<Timestamp> {
+    Some(parse(&read(folder, CERTIFICATE).ok()?).ok()?[0].ends)
+}
+
+/// Issues a certificate, with a new key, for `hosts` and for those of the last one. Makes the
+/// authority if there is none. Returns when the certificate expires, if it does.
+pub fn issue(
+    folder: &Path,
+    hosts: &[String],
+    life: Option<Life>,
+) -> anyhow::Result<Option<Timestamp>> {
+    let life = life.map_or_else(|| Life::last(folder), Ok)?;
+    let (authority, authority_key) = authority(folder)?;
+
+    let earlier = read(folder, HOSTS).unwrap_or_default();
+    let always = [NODE_NAME, "localhost", "127.0.0.1"];
+    let names = always.into_iter().chain(earlier.lines()).chain(hosts.iter().map(String::as_str));
+    let names = Vec::from_iter(BTreeSet::from_iter(names.map(str::to_owned)));
+    // Its beginning stays decades in the past, so that a peer whose clock is behind accepts it.
+    let mut params = CertificateParams::new(names.clone())?;
+    params.not_after =
+        (SystemTime::UNIX_EPOCH + Duration::from_secs(life.end().as_second().try_into()?)).into();
+    params.distinguished_name.push(DnType::CommonName, NODE_NAME);
+    params.use_authority_key_identifier_extension = true;
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    let pem = Pem {
+        authority: read(folder, AUTHORITY)?,
+        certificate: params.signed_by(&key, &authority, &authority_key)?.pem(),
+        key: key.serialize_pem(),
+    };
+
+    // A working certificate is never replaced by one that nodes would refuse.
+    let loaded = Files::of_member(folder).load(pem).with_context(|| {
+        format!("nothing was changed, as nodes would refuse what {AUTHORITY_KEY} signs")
+    })?;
+    let files = [
+        (HOSTS, &*(names.join("\n") + "\n")),
+        (VALID_FOR, &format!("{life}\n")),
+        (CERTIFICATE, &loaded.pem.certificate),
+        (KEY, &loaded.pem.key),
+    ];
+    replace(folder, &files)?;
+    Ok(Some(loaded.expires).filter(|end| *end < NEVER))
+}
+
+/// Makes the authority, or reuses the key of the one that exists. It does not expire, because every
+/// client holds a copy.
+fn authority(folder: &Path) -> anyhow::Result<(rcgen::Certificate, KeyPair)> {
+    let is_new = !folder.join(AUTHORITY).exists();
+    let key = match is_new {
+        true => KeyPair::generate()?,
+        false => KeyPair::from_pem(&read_secret(folder, AUTHORITY_KEY)?)
+            .with_context(|| format!("{AUTHORITY_KEY} is damaged"))?,
+    };
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = params.self_signed(&key)?;
+    if is_new {
+        replace(folder, &[(AUTHORITY_KEY, &key.serialize_pem()), (AUTHORITY, &authority.pem())])?;
+    }
+    Ok((authority, key))
+}

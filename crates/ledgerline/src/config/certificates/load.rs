@@ -1,0 +1,163 @@
+//! From an authority, a certificate and a key to what each kind of connection needs. The three are
+//! checked together, so files that are half copied are refused before any handshake meets them.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use jiff::Timestamp;
+use ledgerline_host::real::{NODE_NAME, Tls, crypto_provider};
+use ledgerline_meta::etcd;
+use ledgerline_server::Certificate;
+use rustls::RootCertStore;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use x509_cert::der::Decode;
+
+use super::NODE_FILES;
+use crate::config::secrets;
+
+#[derive(Clone, PartialEq)]
+pub struct Files {
+    pub folder: PathBuf,
+    /// The authority, the certificate and the key.
+    pub names: [&'static str; 3],
+    /// Other nodes check this certificate. Otherwise only etcd does, by rules that are not known here.
+    pub is_member: bool,
+}
+
+/// The files' contents.
+#[derive(Clone, PartialEq)]
+pub struct Pem {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+pub struct Loaded {
+    pub pem: Pem,
+    /// New connections fail after this.
+    pub expires: Timestamp,
+    pub links: Arc<Tls>,
+    pub public: Arc<Certificate>,
+    pub etcd: Arc<etcd::Tls>,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+}
+
+impl Files {
+    pub fn of_member(folder: &Path) -> Self {
+        Self { folder: folder.to_owned(), names: NODE_FILES, is_member: true }
+    }
+
+    pub fn read(&self) -> anyhow::Result<Pem> {
+        let [authority, certificate, key] = self.names;
+        Ok(Pem {
+            authority: secrets::read(&self.folder, authority)?,
+            certificate: secrets::read(&self.folder, certificate)?,
+            key: secrets::read_secret(&self.folder, key)?,
+        })
+    }
+
+    pub fn load(&self, pem: Pem) -> anyhow::Result<Loaded> {
+        // Parse each file by itself, so that an error can name it.
+        let [authority_file, certificate_file, key_file] = self.names;
+        let damaged = |name| format!("{name} is damaged or incomplete");
+        let authorities = parse(&pem.authority).with_context(|| damaged(authority_file))?;
+        let dated_chain = parse(&pem.certificate).with_context(|| damaged(certificate_file))?;
+        // The parser's own error would quote a line of the key.
+        let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes());
+        let key = key.ok().with_context(|| damaged(key_file))?;
+        let mut roots = RootCertStore::empty();
+        for authority in &authorities {
+            roots.add(authority.der.clone()).with_context(|| damaged(authority_file))?;
+        }
+        let roots = Arc::new(roots);
+
+        // Check the dates, and that peers would accept the certificate.
+        let (Dated { begins, ends, .. }, now) = (&dated_chain[0], Timestamp::now());
+        ensure!(
+            now >= *begins,
+            "{certificate_file} is not valid until {begins}, by this machine's clock"
+        );
+        ensure!(now <= *ends, "{certificate_file} expired at {ends}, by this machine's clock");
+        // An authority that is being replaced may stay in the file beside its successor.
+        let authority_ends = authorities.iter().map(|it| it.ends).max();
+        let expires =
+            dated_chain.iter().map(|it| it.ends).chain(authority_ends).fold(*ends, Ord::min);
+        let chain = Vec::from_iter(dated_chain.into_iter().map(|it| it.der));
+        if self.is_member {
+            check_membership(&chain, &roots).with_context(|| {
+                format!("{certificate_file} is not a node's certificate from {authority_file}")
+            })?;
+        }
+
+        let server = rustls::ServerConfig::builder_with_provider(Arc::new(crypto_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key)
+            .with_context(|| format!("{key_file} is not the key of {certificate_file}"))?;
+        let [authority, certificate, key] =
+            [&pem.authority, &pem.certificate, &pem.key].map(|text| text.as_bytes().to_vec());
+        Ok(Loaded {
+            links: Arc::new(Tls::from_pem(&authority, &certificate, &key)?),
+            public: Arc::new(Certificate { server: Arc::new(server), pem: certificate.clone() }),
+            etcd: Arc::new(etcd::Tls { authority, identity: Some((certificate, key)) }),
+            pem,
+            expires,
+            roots,
+            chain,
+        })
+    }
+
+    /// As [`Self::load`], for a process that runs on `old`. Its peers may still do so too, so they
+    /// must be able to accept what it presents next.
+    pub fn load_after(&self, old: &Loaded, pem: Pem) -> anyhow::Result<Loaded> {
+        let ([authority_file, certificate_file, _], new) = (self.names, self.load(pem)?);
+        ensure!(
+            !self.is_member || check_membership(&new.chain, &old.roots).is_ok(),
+            "{certificate_file} is from another authority; add that to {authority_file} on every \
+             node first, or restart them all"
+        );
+        Ok(new)
+    }
+}
+
+pub struct Dated {
+    der: CertificateDer<'static>,
+    begins: Timestamp,
+    pub ends: Timestamp,
+}
+
+/// Returns a file's certificates, of which there is at least one.
+pub fn parse(pem: &str) -> anyhow::Result<Vec<Dated>> {
+    let timestamp = |time: x509_cert::time::Time| {
+        Timestamp::try_from(time.to_system_time()).unwrap_or(Timestamp::MAX)
+    };
+    let mut all = Vec::new();
+    for der in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+        let der = der.map_err(|_| anyhow!("it is not whole PEM"))?;
+        let parsed = x509_cert::Certificate::from_der(&der)?;
+        let validity = parsed.tbs_certificate().validity();
+        let (begins, ends) = (timestamp(validity.not_before), timestamp(validity.not_after));
+        all.push(Dated { der, begins, ends });
+    }
+    ensure!(!all.is_empty(), "it holds no certificate");
+    Ok(all)
+}
+
+/// Checks a chain as a peer does, both when it dials and when it listens.
+fn check_membership(chain: &[CertificateDer], roots: &Arc<RootCertStore>) -> anyhow::Result<()> {
+    let (own, intermediates) = chain.split_first().context("there is no certificate")?;
+    let (provider, now) = (Arc::new(crypto_provider()), UnixTime::now());
+    WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
+        .build()?
+        .verify_server_cert(own, intermediates, &NODE_NAME.try_into()?, &[], now)?;
+    WebPkiClientVerifier::builder_with_provider(roots.clone(), provider)
+        .build()?
+        .verify_client_cert(own, intermediates, now)?;
+    Ok(())
+}
