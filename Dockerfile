@@ -13,6 +13,8 @@ COPY workloads workloads
 COPY scripts scripts
 # A profile-guided build needs less CPU, and takes twice as long to make.
 ARG PGO=false
+# For `--version`, since .git is not copied: --build-arg LEDGERLINE_COMMIT=$(git rev-parse HEAD)
+ARG LEDGERLINE_COMMIT
 RUN if [ "$PGO" = true ]; then \
         scripts/setup.sh pgo && scripts/build-pgo.sh \
         && install -D target/pgo/ledgerline target/release/ledgerline; \

@@ -12,6 +12,7 @@ mod config;
 mod node;
 mod process;
 mod status;
+mod version;
 
 use std::process::ExitCode;
 

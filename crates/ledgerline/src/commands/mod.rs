@@ -26,7 +26,7 @@ use crate::status::{Health, Observer};
 
 /// A relational database that ships only its log. Clients speak PostgreSQL.
 #[derive(Parser)]
-#[command(name = "ledgerline", version)]
+#[command(name = "ledgerline", version = crate::version::DESCRIPTION.as_str())]
 struct Cli {
     #[command(subcommand)]
     command: Command,

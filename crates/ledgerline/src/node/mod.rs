@@ -34,6 +34,7 @@ use crate::config::{Cluster, Node, Role, certificates, metadata};
 use crate::process::Home;
 use crate::status::control::{ControlNetwork, ControlReply, ControlRequest};
 use crate::status::{DbReport, Report};
+use crate::version::{COMMIT, RELEASE};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// A writer that has been closed stays this long, so that its answer gets out and no replica takes
@@ -183,7 +184,7 @@ async fn start(
             .await?;
         }
     }
-    tracing::info!(listen = %node.listen, version = %env!("CARGO_PKG_VERSION"), "started");
+    tracing::info!(listen = %node.listen, version = %RELEASE, commit = COMMIT, "started");
     Ok(())
 }
 
@@ -242,7 +243,7 @@ impl Controls {
                 ControlReply::Report(Box::new(Report {
                     name: self.name.clone(),
                     pid: std::process::id(),
-                    release: env!("CARGO_PKG_VERSION").into(),
+                    release: RELEASE.into(),
                     wire_version: ledgerline_host::WIRE_VERSION,
                     certificates: certificates::state(),
                     home: Home::of_this_process(),

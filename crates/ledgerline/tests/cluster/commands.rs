@@ -127,3 +127,16 @@ async fn the_load_generator_goes_on_if_its_tables_appear_after_it_has_looked() {
     let riders = query(&watcher, "SELECT count(*) FROM accounts WHERE kind = 'rider'").await;
     assert_eq!(riders.unwrap(), "100");
 }
+
+#[tokio::test]
+async fn the_version_names_the_release_the_commit_and_the_formats_of_the_changelog() {
+    let text = succeed(&mut ledgerline("--version")).await;
+    let [release, commit, formats] = text.lines().collect::<Vec<_>>()[..] else { panic!("{text}") };
+    assert_eq!(release, concat!("ledgerline ", env!("CARGO_PKG_VERSION")));
+    assert_eq!(commit, concat!("commit ", env!("BUILT_FROM_COMMIT")));
+    let changelog = concat!(env!("CARGO_MANIFEST_DIR"), "/../../CHANGELOG.md");
+    let changelog = std::fs::read_to_string(changelog).unwrap().to_lowercase();
+    let newest = changelog.split("\n## ").nth(1).unwrap();
+    let formats = Vec::from_iter(formats.strip_prefix("formats: ").unwrap().split(", "));
+    assert_eq!(formats.iter().filter(|format| newest.contains(**format)).count(), 5, "{formats:?}");
+}
