@@ -19,7 +19,7 @@ endif
 # `check` also skips the very long statements, which take a hundred seconds by themselves.
 LIGHT_TESTS := engine formats hostile machines node planner real rules scenarios server
 
-.PHONY: run demo stop build build-pgo check test test-spilled known-bugs check-promises check-upgrade lint static-checks doc deny bench fuzz pin-formats help
+.PHONY: run demo stop build build-pgo package check test test-spilled known-bugs check-promises check-upgrade check-install lint static-checks doc deny bench fuzz pin-formats help
 
 run: build ## Start a cluster in the background
 	$(LEDGERLINE) up --dir $(DIR) --detach
@@ -37,6 +37,9 @@ build: ## Build target/release/ledgerline
 build-pgo: ## Build target/pgo/ledgerline, which is profile-guided and needs less CPU. Twice as slow to build
 	@scripts/setup.sh pgo
 	scripts/build-pgo.sh
+
+package: build ## Build a Debian package and a tarball, in target/dist
+	scripts/package.sh $(LEDGERLINE) target/dist
 
 check: static-checks ## The lints and the light tests, in a few minutes. Installs nothing
 	cargo test --workspace --locked --profile quick --no-fail-fast \
@@ -61,6 +64,9 @@ check-promises: build ## Some 35 minutes of faults under load, judged from outsi
 check-upgrade: ## Move a loaded cluster, a node at a time, to a build whose messages differ
 	@scripts/setup.sh test
 	$(PYTHON) checks/upgrade/roll.py
+
+check-install: build ## Install the package, the tarball and by cargo, in a private root, and run the main job. Needs root
+	checks/install/run
 
 test-spilled: export LEDGERLINE_SPILL_BYTES = 0
 test-spilled: ## The SQL suites, generated schedules and the simulator, with every transaction on disk
