@@ -1,8 +1,8 @@
 //! Operators' commands that change a running cluster.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
@@ -19,20 +19,51 @@ use crate::status::{NodeRole, Observer, Status};
 
 const STOP_LIMIT: Duration = Duration::from_secs(2);
 const DRAIN_POLL: Duration = Duration::from_millis(250);
+/// A node that has just been added may still be starting, and a busy one may miss a look.
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+
+/// Says that nodes on which a command depends may be running, but did not answer.
+#[derive(Debug, thiserror::Error)]
+#[error("{} did not answer", .0.join(", "))]
+struct SilentNodes(Vec<String>);
+
+/// Repeats `step`, which must be safe to repeat, while it fails only for lack of an answer.
+async fn outlast_silence<T>(step: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let is_silence = |error: &anyhow::Error| {
+        error.is::<SilentNodes>()
+            || error.is::<meta::Unavailable>()
+            || matches!(error.downcast_ref(), Some(meta::Error::Unavailable(_)))
+            || matches!(error.downcast_ref(), Some(admin::Error::Meta(meta::Error::Unavailable(_))))
+    };
+    let began = Instant::now();
+    loop {
+        match step().await {
+            Err(error) if is_silence(&error) && began.elapsed() < SILENCE_LIMIT => {
+                sleep(DRAIN_POLL).await
+            }
+            outcome => return outcome,
+        }
+    }
+}
 
 pub async fn drain(observer: &Observer, name: &str, wait: bool) -> anyhow::Result<()> {
-    let status = observer.observe(false).await;
-    check_room(observer, &status, name).await?;
-    admin::drain(&*observer.meta, name).await?;
+    let store = &*observer.meta;
+    let status = outlast_silence(async || {
+        let status = observer.observe(false).await;
+        check_room(observer, &status, name).await?;
+        admin::drain(store, name).await?;
+        Ok(status)
+    })
+    .await?;
     // Another drain may have counted on this node meanwhile, and both would wait for ever.
-    if let Err(error) = check_room(observer, &status, name).await {
-        admin::undrain(&*observer.meta, name).await?;
+    if let Err(error) = outlast_silence(async || check_room(observer, &status, name).await).await {
+        outlast_silence(async || undrain(observer, name).await).await?;
         return Err(error);
     }
     if !wait {
         return Ok(());
     }
-    let total = admin::segments_on(&*observer.meta, name).await? as u64;
+    let total = outlast_silence(async || Ok(admin::segments_on(store, name).await?)).await? as u64;
     let template = "draining {msg} {wide_bar} {pos}/{len} segments, {eta} left";
     let bar = ProgressBar::new(total).with_style(ProgressStyle::with_template(template)?);
     bar.set_message(name.to_owned());
@@ -65,12 +96,18 @@ async fn check_room(observer: &Observer, status: &Status, name: &str) -> anyhow:
     let others = status.nodes.iter().filter(|other| {
         other.role == NodeRole::Storage && other.zone == node.zone && other.name != name
     });
-    ensure!(
-        others.filter(|other| other.up && !other.draining && !is_draining(&other.name)).count()
-            >= COPIES_PER_ZONE,
-        "zone {} needs two other working storage nodes to take {name}'s segments; add one first",
+    let others = others.filter(|other| !other.draining && !is_draining(&other.name));
+    // Only of a local cluster is it known whether a silent node has a process.
+    let running = others.filter(|other| other.pid.is_some() || observer.dir.is_none());
+    let (up, silent): (Vec<_>, Vec<_>) = running.partition(|other| other.up);
+    let need = format!(
+        "zone {} needs two other working storage nodes to take {name}'s segments",
         node.zone.as_deref().unwrap_or_default()
     );
+    ensure!(up.len() + silent.len() >= COPIES_PER_ZONE, "{need}; add one first");
+    if up.len() < COPIES_PER_ZONE {
+        return Err(SilentNodes(silent.iter().map(|it| it.name.clone()).collect())).context(need);
+    }
     Ok(())
 }
 
@@ -160,14 +197,17 @@ pub async fn remove(observer: &Observer, name: &str) -> anyhow::Result<()> {
             observer.caller.call(&node.address, &stop, STOP_LIMIT).await;
         }
     }
-    if node.role == NodeRole::Storage {
-        admin::remove(&*observer.meta, name).await?;
-    } else {
+    outlast_silence(async || {
+        if node.role == NodeRole::Storage {
+            return Ok(admin::remove(&*observer.meta, name).await?);
+        }
         let key = format!("{DATABASE_PREFIX}{name}");
         while let Some(entry) = observer.meta.get(&key).await? {
             let _deleted_or_rewritten = observer.meta.delete_if(&key, entry.version).await?;
         }
-    }
+        Ok(())
+    })
+    .await?;
     println!("{name} is removed");
     Ok(())
 }

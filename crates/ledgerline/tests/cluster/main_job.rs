@@ -65,8 +65,12 @@ async fn that_holds_with_a_cache_a_tenth_of_the_data() {
     let cluster = Cluster::up("--cache-mb 8").await;
     survives_the_death_of_every_process(&cluster, "--riders 3000000 --pipeline 4 --rate 5000")
         .await;
-    let writer = cluster.status().await.writer().clone();
-    assert!(metric(&writer, "cache_misses_total").await > 5000.0);
+    // A busy writer may miss one look, or have been replaced since it ran the check.
+    let mut most_misses: f64 = 0.0;
+    for node in cluster.status().await.nodes.iter().filter(|node| node.dsn.is_some()) {
+        most_misses = most_misses.max(metric(node, "cache_misses_total").await);
+    }
+    assert!(most_misses > 5000.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -47,6 +47,24 @@ async fn a_switchover_moves_the_writer_and_the_health_checks_follow() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_for_a_node_or_a_store_that_is_slow_to_answer() {
+    let cluster = Cluster::up("--storage-nodes 9 --replicas 0 --groups 8").await;
+    for (slow, drained) in [("store-a3", "store-a1"), ("meta", "store-b1")] {
+        cluster.until_healthy().await;
+        cluster.signal(slow, Signal::STOP);
+        let wake = async {
+            // Each of these looks waits for the paused node as long as one of the command's does.
+            for _ in 0..4 {
+                assert!(!cluster.status().await.node(slow).up);
+            }
+            cluster.signal(slow, Signal::CONT);
+        };
+        let drain = format!("drain {drained} --no-wait");
+        tokio::join!(cluster.run(&drain), wake);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_are_added_drained_and_removed_under_load() {
     let mut cluster = Cluster::up("--storage-nodes 6 --replicas 0 --groups 40").await;
     assert!(complaint(&mut cluster.command("drain store-a1")).await.contains("add one first"));
@@ -67,13 +85,18 @@ async fn nodes_are_added_drained_and_removed_under_load() {
 async fn status_says_what_is_wrong_and_down_ends_paused_processes() {
     let cluster = Cluster::up("").await;
     cluster.kill(&["store-c1", "store-c2", "store-c3"]).await;
-    let text = cluster.run("status").await;
+    // A node that is too busy to answer one look is shown as down too.
+    let text = until("every other node answers", async || {
+        Some(cluster.run("status").await)
+            .filter(|it| it.contains("6 of 9 storage nodes, 400 groups"))
+    })
+    .await;
     assert!(
         text.contains("all of zone c (3 nodes)") && text.contains("400 groups with 4"),
         "{text}"
     );
 
-    let everyone = cluster.names(|node| node.up).await;
+    let everyone = cluster.names(|node| node.pid.is_some()).await;
     everyone.iter().for_each(|name| cluster.signal(name, Signal::STOP));
     let status = cluster.status().await;
     assert!(!status.writable && status.nodes.iter().all(|node| !node.up));
