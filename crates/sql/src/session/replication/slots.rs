@@ -56,10 +56,17 @@ impl Holders {
     }
 
     /// Reads the list, less the slots that have ended with their sessions.
-    fn decode(&self, stored: Option<&[u8]>) -> Result<Vec<Slot>> {
+    fn decode(&self, stored: Option<&[u8]>, cluster: Option<u64>) -> Result<Vec<Slot>> {
         let mut slots: Vec<Slot> = stored.map_or(Ok(Vec::new()), decode)?;
         let lasts = |slot: &Slot| !slot.is_temporary && slot.state != SlotState::Creating;
         slots.retain(|slot| lasts(slot) || self.of(slot).is_some());
+        // A restored slot's consumer may have commits that this volume lacks, and its position would
+        // not show that, since this volume's positions have leapt past it.
+        for slot in &mut slots {
+            if slot.cluster.zip(cluster).is_some_and(|(then, now)| then != now) {
+                slot.state = SlotState::Lost;
+            }
+        }
         Ok(slots)
     }
 }
@@ -122,7 +129,8 @@ pub(super) async fn read(
     txn: &mut Transaction,
     snapshot: &Snapshot,
 ) -> Result<Vec<Slot>> {
-    node.slot_holders.decode(txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?.as_deref())
+    let stored = txn.get(snapshot, TreeId::SLOTS, LIST_KEY).await.sql()?;
+    node.slot_holders.decode(stored.as_deref(), txn.cluster())
 }
 
 pub(super) async fn have_ever_existed(txn: &mut Transaction) -> Result<bool> {
@@ -141,14 +149,7 @@ impl Locked {
         txn.insert(TreeId::SLOTS, LIST_KEY, &encode(&Vec::<Slot>::new())).await.sql()?;
         let stored = txn.lock_row(TreeId::SLOTS, LIST_KEY, RowLock::NoKeyUpdate, Wait::Block);
         let stored = stored.await.sql()?;
-        let mut slots = node.slot_holders.decode(stored.as_deref())?;
-        // A restored slot's consumer may have commits that this volume lacks, and its position would
-        // not show that, since this volume's positions have leapt past it.
-        for slot in &mut slots {
-            if slot.cluster.zip(txn.cluster()).is_some_and(|(then, now)| then != now) {
-                slot.state = SlotState::Lost;
-            }
-        }
+        let slots = node.slot_holders.decode(stored.as_deref(), txn.cluster())?;
         Ok(Locked { slots, stored: stored.unwrap_or_default().to_vec() })
     }
 
