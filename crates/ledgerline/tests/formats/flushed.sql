@@ -97,3 +97,48 @@ CREATE TABLE parted_new PARTITION OF parted DEFAULT PARTITION BY HASH (id);
 CREATE TABLE parted_0 PARTITION OF parted_new FOR VALUES WITH (MODULUS 2, REMAINDER 0);
 CREATE TABLE parted_1 PARTITION OF parted_new FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 INSERT INTO parted VALUES ('2026-12-31', 1), ('2027-01-01', 2), ('2027-01-01', 3);
+
+-- This fills the first stripe, so that the rest lies in the next.
+CREATE TABLE filler AS SELECT n, repeat('x', 1000) AS body FROM generate_series(1, 2000) n;
+
+-- More databases, one of them copied from a template. The same name means another table in each.
+CREATE ROLE guest LOGIN CONNECTION LIMIT 3 VALID UNTIL '2020-01-01 00:00Z';
+CREATE ROLE feed REPLICATION;
+CREATE DATABASE pattern IS_TEMPLATE true;
+\connect pattern
+CREATE TABLE outbox (id integer PRIMARY KEY, note text);
+CREATE TABLE many (word text);
+INSERT INTO many VALUES ('from the template');
+\connect ledgerline
+ALTER DATABASE pattern ALLOW_CONNECTIONS false;
+CREATE DATABASE branch TEMPLATE pattern CONNECTION LIMIT 20;
+ALTER DATABASE branch SET lock_timeout = '11s';
+ALTER ROLE guest IN DATABASE branch SET lock_timeout = '12s';
+
+-- Each kind of publication and of replica identity, and a slot of each plugin.
+CREATE TABLE outbox (id integer PRIMARY KEY, note text);
+INSERT INTO outbox VALUES (1, 'copied');
+CREATE TABLE fees (id integer PRIMARY KEY, code text NOT NULL UNIQUE, total bigint CHECK (total >= 0));
+ALTER TABLE fees ALTER COLUMN total SET (commutative = true);
+ALTER TABLE fees REPLICA IDENTITY USING INDEX fees_code_key;
+ALTER TABLE audit_log REPLICA IDENTITY FULL;
+ALTER TABLE large REPLICA IDENTITY NOTHING;
+CREATE PUBLICATION of_outbox FOR TABLE outbox;
+CREATE PUBLICATION of_books FOR TABLES IN SCHEMA books;
+CREATE PUBLICATION of_inserts FOR ALL TABLES WITH (publish = 'insert');
+SELECT pg_create_logical_replication_slot('to_branch', 'pgoutput');
+SELECT pg_create_logical_replication_slot('unread', 'test_decoding');
+INSERT INTO fees VALUES (1, 'ride', 10);
+
+-- A transaction that has asked for its id.
+CREATE TABLE receipts (id xid8 PRIMARY KEY, place pg_lsn UNIQUE, seen pg_snapshot);
+INSERT INTO receipts VALUES (pg_current_xact_id(), '1/A', '10:20:15');
+
+-- A subscription to another database of this volume. It is disabled before the volume is packed.
+\connect branch
+CREATE PROCEDURE await_row(wanted integer) LANGUAGE plpgsql AS $$ BEGIN
+    WHILE NOT EXISTS (SELECT FROM outbox WHERE id = wanted) LOOP PERFORM pg_sleep(0.02); COMMIT; END LOOP;
+END $$;
+CREATE SUBSCRIPTION to_branch CONNECTION :'source' PUBLICATION of_outbox WITH (create_slot = false);
+CALL await_row(1);
+ALTER SUBSCRIPTION to_branch DISABLE;
