@@ -444,6 +444,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W563: `DISCARD ALL` runs after another statement of a pipeline](W563-discard-all-in-a-pipeline.md) | Mended |
 | [Drivers never prepared a statement again after its result type changed](drivers-did-not-prepare-again.md) | Mended |
 | [A cancel ended TLS abruptly, and direct TLS selected no protocol](two-slips-in-tls.md) | Mended |
+| [A stream held back its last commit until another came](a-stream-held-back-its-last-commit.md) | Mended |
 
 ## Memory, cancels and busy neighbours
 | Bug | Status |

@@ -47,6 +47,7 @@ struct Nodes {
     replicas: Vec<Weak<Engine>>,
     durable: Lsn,
     stalled: bool,
+    holds_applier: bool,
     /// It stalls once so many more batches are durable.
     batches_until_stall: Option<usize>,
     batch_bytes: Option<usize>,
@@ -200,6 +201,11 @@ impl MemoryVolume {
         self.settle();
     }
 
+    /// Stops the applier just after it appends a batch, which still becomes durable, or lets it go.
+    pub fn hold_applier(&self, holds: bool) {
+        self.nodes.lock().holds_applier = holds;
+    }
+
     /// Holds back the answers to page reads and probes, or lets them go.
     pub fn hold_reads(&self, holds: bool) {
         self.store.holds_reads.send_replace(holds);
@@ -326,6 +332,9 @@ impl Log for EpochLog {
             nodes.in_flight.push_back((lsn, by_page.into_iter().collect()));
             let volume = self.0.clone();
             self.0.host.spawn(async move { volume.settle() });
+        }
+        while nodes.holds_applier {
+            parking_lot::MutexGuard::unlocked(&mut nodes, std::thread::yield_now);
         }
         point(lsn)
     }

@@ -176,6 +176,11 @@ impl Snapshot {
         Snapshot { stamp: 0, ..self.clone() }
     }
 
+    /// Returns the last batch in its pages. On the writer, a later one may already be durable.
+    pub fn batch(&self) -> ledgerline_log::Lsn {
+        self.view.base.lsn()
+    }
+
     /// Two snapshots of one process that have the same identity see the same commits.
     pub fn identity(&self) -> Option<(u64, usize)> {
         (self.view.serial != u64::MAX).then_some((self.view.serial, self.visible))

@@ -77,6 +77,29 @@ async fn a_commit_that_a_failover_takes_back_is_applied_again_and_no_other_is() 
 }
 
 #[tokio::test]
+async fn a_last_commit_is_sent_although_it_was_durable_before_its_pages_were_shown() {
+    let ([source, _node], [theirs, ours]) = pair(KEYLESS).await;
+    subscribe(&ours, &source.dsn(), "").await;
+    until_answer(&theirs, "SELECT state FROM pg_stat_replication", "streaming").await;
+    // This forgets the first copy's slot, so that no later batch of upkeep wakes the sender.
+    ask(&theirs, "SELECT pg_create_logical_replication_slot('other', 'pgoutput')").await;
+    let before = source.engine.position();
+    source.volume.hold_applier(true);
+    let release = async {
+        let is_durable = async || {
+            source.volume.set_stalled(false);
+            source.engine.position() > before
+        };
+        until(is_durable).await;
+        // Nothing shows that the sender has looked meanwhile. A longer wait only makes this stricter.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        source.volume.hold_applier(false);
+    };
+    tokio::join!(ask(&theirs, "INSERT INTO t VALUES (1)"), release);
+    until_answer(&ours, IDS, "1").await;
+}
+
+#[tokio::test]
 async fn a_conflict_stops_at_its_transaction_until_that_is_mended_or_skipped() {
     let ([source, _node], [theirs, ours]) = pair(TABLE).await;
     subscribe(&ours, &source.dsn(), "").await;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::{DatabaseId, EngineResult, Oid, Slot};
 use ledgerline_engine::{ChangedCommit, Isolation, Run, Snapshot, Transaction};
+use ledgerline_log::Lsn;
 use ledgerline_value::{Result, bail, datetime};
 
 use super::plugin::{CommitInfo, Messages, Options, Plugin, Tables};
@@ -30,6 +31,8 @@ pub(super) struct Decoder {
     pub position: u64,
     /// The end of the last commit among those.
     pub last_commit: u64,
+    /// The newest batch that the last read could see.
+    pub batch: Lsn,
     /// Set while the next commit has been begun.
     partial: Option<Partial>,
     /// No commit is begun that this position does not include, or after so many messages.
@@ -69,6 +72,7 @@ impl Decoder {
             tables: Tables::default(),
             position: slot.confirmed,
             last_commit: 0,
+            batch: Lsn::default(),
             partial: None,
             stop_at: u64::MAX,
             messages_left: usize::MAX,
@@ -91,6 +95,7 @@ impl Decoder {
 
     async fn read(&mut self, out: &mut Messages) -> Result<bool> {
         let snapshot = self.checked_snapshot().await?;
+        self.batch = snapshot.batch();
         let (blocks, has_more) = self.txn.read_changes(&snapshot, self.position).await.sql()?;
         for block in &blocks {
             let time = datetime::from_unix_micros(block.wall_micros);

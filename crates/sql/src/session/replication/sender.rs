@@ -118,7 +118,9 @@ impl<O: Output> Sender<'_, O> {
             let newest = Some((node.engine.position(), node.engine.is_writer()));
             if exhausted_at != newest {
                 let has_more = backend.interruptible(self.decoder.next(&mut messages)).await??;
-                exhausted_at = newest.filter(|_| !has_more);
+                // A batch can be durable before snapshots show its pages, and no other need follow it.
+                exhausted_at =
+                    newest.filter(|&(durable, _)| !has_more && self.decoder.batch >= durable);
                 self.progress.is_caught_up |= !has_more;
                 self.send(&messages).await?;
             }
