@@ -55,8 +55,9 @@ known-bugs: ## The scripts of the known issues, which are expected to fail
 	cargo build --workspace --locked --profile quick --bins
 	$(PYTHON) checks/known-bugs/run --binary target/quick/ledgerline
 
-check-promises: build ## Some 35 minutes of faults under load, judged from outside. Needs root
-	@scripts/setup.sh test
+check-promises: build ## Some 40 minutes of faults under load, judged from outside. Needs root
+	@scripts/setup.sh test && scripts/setup.sh pooler
+	$(PYTHON) -m unittest discover --quiet --start-directory checks/promises
 	LEDGERLINE_MEMORY_DIR=none $(PYTHON) checks/promises/check old-disk,old-disk-unmarked,old-metadata,old-metadata-three,restart-all \
 		--binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs/without-local-marks
 	$(PYTHON) checks/promises/check all --binary $(LEDGERLINE) --jobs 4 --logs target/promise-logs

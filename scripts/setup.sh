@@ -4,6 +4,7 @@
 #   scripts/setup.sh run     what building and a SQL prompt need
 #   scripts/setup.sh test    that, and what the tests need
 #   scripts/setup.sh pgo     the first, and what a profile-guided build needs
+#   scripts/setup.sh pooler  the first, and PgBouncer for checks/promises
 set -euo pipefail
 
 packages=(build-essential pkg-config clang libclang-dev protobuf-compiler libprotobuf-dev postgresql-client)
@@ -21,6 +22,9 @@ if [[ ${1:-run} == test ]]; then
 elif [[ ${1:-run} == pgo ]]; then
     # Training runs pgbench, which Debian packs with the server.
     packages+=(postgresql python3)
+elif [[ ${1:-run} == pooler ]]; then
+    # The libraries' own packages have a different name in each release.
+    packages+=(libc-ares-dev libevent-dev)
 fi
 
 command -v cargo >/dev/null || { echo "Rust is not installed: see https://rustup.rs" >&2; exit 1; }
@@ -58,17 +62,24 @@ if [[ ${1:-run} == pgo ]] && ! "$(dirname "$0")/find-profdata.sh" >/dev/null; th
     fi
 fi
 
-# Unpacked and not installed, since the package that has promtool would also start a server.
 root=$(cd "$(dirname "$0")/.." && pwd)
+
+# Unpacks the package $1, or else $2, into target/$1. Installing it would also start a server.
+unpack() (
+    echo "Unpacking into target/$1: $1"
+    mkdir -p "$root/target/$1"
+    cd "$root/target/$1"
+    download() { apt-get download -qq "$1" 2>/dev/null || apt-get download -qq "${2:-$1}"; }
+    download "$@" || { "${as_root[@]}" apt-get update -qq && download "$@"; }
+    dpkg-deb --extract ./*.deb . && rm ./*.deb
+)
+
 if [[ ${1:-run} == test && ! -x $root/target/promtool/usr/bin/promtool ]] && ! command -v promtool >/dev/null; then
-    echo "Unpacking into target/promtool: promtool"
-    mkdir -p "$root/target/promtool"
-    (
-        cd "$root/target/promtool"
-        download() { apt-get download -qq promtool 2>/dev/null || apt-get download -qq prometheus; }
-        download || { "${as_root[@]}" apt-get update -qq && download; }
-        dpkg-deb --extract ./*.deb . && rm ./*.deb
-    )
+    unpack promtool prometheus
+fi
+
+if [[ ${1:-run} == pooler && ! -x $root/target/pgbouncer/usr/sbin/pgbouncer ]]; then
+    unpack pgbouncer
 fi
 
 # An S3 server for the tests of backups, which Debian does not have.

@@ -137,6 +137,8 @@ class Archive:
                       *kind, wait=8 * run.deadline)
             sql = clients.Session(copy.status()["dsn"], "any", 4 * run.deadline)
             state = {"accounts": sql(clients.READ_ACCOUNTS), "ledger": sql("SELECT id, src, dst, amount, src_version, dst_version, memo FROM ledger")}
+            if run.together:
+                run.together.read_restored(copy.status()["dsn"], moment)
         finally:
             if (copy.dir / "cluster.toml").exists():
                 copy.down()
