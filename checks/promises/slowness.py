@@ -123,6 +123,6 @@ def fifteen_replicas(run, cluster):
 
 SCENARIOS = {
     "slow-disks": (slow_disks, 6, NET, *COLD), "slow-disk-drained": (slow_disk_drained, 9, NET, *COLD, "--slow-grace-s=5", "--repair-grace-s=3"),
-    "slow-links": (slow_links, 6, NET), "drifting-clocks": (drifting_clocks, 6, NET),
+    "slow-links": (slow_links, 6, NET), "drifting-clocks": (drifting_clocks, 6, NET, "--valid-for=forever"),
     "fifteen-replicas": (fifteen_replicas, 12, NET, "--replicas=15", "--fan-out=relays", "--cache-mb=64", "--journal-mb=32", "--threads=2"),
 }

@@ -2,6 +2,7 @@
 standbys and a backup. PostgreSQL follows the transfers and the chain `outward`. It writes the chain `inward`, and gets that back as `echo`."""
 import os
 import signal
+import ssl
 from collections import Counter
 from time import monotonic as now
 from time import sleep
@@ -17,7 +18,7 @@ from chains import FILL, PLANS, SCHEMA, SUMS, WAYS, Chain
 from checks import SUBSCRIBER
 from clients import Client, Session
 from cluster import Failure, until
-from network import Networked
+from network import Networked, shell
 from partitions import COLD, NET, expect, settle, storm
 from restores import archive_of
 from servers import answer, start_postgres
@@ -175,9 +176,21 @@ def in_a_storm(run: "Run", cluster: Networked) -> None:
     archive_of(run).choose_moments(run, began)
 
 
+def renew_certificate(run: "Run", cluster: Networked) -> None:
+    def laggards() -> list[str]:
+        shown = {name: ssl.get_server_certificate((cluster.nodes[name]["ip"], 7401), timeout=run.deadline) for name in cluster.names("replica", "storage")}
+        return [name for name, certificate in shown.items() if certificate.strip() not in (cluster.dir / "secrets/node.pem").read_text()]
+
+    cluster.note("renew the certificate")
+    shell(cluster.binary, "certs", "--out", cluster.dir / "secrets")
+    until(lambda: not laggards(), run.deadline)
+    expect(run, "old-certificate", f"{laggards()} have not taken up the renewal", not laggards())
+
+
 def rolling(run: "Run", cluster: Networked) -> None:
     """Every node is restarted in turn, as in an upgrade. Then the writer is lost with its zone's disks and one more, and it goes on changing."""
     began = begin(run, cluster)
+    renew_certificate(run, cluster)
     for name in run.random.sample(nodes := cluster.names("replica", "storage"), len(nodes)):
         cluster.terminate(name)
         settle(run)
