@@ -104,6 +104,14 @@ async fn a_node_that_is_not_fresh_refuses_statements_and_logins_with_a_retryable
 }
 
 #[tokio::test]
+async fn a_replica_takes_no_password_that_the_writer_may_have_changed() {
+    let (writer, replica) = writer_and_replica().await;
+    replica.client().await;
+    writer.volume.leave_unanswered(&replica.engine);
+    assert_eq!(code(connect(&replica.dsn()).await), "57P03");
+}
+
+#[tokio::test]
 async fn a_login_waits_for_a_lease_that_has_only_just_run_out() {
     const LEASE_WAIT: Duration = Duration::from_secs(2);
     let writer = Node::writer();

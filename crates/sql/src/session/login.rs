@@ -43,6 +43,8 @@ impl Session {
     /// `None` if the role does not exist or has no password. Fails with 57P03 on a node that
     /// cannot serve, which sends a client on to its next host.
     pub async fn verifier(&mut self, user: &str) -> Result<Option<ScramVerifier>> {
+        // A replica may not yet have a new password, or the revocation of an old one (R10).
+        self.cx.txn.client().admit_requests().await;
         self.cx.session.node.engine.wait_until_readable().await.sql()?;
         self.cx.begin();
         let refreshed = self.cx.refresh_catalog().await;
