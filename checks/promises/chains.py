@@ -28,7 +28,8 @@ WAYS = {
     "serially": f"{SERIAL} {SUMS} cells",
     "pruned": f"{PARALLEL} {SUMS} (SELECT * FROM cells WHERE bucket < {{cut}} UNION ALL SELECT * FROM cells WHERE bucket >= {{cut}}) c",
     "by partition": f"{SERIAL} {SUMS} ({' UNION ALL '.join(f'TABLE {leaf}' for leaf in LEAVES)}) c",
-    "by index": f"{SERIAL} SET LOCAL enable_seqscan = off; {SUMS} cells WHERE value BETWEEN 0 AND {PRIME}; SET LOCAL enable_seqscan = on",
+    "by index": f"{SERIAL} {SUMS} generate_series(0::bigint, {PRIME}, 2000) low,"
+                " LATERAL (SELECT * FROM cells WHERE value >= low AND value < low + 2000 OFFSET 0) c",
 }
 PLANS = {"in parallel": "Workers Launched", "by index": "Index Scan"}  # what EXPLAIN must show
 LONG_SECONDS = 5, 25
