@@ -376,3 +376,13 @@ and the longest call beside a neighbour took 508 ms. A later build, with the pac
 
 Two runs before it did not end. In the first, the neighbour that hoards memory spilled a sort until the disk was full. Temporary
 files now leave a reserve, and that sort is bounded. The second had a budget of 256 MB, which rightly refused the neighbour that plans.
+
+## Every feature together
+On 8 January 2027 the checker lost its allowance of a second for replicas, and gained `one-address` and `together-*`. At 5b65294a, the 19 older scenarios that bear most
+on freshness passed without it: seed 602713039, with 873,539 operations and 381 faults. No run lost a commit, and no stream repeated, split or reordered one. These were found:
+
+| Seed | What happened | Then |
+|---|---|---|
+| 695720010 | **A replica that had just been cut off took a password whose change had been acknowledged.** Statements waited for the writer's word, and logins did not. `stale-ways` had always waited a second before it asked. | A login now waits too, before and after the exchange. |
+| 215899547 | HAProxy left a reader on a paused node. | [Its file closes those connections](one-address.md). |
+| 965425820 | The writer was killed while PostgreSQL 15 dropped a first copy's slot. The drop held, and PostgreSQL asked for that slot until the run ended, two minutes later. | The manual has the remedy, which the checker applies after just that error. |
