@@ -29,3 +29,7 @@ SELECT sum(total) FROM purchase WHERE status = 'failed';
 SELECT count(*), sum(p.total) FROM purchase p JOIN shopper s ON s.id = p.shopper_id WHERE s.is_active AND p.total > 250;
 -- rollup
 SELECT count(*) FROM (SELECT product_id % 50, quantity, sum(id) FROM item GROUP BY ROLLUP (1, 2)) totals;
+-- exists_within_subquery
+SELECT sum((SELECT count(*) FROM item i WHERE EXISTS (SELECT FROM purchase p WHERE p.id = i.purchase_id AND p.shopper_id = s.id))) FROM shopper s WHERE id < 50;
+-- in_within_subquery
+SELECT sum((SELECT count(*) FROM refund r WHERE r.purchase_id IN (SELECT id FROM purchase p WHERE p.shopper_id = s.id))) FROM shopper s WHERE id < 50;

@@ -6,13 +6,11 @@
 //! as a table, and keeps its row. PostgreSQL also runs a lateral `UNION ALL` or a simple SQL function
 //! again, which could give any number of rows. Here the statement fails if what those read has changed.
 
-use std::sync::Arc;
-
-use ledgerline_value::{Result, Type, Volatility};
+use ledgerline_value::{Result, Volatility};
 
 use super::{PlanNode, Planner};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
-use crate::logical::{Branch, JoinKind, Logical, SetCall, Subquery, SubqueryTest};
+use crate::logical::{Branch, JoinKind, Logical, SetCall, SubqueryTest};
 use ledgerline_catalog::Language;
 use ledgerline_value::stack::with_stack;
 
@@ -101,21 +99,7 @@ impl Planner<'_> {
 
     /// The condition that the binder made a semi-join of.
     fn exists(&mut self, query: Logical) -> Expr {
-        let (params, depth): (Vec<_>, _) = (query.free().iter().collect(), query.depth());
-        let args = params.iter().map(|&id| Expr::column(id, Type::Unknown)).collect();
-        let (id, body) = (self.fresh_id(), Branch { query, columns: Vec::new() });
-        let test = SubqueryTest::Exists;
-        let subquery = Subquery {
-            id,
-            first_id: id,
-            body,
-            test,
-            params,
-            volatile: false,
-            shares_tables: false,
-            depth,
-        };
-        Expr::test(Kind::Subquery(Arc::new(subquery)), args)
+        self.test_of(Branch { query, columns: Vec::new() }, SubqueryTest::Exists, Vec::new())
     }
 
     /// `node` has the columns that [`keep_needed`] has asked for.

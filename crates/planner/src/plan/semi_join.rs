@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Comparison, Result};
+use ledgerline_value::{Comparison, Result, Type};
 
 use super::estimate::is_membership;
 use super::join::as_keys;
@@ -24,16 +24,12 @@ impl Planner<'_> {
         self.estimator.has_statistics() && self.effort < MAX_EFFORT / 8
     }
 
-    /// Plans the subquery of a term that is `IN` one which runs once, so that its rows are known to
-    /// the estimates. Returns its cost, which no operator's cost includes.
-    fn plan_members(&mut self, term: &Expr) -> Result<Option<f64>> {
-        let Kind::Subquery(query) = &term.kind else { return Ok(None) };
-        if !is_membership(term) || !query.params.is_empty() {
-            return Ok(None);
-        }
+    /// Plans the subquery of an `IN`, so that its rows are known to the estimates. Returns the cost of
+    /// one run, which no operator's cost includes.
+    fn plan_members(&mut self, query: &Subquery) -> Result<f64> {
         let subplan = self.subplan(query)?;
         self.estimator.subquery_rows.insert(query.id, subplan.node.rows);
-        Ok(Some(subplan.node.cost + subplan.node.rows))
+        Ok(subplan.node.cost + subplan.node.rows)
     }
 
     /// Plans `input` under its own `terms`, and under the filters of `need`.
@@ -47,7 +43,10 @@ impl Planner<'_> {
         for (at, term) in terms.iter().enumerate() {
             self.met_choice |= term.waits && is_membership(term);
             if self.estimator.has_statistics()
-                && let Some(cost) = self.plan_members(term)?
+                && let Kind::Subquery(query) = &term.kind
+                && is_membership(term)
+                && query.params.is_empty()
+                && let cost = self.plan_members(query)?
                 && dearest.is_none_or(|(_, most)| cost > most)
             {
                 dearest = Some((at, cost));
@@ -94,42 +93,62 @@ impl Planner<'_> {
             return Ok(joined);
         }
         let Some(term) = self.as_membership(left, right, on) else { return Ok(joined) };
-        let once = self.plan_members(&term)?.unwrap_or(f64::MAX);
+        let Kind::Subquery(query) = &term.kind else { return Ok(joined) };
+        let (once, is_correlated) = (self.plan_members(query)?, !query.params.is_empty());
         if once >= joined.cost_for(&need) || self.estimator.list_length(&term) > MAX_COLLECTED_ROWS
         {
             return Ok(joined);
         }
         need.filters.insert(0, term);
-        Ok(cheaper(joined, self.plan(left, need.clone())?, once, &need))
+        let filtered = self.plan(left, need.clone())?;
+        // Unless an index takes a correlated one, it may run for each row that is read, at a cost of one or more.
+        let runs = if is_correlated { filtered.cost.max(1.0) } else { 1.0 };
+        if runs * once >= joined.cost_for(&need) {
+            return Ok(joined);
+        }
+        Ok(cheaper(joined, filtered, once, &need))
     }
 
     /// Returns an `IN` that stands for a semi-join, if one equality is all that links its sides.
     fn as_membership(&mut self, left: &Logical, right: &Logical, on: &[Expr]) -> Option<Expr> {
         let (outer, inner) = (left.made(), right.made());
         let (own, links): (Vec<_>, Vec<_>) =
-            on.iter().cloned().partition(|term| term.columns().without(&inner).is_empty());
+            on.iter().cloned().partition(|term| !term.columns().intersects(&outer));
         let [link] = &links[..] else { return None };
         let (key, member) = as_keys(link, &outer, &inner)?;
         let columns = vec![key.as_column().and(member.as_column())?];
-        if !right.free().is_empty() {
+        if right.free().intersects(&outer) {
             return None;
         }
         let body = Branch { query: right.clone().filter(own), columns };
         // Every equality that is a plain comparison is computed in the same way.
         let mut operators = ledgerline_value::builtin::operators("=").iter();
         let operator = operators.find(|it| it.comparison == Some(Comparison::Eq))?;
+        let test = SubqueryTest::Quantified { operator, all: false };
+        Some(self.test_of(body, test, vec![key.clone()]))
+    }
+
+    /// Makes a condition of a query that is not volatile. `args` has the left operands of the test.
+    pub(super) fn test_of(
+        &mut self,
+        body: Branch,
+        test: SubqueryTest,
+        mut args: Vec<Expr>,
+    ) -> Expr {
+        let (params, depth): (Vec<_>, _) = (body.query.free().iter().collect(), body.query.depth());
+        args.extend(params.iter().map(|&id| Expr::column(id, Type::Unknown)));
         let id = self.fresh_id();
         let query = Subquery {
             id,
             first_id: id,
-            depth: body.query.depth(),
             body,
-            test: SubqueryTest::Quantified { operator, all: false },
-            params: Vec::new(),
+            test,
+            params,
             volatile: false,
             shares_tables: false,
+            depth,
         };
-        Some(Expr::test(Kind::Subquery(Arc::new(query)), vec![key.clone()]))
+        Expr::test(Kind::Subquery(Arc::new(query)), args)
     }
 }
 

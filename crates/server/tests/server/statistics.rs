@@ -155,6 +155,67 @@ async fn a_subquery_that_no_index_serves_is_hashed_if_it_fits_in_memory() {
 }
 
 #[tokio::test]
+async fn an_exists_within_a_subquery_starts_from_the_outermost_row() {
+    let (_node, client) = shop().await;
+    let sql = "SELECT sum((SELECT sum(r.id) FROM shopper r WHERE EXISTS (
+        SELECT FROM purchase WHERE shopper = r.id AND day = s.id))) FROM shopper s WHERE id <= 3";
+    let plan = plan(&client, sql).await;
+    assert!(!plan.contains("Seq Scan"), "{plan}");
+    assert_eq!(text(&client, sql).await, (11..=40).sum::<u32>().to_string());
+}
+
+#[tokio::test]
+async fn an_in_within_a_subquery_keeps_its_rows_for_each_outermost_row_if_they_fit() {
+    let (_node, client) = shop().await;
+    let sql = "SELECT sum((SELECT count(*) FROM shopper r WHERE r.id <= 20 AND r.id NOT IN (
+        SELECT id + s.id FROM purchase WHERE id > 5))) FROM shopper s WHERE id <= 2";
+    for (memory, scans) in [("64MB", 6), ("64kB", 42)] {
+        client.batch_execute(&format!("SET work_mem = '{memory}'")).await.unwrap();
+        let plan = plan(&client, sql).await;
+        let inner = plan.lines().find(|line| line.contains("on purchase")).unwrap();
+        assert!(inner.contains(&format!("loops={scans})")), "{plan}");
+        assert_eq!(text(&client, sql).await, "13");
+    }
+}
+
+/// A volatile subquery is neither planned as another kind nor kept, so its answers are the oracle.
+#[tokio::test]
+async fn a_subquery_within_a_subquery_answers_as_if_it_ran_for_each_row() {
+    let (_node, client) = shop().await;
+    client.batch_execute("UPDATE purchase SET shopper = NULL WHERE id % 23 = 0").await.unwrap();
+    for test in [
+        "EXISTS (SELECT FROM $ AND shopper = r.id)",
+        "EXISTS (SELECT FROM $ AND shopper = r.referrer)",
+        "NOT EXISTS (SELECT FROM $ AND shopper = r.id)",
+        "r.referrer IN (SELECT shopper FROM $)",
+        "nullif(r.id, 70) NOT IN (SELECT shopper FROM $)",
+        "((r.id, r.referrer) IN (SELECT shopper, day FROM $)) IS NULL",
+        "r.id > ANY (SELECT shopper FROM $)",
+        "(r.id < ALL (SELECT shopper FROM $)) IS NOT FALSE",
+    ] {
+        for rows in [
+            "purchase WHERE day = s.id",
+            "purchase WHERE day = nullif(s.id, 2) AND s.id <> 4",
+            "(SELECT * FROM purchase WHERE day = s.id ORDER BY id LIMIT 4) p WHERE true",
+            "own WHERE true",
+        ] {
+            let inner = format!(
+                "(WITH own AS MATERIALIZED (SELECT * FROM purchase WHERE day = s.id)
+                  SELECT sum(r.id) FROM shopper r WHERE r.id < 300 AND {test})"
+            );
+            for sql in [
+                format!("SELECT {inner} FROM shopper s WHERE id <= 6 ORDER BY id"),
+                format!("SELECT q.* FROM shopper s, LATERAL {inner} q WHERE id <= 6 ORDER BY id"),
+            ] {
+                let oracle = sql.replace('$', &format!("{rows} AND random() < 2"));
+                let sql = sql.replace('$', rows);
+                assert_eq!(text(&client, &sql).await, text(&client, &oracle).await, "{sql}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_join_without_an_equality_keeps_its_lookups() {
     let (_node, client) = shop().await;
     let sql =

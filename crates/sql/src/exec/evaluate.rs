@@ -18,11 +18,38 @@ use crate::routine;
 
 pub(super) type Args = SmallVec<[Value; 8]>;
 
+/// A correlated subquery's rows are kept once this many runs have read them all. Collecting them then meets no
+/// error that those runs did not, and adds at most half to their cost.
+const WHOLE_RUNS: u8 = 2;
+
 /// The result of an uncorrelated subquery, which is kept for the rest of the statement.
 #[derive(Clone)]
 pub(super) enum Answer {
     Value(Value),
     Set(Arc<RowSet>),
+}
+
+/// The last run of a correlated subquery.
+#[derive(Default)]
+pub(super) struct LastRun {
+    args: Vec<Value>,
+    result: Value,
+    rows: KnownRows,
+}
+
+/// What is known of a correlated subquery's rows under `ANY` or `ALL`, while its outer columns stay the same.
+#[derive(Clone)]
+enum KnownRows {
+    /// So many runs have read them all.
+    WhollyRead(u8),
+    Kept(Arc<RowSet>),
+    TooMany,
+}
+
+impl Default for KnownRows {
+    fn default() -> Self {
+        KnownRows::WhollyRead(0)
+    }
 }
 
 /// The rows of a subquery under `ANY` or `ALL`.
@@ -268,24 +295,7 @@ impl Run<'_> {
     async fn eval_subplan(&mut self, subplan: &Subplan, args: &[Value]) -> Result<Value> {
         let (left, outer) = args.split_at(args.len() - subplan.params.len());
         if !outer.is_empty() {
-            // A join gives one outer row to many rows in turn.
-            let is_same = |last: &[Value]| last.iter().zip(args).all(|(a, b)| identical(a, b));
-            if let Some((_, result)) =
-                self.state.last_runs.get(&subplan.id).filter(|it| is_same(&it.0))
-            {
-                return Ok(result.clone());
-            }
-            for (id, value) in subplan.params.iter().zip(outer) {
-                self.set_outer(*id, value.clone());
-                self.state.restart_ctes_over(*id, subplan.first_id);
-            }
-            let result = self.run_subplan(subplan, left).await?;
-            if subplan.is_repeatable && !subplan.node.has_effects() {
-                let last = self.state.last_runs.entry(subplan.id).or_default();
-                args.clone_into(&mut last.0);
-                last.1 = result.clone();
-            }
-            return Ok(result);
+            return self.eval_correlated(subplan, args).await;
         }
         let at = self.answer_once(subplan).await?;
         match (&self.state.answers[at].1, &subplan.test) {
@@ -302,6 +312,47 @@ impl Run<'_> {
         }
     }
 
+    async fn eval_correlated(&mut self, subplan: &Subplan, args: &[Value]) -> Result<Value> {
+        let (left, outer) = args.split_at(args.len() - subplan.params.len());
+        let are_same = |a: &[Value], b: &[Value]| a.iter().zip(b).all(|(a, b)| identical(a, b));
+        // A join, or a subquery around this one, gives one outer row to many rows in turn.
+        let mut known = match self.state.last_runs.get(&subplan.id) {
+            Some(last) if are_same(&last.args, args) => return Ok(last.result.clone()),
+            Some(last) if are_same(&last.args[left.len()..], outer) => last.rows.clone(),
+            _ => KnownRows::default(),
+        };
+        if !matches!(known, KnownRows::Kept(_)) {
+            for (id, value) in subplan.params.iter().zip(outer) {
+                self.set_outer(*id, value.clone());
+                self.state.restart_ctes_over(*id, subplan.first_id);
+            }
+        }
+        if let KnownRows::WhollyRead(WHOLE_RUNS..) = known {
+            let set = Box::pin(self.collect_set(subplan)).await?;
+            known = set.map_or(KnownRows::TooMany, KnownRows::Kept);
+        }
+        let result = match (&known, &subplan.test) {
+            (KnownRows::Kept(set), SubqueryTest::Quantified { operator, all }) => {
+                let (result, rows_tested) = set.test(operator, *all, left, &self.cx.env)?;
+                self.cx.spend(rows_tested).await?;
+                result.into()
+            }
+            _ => self.run_subplan(subplan, left).await?,
+        };
+        if let KnownRows::WhollyRead(times) = &mut known
+            && let SubqueryTest::Quantified { all, .. } = subplan.test
+            && result.as_bool() != Some(!all)
+        {
+            *times += 1;
+        }
+        if subplan.is_repeatable && !subplan.node.has_effects() {
+            let last = self.state.last_runs.entry(subplan.id).or_default();
+            args.clone_into(&mut last.args);
+            (last.result, last.rows) = (result.clone(), known);
+        }
+        Ok(result)
+    }
+
     /// The place in `answers` of a subquery that reads no outer column, which is run the first time.
     async fn answer_once(&mut self, subplan: &Subplan) -> Result<usize> {
         if let Some(at) = self.state.answers.iter().position(|(id, _)| *id == subplan.id) {
@@ -313,7 +364,7 @@ impl Run<'_> {
         }
         let answer = match subplan.test {
             SubqueryTest::Quantified { .. } | SubqueryTest::Members => {
-                Answer::Set(self.collect_set(subplan).await?)
+                Answer::Set(self.collect_set(subplan).await?.expect("it is not correlated"))
             }
             _ => Answer::Value(self.run_subplan(subplan, &[]).await?),
         };
@@ -372,7 +423,8 @@ impl Run<'_> {
         }
     }
 
-    async fn collect_set(&mut self, subplan: &Subplan) -> Result<Arc<RowSet>> {
+    /// Returns `None` if the subquery is correlated, and its rows do not fit in `work_mem`.
+    async fn collect_set(&mut self, subplan: &Subplan) -> Result<Option<Arc<RowSet>>> {
         let budget = Budget::new(self.cx);
         let mut set =
             RowSet { whole: KeyTable::default(), with_nulls: KeyTable::default(), budget };
@@ -382,11 +434,16 @@ impl Run<'_> {
             let table =
                 if row.iter().any(Value::is_null) { &mut set.with_nulls } else { &mut set.whole };
             if table.add(row.iter()).1 {
-                set.budget.require(row_bytes(row) + KeyTable::ENTRY_BYTES)?;
+                let bytes = row_bytes(row) + KeyTable::ENTRY_BYTES;
+                if subplan.params.is_empty() {
+                    set.budget.require(bytes)?;
+                } else if !set.budget.admit(bytes) {
+                    return Ok(None);
+                }
             }
             rows.advance();
         }
-        Ok(Arc::new(set))
+        Ok(Some(Arc::new(set)))
     }
 }
 

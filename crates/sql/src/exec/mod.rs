@@ -105,8 +105,8 @@ pub struct RunState {
     ctes: Vec<cte::Started>,
     /// By [`ledgerline_planner::plan::HashedScan::id`].
     hashed_scans: FxHashMap<usize, hashed_scan::Kept>,
-    /// By the id of each correlated subquery, the arguments of its last run and its result.
-    last_runs: FxHashMap<usize, (Vec<Value>, Value)>,
+    /// By the id of each correlated subquery.
+    last_runs: FxHashMap<usize, evaluate::LastRun>,
     /// By [`ledgerline_planner::plan::Call::lasting`].
     calls: Vec<(usize, Box<call::Kept>)>,
     /// Set while a key's new value is computed to choose a lock. The update then computes it again.
