@@ -211,6 +211,8 @@ impl Block {
 pub(crate) struct FileWriter {
     file: SortedFile,
     block: Vec<u8>,
+    /// The hashes of that block's keys. They enter the filter together, so that their waits for memory overlap.
+    hashes: Vec<u64>,
     /// The blocks at the file's end that are not written yet.
     unwritten: Vec<u8>,
 }
@@ -236,7 +238,7 @@ impl FileWriter {
             highest_stamp: 0,
             recent: Mutex::default(),
         };
-        Ok(Self { file, block: Vec::new(), unwritten: Vec::new() })
+        Ok(Self { file, block: Vec::new(), hashes: Vec::new(), unwritten: Vec::new() })
     }
 
     /// Starts a file whose keys are hashes.
@@ -278,8 +280,7 @@ impl FileWriter {
         file.has_puts |= value.is_some();
         span.has_externals |= value.is_some_and(|value| External::is_needed(key, &value));
 
-        let (word, bits) = file.filter_bits(RowKey::new(tree, key).hash);
-        file.filter[word] |= bits;
+        self.hashes.push(RowKey::new(tree, key).hash);
         file.records += 1;
         file.lowest_stamp = file.lowest_stamp.min(stamp);
         file.highest_stamp = file.highest_stamp.max(stamp);
@@ -301,6 +302,10 @@ impl FileWriter {
     }
 
     fn end_block(&mut self) -> Result<()> {
+        for hash in self.hashes.drain(..) {
+            let (word, bits) = self.file.filter_bits(hash);
+            self.file.filter[word] |= bits;
+        }
         let piece = self.file.add_piece(&self.block);
         self.file.blocks.last_mut().expect("a block has an entry").piece = piece;
         self.unwritten.append(&mut self.block);
