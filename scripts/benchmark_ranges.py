@@ -31,10 +31,10 @@ def seconds(job: Callable[[], object]) -> float:
     return time.monotonic() - began
 
 
-def p99_beside(bed: Testbed, rate: int, job: Callable[[], object]) -> str:
+def p99_beside(bed: Testbed, rate: int, duration: int, job: Callable[[], object]) -> str:
     """Repeats the job for as long as some payments take."""
     with tempfile.NamedTemporaryFile() as result:
-        options = ["-R", rate, "-T", 5, "--warmup", 1, "-c", 64, "-j", 2, "--check", "payments", "-q", "--json", result.name]
+        options = ["-R", rate, "-T", duration, "--warmup", 1, "-c", 64, "-j", 2, "--check", "payments", "-q", "--json", result.name]
         command = [bed.binary, "bench", "--dir", bed.folder, *options]
         with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL) as payments:
             times = []
@@ -53,6 +53,7 @@ def main() -> None:
     parser.add_argument("--rides", type=int, default=200)
     parser.add_argument("--cache-mb", type=int, default=128)
     parser.add_argument("--rate", type=int, default=0, help="payments a second")
+    parser.add_argument("--seconds", type=int, default=5, help="how long the payments last, after a second of warm-up")
     parser.add_argument("jobs", nargs="*", help="the names of some jobs; by default, all")
     args = parser.parse_args()
     up = ["--cache-mb", args.cache_mb, "--replicas", 0, "--journal-mb", 256]
@@ -90,7 +91,7 @@ def main() -> None:
         later.append(("an index", lambda: time.sleep(0.1)))
         measure("verify", lambda: bed.run("verify", "--table", "payments"), beside=True)
         for name, job in later if args.rate else []:
-            print(f"{name}: {p99_beside(bed, args.rate, job)}", flush=True)
+            print(f"{name}: {p99_beside(bed, args.rate, args.seconds, job)}", flush=True)
 
 
 if __name__ == "__main__":
