@@ -60,6 +60,14 @@ Each of these shows one change by itself. "Before" is elapsed time, and the othe
 
 The last four mend the worst of the thirty queries in `applications.sql`, which were first run after the rest was built. The worst of all that folder's queries are now `rollup` and `exists_under_or`, at nearly five times.
 
+**A subquery within a subquery,** which reads only the outermost row, was mended later. These are elapsed times without workers, the better of two runs at a load of about 45.
+"Before" is a release build, and "after" a `quick` one. The second query still scans its middle table for each outermost row, as PostgreSQL does, and makes a future for each test.
+
+| Change | Query | Before, ms | After, ms | PostgreSQL, ms |
+|---|---|---|---|---|
+| Starting such an `EXISTS` from inside | `exists_within_subquery` | 7,314 | 4.2 | 8.4 |
+| Keeping such an `IN`'s rows while that row stays | `in_within_subquery` | 2,902 | 424 | 40 |
+
 **Simple statements,** in a routine's loop, are the best of 15 alternating rounds. Two shorter trials had outliers of up to twice these.
 
 | Statement | Compiled and run: before, CPU µs | After | Only run: before | After |
