@@ -1,6 +1,6 @@
 //! What hangs on a table: indexes, constraints and triggers.
 
-use ledgerline_value::Type;
+use ledgerline_value::{Type, gin};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::is_default;
@@ -43,6 +43,35 @@ pub struct Index {
     /// The index of the partitioned table to which this one is attached.
     #[serde(default, skip_serializing_if = "is_default")]
     pub inherits: Option<Oid>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub method: IndexMethod,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexMethod {
+    /// A row has one entry, under the values of the keys.
+    #[default]
+    BTree,
+    /// A row has an entry for each of its keys' [terms](gin::Term).
+    Gin,
+}
+
+impl IndexMethod {
+    pub const ALL: [IndexMethod; 2] = [IndexMethod::BTree, IndexMethod::Gin];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            IndexMethod::BTree => "btree",
+            IndexMethod::Gin => "gin",
+        }
+    }
+
+    pub const fn oid(self) -> Oid {
+        match self {
+            IndexMethod::BTree => 403,
+            IndexMethod::Gin => 2742,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +84,8 @@ pub struct IndexKey {
     pub descending: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub nulls_first: bool,
-    /// `text_pattern_ops` and its kin. Text sorts by bytes anyway, so this is only kept for dumps.
+    /// The operator class, unless it is the default. Text sorts by bytes anyway, so `text_pattern_ops` and its
+    /// kin are only kept for dumps.
     #[serde(default, skip_serializing_if = "is_default")]
     pub operator_class: Option<String>,
     /// The key's collation, if one was named that is not its column's.
@@ -149,6 +179,14 @@ pub struct TriggerConstraint {
 }
 
 impl IndexKey {
+    /// Returns its operator class, as a key of a GIN index.
+    pub fn gin_class(&self) -> Option<gin::Class> {
+        match &self.operator_class {
+            Some(name) => gin::Class::named(name),
+            None => gin::Class::default_for(&self.ty),
+        }
+    }
+
     pub fn column(&self) -> Option<ColumnId> {
         match self.source {
             KeySource::Column(id) => Some(id),
@@ -158,6 +196,17 @@ impl IndexKey {
 }
 
 impl Index {
+    pub fn is_gin(&self) -> bool {
+        self.method == IndexMethod::Gin
+    }
+
+    /// Returns how each key is taken apart into terms; nothing unless this is a GIN index.
+    pub fn gin_keys(&self) -> Vec<gin::Key> {
+        let keys = self.keys.iter().filter(|_| self.is_gin());
+        let classes = keys.map(|key| key.gin_class().expect("DDL has checked the key's type"));
+        (0..).zip(classes).map(|(position, class)| gin::Key { position, class }).collect()
+    }
+
     /// Call once the index has an entry for every row, at whichever step its concurrent build stood.
     pub fn mark_valid(&mut self) {
         (self.valid, self.deletes_only) = (true, false);

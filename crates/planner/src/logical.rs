@@ -145,6 +145,8 @@ pub struct BoundIndex {
     /// Whether it may only settle `ON CONFLICT`, as its rows may be newer than the snapshot's.
     pub withheld: bool,
     pub keys: Vec<(Expr, Order)>,
+    /// One for each of `keys` if this is a GIN index, and otherwise none.
+    pub gin_keys: Vec<ledgerline_value::gin::Key>,
     pub predicate: Vec<Expr>,
 }
 

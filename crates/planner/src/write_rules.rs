@@ -105,7 +105,16 @@ pub struct IndexRule {
     /// Whether entries are added. If not, they are only removed, as at the start of a concurrent build.
     pub takes_entries: bool,
     pub keys: Vec<(Expr, Order)>,
+    /// One for each of `keys` if this is a GIN index, and otherwise none.
+    pub gin_keys: Vec<ledgerline_value::gin::Key>,
     pub predicate: Option<Expr>,
+}
+
+impl IndexRule {
+    #[inline]
+    pub fn is_gin(&self) -> bool {
+        !self.gin_keys.is_empty()
+    }
 }
 
 pub struct TriggerRule {

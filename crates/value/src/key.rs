@@ -205,7 +205,7 @@ fn take_int(input: &mut &[u8], first: u8, mask: u8) -> Result<i64> {
     Ok(bytes.iter().fold(sign, |value, byte| value << 8 | i64::from(byte ^ mask)))
 }
 
-fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
+pub(crate) fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
     out.push(STRING);
     out.reserve(bytes.len() + 1);
     let mut rest = bytes;
@@ -249,7 +249,7 @@ fn put_numeric(out: &mut Vec<u8>, number: &Numeric) {
     put_string(out, &bytes);
 }
 
-fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
+pub(crate) fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
     put_int(out, json.rank().into());
     match json {
         Jsonb::Null => {}

@@ -12,6 +12,7 @@ mod context;
 pub mod datetime;
 mod error;
 mod extent;
+pub mod gin;
 mod holdings;
 mod inet;
 pub mod interrupt;

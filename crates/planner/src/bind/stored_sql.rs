@@ -127,6 +127,7 @@ impl Binder<'_> {
             nulls_not_distinct: index.nulls_not_distinct,
             withheld: self.env.catalog.is_withheld(index),
             keys,
+            gin_keys: index.gin_keys(),
             predicate,
         })
     }

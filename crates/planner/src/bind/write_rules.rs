@@ -233,6 +233,7 @@ impl IndexRule {
             complete: index.valid,
             takes_entries: index.valid || !index.deletes_only,
             keys: keys.collect(),
+            gin_keys: bound.gin_keys,
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),
         })
     }

@@ -18,7 +18,7 @@ use crate::expr::{ColId, ColumnSet, Expr, Kind, cannot_fail, implies};
 use crate::logical::{BoundIndex, SortKey, Table};
 
 /// Every table is taken to be large, because its plans may still be in use when it is.
-const TABLE_ROWS: f64 = 1e6;
+pub(super) const TABLE_ROWS: f64 = 1e6;
 
 /// The cost of a row that a secondary index gives alone. The table's own tree wins a tie with it.
 const INDEX_ONLY_ROW_COST: f64 = 1.1;
@@ -42,14 +42,14 @@ pub(super) struct Access<'t> {
     /// The filters that the range does not imply.
     pub rest: Vec<Expr>,
     /// Set if it gives the order that was asked for.
-    direction: Option<Direction>,
+    pub direction: Option<Direction>,
     pub rows: f64,
-    cost: f64,
+    pub cost: f64,
     /// The share of `cost` that is expected to come before the first row.
-    start_share: f64,
+    pub start_share: f64,
     /// The filters by which an index could seek, if there are statistics. Those may choose another
     /// way as the table grows, and a cast that these filters guarded must not begin to fail then.
-    guards: Vec<Expr>,
+    pub guards: Vec<Expr>,
 }
 
 impl Access<'_> {
@@ -163,6 +163,9 @@ impl Planner<'_> {
             return None;
         }
         let mut matcher = Matcher::new(&need.filters, own);
+        if !index.gin_keys.is_empty() {
+            return self.gin_access(table, index, &matcher, need);
+        }
         let range = self.key_range(index, &mut matcher);
         let rest = matcher.remaining();
 
@@ -233,7 +236,7 @@ impl Planner<'_> {
     }
 
     /// Returns the share of a table's rows that are in the partitions which will be read.
-    fn unpruned_share(&self, table: &Table, need: &Need) -> f64 {
+    pub(super) fn unpruned_share(&self, table: &Table, need: &Need) -> f64 {
         let Some(partitions) = &table.partitions else { return 1.0 };
         let keys: ColumnSet = partitions.columns.iter().map(|&it| table.columns[it]).collect();
         let is_key = |it: &Expr| it.as_column().is_some_and(|id| keys.contains(id));
@@ -279,6 +282,7 @@ impl Planner<'_> {
             high: matcher.bound(later, End::High),
             equal,
             exact: false,
+            gin: Vec::new(),
         }
     }
 
@@ -289,7 +293,8 @@ impl Planner<'_> {
         });
         let bounds =
             range.low.iter_mut().chain(&mut range.high).flat_map(|bound| &mut bound.values);
-        for expr in terms.chain(bounds) {
+        let operands = range.gin.iter_mut().map(|condition| &mut condition.operand);
+        for expr in terms.chain(bounds).chain(operands) {
             *expr = self.lower(expr, &[])?;
         }
         Ok(range)
@@ -307,7 +312,7 @@ impl Planner<'_> {
         wanted.extend(merged_by.iter().map(|(id, _)| *id));
         let position =
             |key: &Expr| table.columns.iter().position(|id| Some(*id) == key.as_column());
-        let secondary = index.filter(|index| !index.primary).map(|index| {
+        let secondary = index.filter(|index| !index.primary && !range.is_gin()).map(|index| {
             index.keys.iter().map(|(key, order)| (position(key), *order)).collect::<Vec<_>>()
         });
         let with_key = wanted.contains(table.key);
@@ -395,7 +400,7 @@ fn covers(table: &Table, index: &BoundIndex, own: &ColumnSet, wanted: &ColumnSet
 }
 
 /// Returns the direction in which an index gives an order, if one does.
-fn direction_for(
+pub(super) fn direction_for(
     table: &Table,
     index: &BoundIndex,
     matcher: &Matcher<'_>,

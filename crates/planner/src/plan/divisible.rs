@@ -19,7 +19,11 @@ impl PlanNode {
     pub fn is_divisible(&self) -> bool {
         *self.divisible.get_or_init(|| {
             let has_the_shape = with_stack(|| match &self.op {
-                Op::Scan(scan) => scan.direction == Direction::Forward && !scan.range.exact,
+                Op::Scan(scan) => {
+                    scan.direction == Direction::Forward
+                        && !scan.range.exact
+                        && !scan.range.is_gin()
+                }
                 Op::Filter(input, _) | Op::Project(input, _) => input.is_divisible(),
                 Op::Join(join) => {
                     join.kind != JoinKind::Full
@@ -139,7 +143,8 @@ fn exprs_of_scan(scan: &Scan) -> Vec<&Expr> {
     let bounds = scan.range.low.iter().chain(&scan.range.high).flat_map(|bound| &bound.values);
     let invariants = scan.invariants.iter().map(|(_, expr)| expr);
     let pruning = scan.partitions.iter().flat_map(|it| &it.pruning.operands);
-    equal.chain(bounds).chain(invariants).chain(pruning).chain(&scan.filter).collect()
+    let gin = scan.range.gin.iter().map(|condition| &condition.operand);
+    equal.chain(bounds).chain(gin).chain(invariants).chain(pruning).chain(&scan.filter).collect()
 }
 
 /// A user's function is ruled out whatever it declares, since it may raise a notice or read a setting.

@@ -35,13 +35,15 @@ const COMMON_SHARE: f64 = 0.02;
 const EQUALITY_FILTER_SHARE: f64 = 0.01;
 /// The guess for an `IN` or an `IS NULL`.
 const LIST_FILTER_SHARE: f64 = 0.05;
+/// The guess for a search within documents or arrays.
+pub(super) const SEARCH_SHARE: f64 = 0.002;
 const OTHER_FILTER_SHARE: f64 = 0.4;
 /// The guess for each end of an index's range, or for a partial index's predicate. It is low, because
 /// using an index in vain costs a bounded factor, and not using one does not.
 pub(super) const BOUND_SHARE: f64 = 0.04;
 
 /// The functions that are quick enough to call for every row of a sample.
-const QUICK_FUNCTIONS: [&str; 28] = [
+const QUICK_FUNCTIONS: [&str; 30] = [
     "~~",
     "!~~",
     "~~*",
@@ -53,6 +55,8 @@ const QUICK_FUNCTIONS: [&str; 28] = [
     "@>",
     "<@",
     "?",
+    "?|",
+    "?&",
     "&&",
     "+",
     "-",
@@ -399,6 +403,11 @@ pub(super) fn is_membership(term: &Expr) -> bool {
 fn guessed_share(term: &Expr) -> f64 {
     match term.kind {
         Kind::Compare(Comparison::Eq) => EQUALITY_FILTER_SHARE,
+        Kind::Call(operator) | Kind::Quantified { operator, all: false }
+            if matches!(operator.name, "@>" | "<@" | "&&" | "?" | "?|" | "?&" | "@@") =>
+        {
+            SEARCH_SHARE
+        }
         Kind::Quantified { all: false, .. } | Kind::Is(None) => LIST_FILTER_SHARE,
         _ => OTHER_FILTER_SHARE,
     }

@@ -295,6 +295,12 @@ impl<'p> Explain<'p> {
                 if bound.inclusive { "=" } else { "" }
             ));
         }
+        for condition in &range.gin {
+            let key = &keys[usize::from(condition.key.position)];
+            let operand = self.show(&condition.operand, &[]);
+            let operand = if condition.is_list { format!("ANY ({operand})") } else { operand };
+            parts.push(format!("({key} {} {operand})", condition.strategy.operator()));
+        }
         self.detail("Index Cond", parts, " AND ");
     }
 

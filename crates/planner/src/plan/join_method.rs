@@ -93,7 +93,7 @@ impl Planner<'_> {
     pub(super) fn is_worth_looking_up(&self, part: &PlanNode, whole: &PlanNode) -> bool {
         let fixed_keys = |mut node: &PlanNode| loop {
             node = match &node.op {
-                Op::Scan(scan) => return Some(scan.range.equal.len()),
+                Op::Scan(scan) => return Some(scan.range.equal.len() + scan.range.gin.len()),
                 Op::Filter(input, _) | Op::Project(input, _) => input,
                 _ => return None,
             }

@@ -85,7 +85,7 @@ impl<'a> Matcher<'a> {
     }
 
     /// Whether a value can be computed before the scan.
-    fn is_known(&self, value: &Expr) -> bool {
+    pub fn is_known(&self, value: &Expr) -> bool {
         !value.columns().intersects(self.own) && !value.is_volatile()
     }
 

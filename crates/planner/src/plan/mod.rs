@@ -19,6 +19,7 @@ mod estimate;
 mod explain;
 mod fence;
 mod gate;
+mod gin;
 mod group;
 mod hashed_scan;
 mod increments;
@@ -57,6 +58,7 @@ use crate::{PlanEnv, TableStatistics};
 
 pub use explain::{Actual, Explain, Step, Subject};
 pub(crate) use fence::is_limited;
+pub use gin::GinCondition;
 pub use increments::{Bound, Increments, Sum};
 pub use node::*;
 pub use outline::outline;

@@ -181,11 +181,17 @@ pub struct KeyRange {
     pub high: Option<KeyBound>,
     /// Whether `equal` gives the tree's whole key.
     pub exact: bool,
+    /// The conditions, if the tree is that of a GIN index. The fields above are then empty.
+    pub gin: Vec<super::GinCondition>,
 }
 
 impl KeyRange {
     pub fn narrows(&self) -> bool {
-        !self.equal.is_empty() || self.low.is_some() || self.high.is_some()
+        !self.equal.is_empty() || self.low.is_some() || self.high.is_some() || self.is_gin()
+    }
+
+    pub fn is_gin(&self) -> bool {
+        !self.gin.is_empty()
     }
 
     pub fn has_list(&self) -> bool {

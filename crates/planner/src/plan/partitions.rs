@@ -152,7 +152,7 @@ impl Planner<'_> {
             let index =
                 scan.index.as_ref().map(|_| self.leaf_index(&table.relation, scan.tree, leaf));
             let secondary = index.transpose()?.filter(|index| index.tree != stored.tree);
-            let keys = secondary.map(|index| {
+            let keys = secondary.filter(|index| !index.is_gin()).map(|index| {
                 let ids = index.keys.iter().map(|key| key.column().map(|id| columns.get(id)));
                 ids.zip(scan.range.orders.iter().copied()).collect::<Vec<_>>()
             });

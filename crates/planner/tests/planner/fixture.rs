@@ -234,6 +234,7 @@ impl TableBuilder {
         };
         Index {
             deletes_only: false,
+            method: Default::default(),
             oid: self.next_oid,
             name: name.into(),
             tree: TreeId(self.next_oid.into()),

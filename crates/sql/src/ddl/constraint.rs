@@ -1,7 +1,7 @@
 //! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
 
 use ledgerline_catalog::{
-    Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation,
+    Check, ColumnId, ForeignKey, Index, IndexMethod, Privileges, ReferentialAction, Relation,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::bind_stored;
@@ -152,7 +152,8 @@ async fn add_key(
 ) -> Result<()> {
     refuse(constraint.deferrable, "a deferrable unique constraint")?;
     refuse(constraint.without_overlaps, "WITHOUT OVERLAPS")?;
-    let options = index::storage_options(&constraint.indexspace, &constraint.options)?;
+    let options =
+        index::storage_options(IndexMethod::BTree, &constraint.indexspace, &constraint.options)?;
     let primary = constraint.contype() == ConstrType::ConstrPrimary;
     if !constraint.indexname.is_empty() {
         return adopt_index(cx, table, constraint, primary).await;

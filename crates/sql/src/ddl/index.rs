@@ -1,7 +1,9 @@
 //! `CREATE INDEX`, and the indexes behind keys.
 
 use ledgerline_catalog::parse::parse_expression;
-use ledgerline_catalog::{Collation, ColumnId, EngineResult, Index, IndexKey, KeySource, Relation};
+use ledgerline_catalog::{
+    Collation, ColumnId, EngineResult, Index, IndexKey, IndexMethod, KeySource, Relation,
+};
 use ledgerline_engine::{LockMode, TreeId};
 use ledgerline_planner::bind::output_name;
 use ledgerline_value::{Result, SqlError, Type, Volatility, bail, error};
@@ -11,7 +13,7 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{concurrently, partition, rewrite, stored_sql};
+use super::{concurrently, gin, partition, rewrite, stored_sql};
 use crate::Context;
 use crate::exec::modify::build_index;
 use crate::scalar::Scalar;
@@ -38,6 +40,7 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         comment: None,
         constraint_comment: None,
         inherits: None,
+        method: IndexMethod::BTree,
     }
 }
 
@@ -56,20 +59,32 @@ fn plain_key(source: KeySource, ty: Type) -> IndexKey {
     }
 }
 
-/// Checks an index's storage options, and returns those to be stored. `fillfactor` and
-/// `deduplicate_items` tune PostgreSQL's pages, and can change no answer.
-pub(super) fn storage_options(tablespace: &str, storage: &[Node]) -> Result<Vec<String>> {
+/// Checks an index's storage options, and returns those to be stored. They
+/// tune PostgreSQL's pages, and can change no answer.
+pub(super) fn storage_options(
+    method: IndexMethod,
+    tablespace: &str,
+    storage: &[Node],
+) -> Result<Vec<String>> {
     refuse(!matches!(tablespace, "" | "pg_default"), "TABLESPACE")?;
     let mut kept = Vec::new();
     for option in options(storage)? {
         let name = &option.defname;
         let value = text_option(option).unwrap_or("true".into());
-        match name.as_str() {
-            "fillfactor" => check_fillfactor(&value)?,
-            "deduplicate_items" => refuse(
+        match (method, name.as_str()) {
+            (IndexMethod::BTree, "fillfactor") => check_fillfactor(&value)?,
+            (IndexMethod::BTree, "deduplicate_items") | (IndexMethod::Gin, "fastupdate") => refuse(
                 !matches!(&*value.to_lowercase(), "on" | "off" | "true" | "false" | "1" | "0"),
-                "this value of deduplicate_items",
+                &format!("this value of {name}"),
             )?,
+            (IndexMethod::Gin, "gin_pending_list_limit") => {
+                if !value.trim().parse().is_ok_and(|kilobytes: i32| kilobytes >= 64) {
+                    bail!(
+                        INVALID_PARAMETER_VALUE,
+                        "value {value} out of bounds for option \"{name}\""
+                    );
+                }
+            }
             _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
         }
         kept.push(format!("{name}={value}"));
@@ -85,13 +100,14 @@ pub(super) fn check_fillfactor(value: &str) -> Result<()> {
 }
 
 pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()> {
-    if statement.access_method != "btree" {
-        return Err(SqlError::unsupported(format_args!(
-            "index method {}",
-            statement.access_method
-        )));
+    let name = &statement.access_method;
+    let Some(method) = IndexMethod::ALL.into_iter().find(|it| it.name() == name) else {
+        return Err(SqlError::unsupported(format_args!("index method {name}")));
+    };
+    if method == IndexMethod::Gin {
+        gin::check_clauses(statement)?;
     }
-    let options = storage_options(&statement.table_space, &statement.options)?;
+    let options = storage_options(method, &statement.table_space, &statement.options)?;
     // Find and lock the table, and check that it may be indexed.
     let found = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?)?;
     let mode = if statement.concurrent { LockMode::ShareUpdateExclusive } else { LockMode::Share };
@@ -112,8 +128,10 @@ pub(super) async fn create(cx: &mut Context, statement: &IndexStmt) -> Result<()
     let mut table = Relation::clone(&found);
 
     // Define the index. One that is built concurrently is not valid until the build ends.
-    let keys = each!(statement.index_params, IndexElem).map(|element| key(cx, &table, element));
+    let keys =
+        each!(statement.index_params, IndexElem).map(|element| key(cx, &table, method, element));
     let mut index = unbuilt(&statement.idxname, keys.collect::<Result<_>>()?);
+    index.method = method;
     index.options = options;
     index.unique = statement.unique;
     index.nulls_not_distinct = statement.nulls_not_distinct;
@@ -162,7 +180,12 @@ pub(super) fn require_immutable(scalar: &Scalar, part: &str) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result<IndexKey> {
+pub(super) fn key(
+    cx: &Context,
+    table: &Relation,
+    method: IndexMethod,
+    element: &IndexElem,
+) -> Result<IndexKey> {
     refuse(!element.opclassopts.is_empty(), "an operator class with options")?;
     let key = match element.expr.as_deref() {
         None => column_key(table, column(table, &element.name)?),
@@ -170,6 +193,7 @@ pub(super) fn key(cx: &Context, table: &Relation, element: &IndexElem) -> Result
     };
     let operator_class = match strings(&element.opclass).last() {
         None => None,
+        Some(class) if method == IndexMethod::Gin => gin::stored_class(class, &key.ty)?,
         Some(class) if class.strip_suffix("_ops") == Some(&key.ty.name()) => None,
         Some(&class @ ("text_pattern_ops" | "varchar_pattern_ops" | "bpchar_pattern_ops")) => {
             check_pattern_class(class, &key.ty)?;
@@ -237,7 +261,10 @@ pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Res
     Ok(plain_key(KeySource::Expression(expression), scalar.ty))
 }
 
-pub(super) fn check_ordered(index: &Index) -> Result<()> {
+pub(super) fn check_key_types(index: &Index) -> Result<()> {
+    if index.is_gin() {
+        return index.keys.iter().try_for_each(gin::check_key_type);
+    }
     match index.keys.iter().find(|key| !key.ty.is_ordered() || key.ty == Type::Unknown) {
         Some(IndexKey { ty, .. }) => bail!(
             UNDEFINED_OBJECT,
@@ -256,7 +283,7 @@ pub(super) async fn add(
     primary: bool,
     contents: Contents,
 ) -> Result<()> {
-    check_ordered(&index)?;
+    check_key_types(&index)?;
     partition::check_index(table, &index)?;
     if index.keys.len() + index.include.len() > MAX_KEYS {
         bail!(TOO_MANY_COLUMNS, "cannot use more than {MAX_KEYS} columns in an index");

@@ -19,6 +19,7 @@ mod drop;
 mod enums;
 pub(crate) mod extension;
 mod function;
+mod gin;
 mod grant;
 pub(crate) mod index;
 pub(crate) mod large_load;

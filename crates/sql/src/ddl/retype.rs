@@ -230,6 +230,7 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
         if let Some(predicate) = index.predicate.as_ref().filter(|it| is_affected(it)) {
             index::require_immutable(&rebind(predicate)?, "predicate")?;
         }
+        let is_gin = index.is_gin();
         for key in &mut index.keys {
             let ty = match &key.source {
                 KeySource::Column(id) => retyped.columns[*id].ty.clone(),
@@ -240,12 +241,12 @@ fn rebind_expressions(cx: &Context, table: &mut Relation, changed: &[ColumnId]) 
                 }
             };
             key.collation.take_if(|named| Collation::named(&[named.name()], &ty).is_err());
-            if let Some(class) = key.operator_class.as_ref().filter(|_| ty != key.ty) {
+            if let Some(class) = key.operator_class.as_ref().filter(|_| ty != key.ty && !is_gin) {
                 index::check_pattern_class(class, &ty)?;
             }
             key.ty = ty;
         }
-        index::check_ordered(index)?;
+        index::check_key_types(index)?;
     }
     Ok(())
 }

@@ -23,6 +23,7 @@ mod evaluate;
 mod expand;
 mod foresight;
 mod gather;
+mod gin;
 mod hashed_scan;
 mod increment;
 mod join;

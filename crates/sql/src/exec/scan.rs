@@ -13,12 +13,15 @@ use super::foresight::{
     Foreseen, ROWS_AHEAD, foresee_read, foresee_row_of_entry, foresee_rows_of_keys,
 };
 use super::gather::Patience;
+use super::gin::Candidates;
 use super::{BATCH_ROWS, Feed, Operator, Rest, Run};
 use crate::parallel::Span;
 use crate::session::TreeEvent;
 
 /// No key column begins with this, so after a prefix it is above every key with that prefix.
-const AFTER_ALL: u8 = 0xff;
+pub(super) const AFTER_ALL: u8 = 0xff;
+/// Finding a key costs about as much as reading this many rows in order.
+pub(super) const SEEK_ROWS: usize = 16;
 /// A scan that has more ranges left is not divided, since each would be a piece, however short.
 const MAX_DIVIDED_RANGES: usize = 64;
 
@@ -144,17 +147,48 @@ async fn emit_row(
             let (snapshot, decoder) = (run.state.snapshot(), &scan.decoder);
             let found =
                 run.cx.txn.get_columns(snapshot, decoder.table, row_key, decoder.columns).await;
-            let value = found.sql()?.ok_or_else(|| {
-                let index = scan.index.as_deref().unwrap_or_default();
-                error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
-            })?;
-            scan.decoder.row(row_key, &value, out)?;
-            hold_last(run, &value, out)?;
+            decode_indexed_row(scan, run, row_key, found.sql()?.as_deref(), out)?;
         } else {
             scan.decoder.row(row_key, &[], out)?;
         }
     }
     filter_last_row(scan, run, out)
+}
+
+/// Completes a row from what the table has under a key that the scan's index gave.
+#[inline]
+fn decode_indexed_row(
+    scan: &Scan,
+    run: &Run<'_>,
+    key: &[u8],
+    value: Option<&[u8]>,
+    out: &mut Rows,
+) -> Result<()> {
+    let value = value.ok_or_else(|| {
+        let index = scan.index.as_deref().unwrap_or_default();
+        error!(INDEX_CORRUPTED, "index \"{index}\" has an entry for no row")
+    })?;
+    scan.decoder.row(key, value, out)?;
+    hold_last(run, value, out)
+}
+
+/// Adds the rows that a GIN index proposes and that pass the filter, until there are enough or no more.
+async fn emit_candidates(
+    scan: &Scan,
+    candidates: &mut Candidates,
+    run: &mut Run<'_>,
+    out: &mut Rows,
+    want: usize,
+) -> Result<()> {
+    while out.has_room(want)
+        && let Some(key) = candidates.next(scan, run, want - out.len()).await?
+    {
+        let found = run.cx.txn.get(run.state.snapshot(), scan.decoder.table, &key).await;
+        decode_indexed_row(scan, run, &key, found.sql()?.as_deref(), out)?;
+        filter_last_row(scan, run, out)?;
+        run.cx.spend(SEEK_ROWS).await?;
+    }
+    Ok(())
 }
 
 #[inline]
@@ -216,6 +250,7 @@ pub(super) struct Scanning<'p> {
     prefixes: Vec<Vec<u8>>,
     suffixes: [Vec<u8>; 2],
     cursor: Option<Cursor>,
+    candidates: Option<Box<Candidates>>,
     foreseen_prefixes: Foreseen,
     /// The table's rows that have been foreseen for the cursor's entries.
     foreseen_rows: Foreseen,
@@ -238,6 +273,7 @@ impl<'p> Scanning<'p> {
             prefixes: Vec::new(),
             suffixes: [vec![], vec![]],
             cursor: None,
+            candidates: None,
             foreseen_prefixes: Foreseen::default(),
             foreseen_rows: Foreseen::default(),
             keys_with_rows: 0,
@@ -252,6 +288,14 @@ impl<'p> Scanning<'p> {
         for (id, expr) in &self.scan.invariants {
             let value = run.eval(expr, &[]).await?;
             run.set_outer(*id, value);
+        }
+        if self.scan.range.is_gin() {
+            run.cx.session.count(self.scan.tree, TreeEvent::IndexScan, 1);
+            self.candidates = Box::pin(Candidates::open(self.scan, run)).await?;
+            if self.candidates.is_none() {
+                self.spans.push(Span::all(self.scan.decoder.table));
+            }
+            return Ok(());
         }
         self.prefixes = key_prefixes(&self.scan.range, run).await?;
         if self.scan.direction == Direction::Forward {
@@ -285,11 +329,12 @@ impl<'p> Scanning<'p> {
 
 impl Operator for Scanning<'_> {
     async fn next(&mut self, run: &mut Run<'_>, out: &mut Rows, want: usize) -> Result<()> {
-        /// Finding a key costs about as much as reading this many rows in order.
-        const SEEK_ROWS: usize = 16;
         let scan = self.scan;
         if !std::mem::replace(&mut self.started, true) {
             self.start(run).await?;
+        }
+        if let Some(candidates) = &mut self.candidates {
+            return Box::pin(emit_candidates(scan, candidates, run, out, want)).await;
         }
         let row_cost = if scan.decoder.reads_index() { SEEK_ROWS } else { 1 };
         let reads_rows = scan.decoder.reads_index() && scan.decoder.needs_value();

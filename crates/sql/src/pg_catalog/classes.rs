@@ -17,7 +17,6 @@ pub(super) const PG_CLASS: Oid = 1259;
 pub(super) const PG_ATTRDEF: Oid = 2604;
 pub(super) const PG_REWRITE: Oid = 2618;
 pub(super) const HEAP: Oid = 2;
-pub(super) const BTREE: Oid = 403;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
@@ -153,7 +152,7 @@ fn classes(cx: &Context) -> Vec<Row> {
                 schema,
                 0,
                 owner,
-                BTREE,
+                index.method.oid(),
                 oid,
                 false,
                 persistence,
@@ -199,7 +198,11 @@ fn attributes(cx: &Context) -> Vec<Row> {
             )
         }));
         for index in relation.indexes() {
-            let sources = index.keys.iter().map(|key| (key.column(), &key.ty));
+            let sources =
+                index.keys.iter().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
+                    Some(class) => (None, types::gin_term_type(class, &key.ty)),
+                    None => (key.column(), &key.ty),
+                });
             let included = index.include.iter().map(|id| (Some(*id), &relation.columns[*id].ty));
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
@@ -281,7 +284,10 @@ fn indexes(cx: &Context) -> Vec<Row> {
                 let named = key.collation.or_else(|| table.columns[key.column()?].collation);
                 named.map_or(Physical::of(&key.ty).collation, Collation::oid)
             })),
-            vector(keys().map(types::operator_class)),
+            vector(keys().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
+                Some(class) => types::gin_class_oid(class),
+                None => types::operator_class(key),
+            })),
             vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
             (!expressions.is_empty()).then(|| expressions.join(", ")),
             index.predicate.as_ref().map(|predicate| predicate.shown(&namer)),

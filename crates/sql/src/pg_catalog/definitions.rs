@@ -169,11 +169,12 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
         .as_ref()
         .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}{}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
         when(index.unique, "UNIQUE "),
         quote_ident(&index.name),
         when(table.is_partitioned(), "ONLY "),
         table_name(namer, table, pretty),
+        index.method.name(),
         keys.collect::<Vec<_>>().join(", "),
         included(table, index),
         when(index.nulls_not_distinct, " NULLS NOT DISTINCT"),

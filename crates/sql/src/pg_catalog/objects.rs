@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG, Parallel,
-    ParameterMode, Role, Schema,
+    Catalog, Function, IndexMethod, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG,
+    Parallel, ParameterMode, Role, Schema,
 };
 use ledgerline_value::{Value, Volatility};
 
-use super::classes::{BTREE, HEAP, PG_CLASS};
+use super::classes::{HEAP, PG_CLASS};
 use super::constraints::{self, PG_CONSTRAINT, PG_TRIGGER};
 use super::definitions;
 use super::rights::{acl, acl_items};
@@ -83,7 +83,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             2601,
             "pg_am",
             "oid oid, amname name, amhandler regproc=-, amtype char",
-            |_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]],
+            |_| {
+                let of_indexes = IndexMethod::ALL.map(|it| row![it.oid(), it.name(), "i"]);
+                [row![HEAP, "heap", "t"]].into_iter().chain(of_indexes).collect()
+            },
         ),
         SystemRelation::new(
             1213,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::built_in_oids::{family, support_function_oid};
-use ledgerline_catalog::{BOOTSTRAP_SUPERUSER, Collation, IndexKey, Oid, PG_CATALOG};
-use ledgerline_value::{Category, Type, Value};
+use ledgerline_catalog::{BOOTSTRAP_SUPERUSER, Collation, IndexKey, IndexMethod, Oid, PG_CATALOG};
+use ledgerline_value::{Category, Type, Value, gin};
 
-use super::classes::BTREE;
 use crate::Context;
 use crate::system_object::relation::{Row, no_function};
 use crate::system_object::{SystemRelation, row};
@@ -180,7 +179,26 @@ pub(super) fn operator_class(key: &IndexKey) -> Oid {
     named.map_or_else(|| default_class(&key.ty), |class| class.0)
 }
 
+pub(super) fn gin_class_oid(class: gin::Class) -> Oid {
+    const FIRST: Oid = 9900;
+    FIRST + class as Oid
+}
+
+/// Returns the type that PostgreSQL shows for a column of a GIN index on values of `ty`.
+pub(super) fn gin_term_type(class: gin::Class, ty: &Type) -> &Type {
+    match class {
+        gin::Class::Array => ty.element().unwrap_or(ty),
+        gin::Class::JsonbPath => &Type::Int4,
+        _ => &Type::Text,
+    }
+}
+
 fn operator_classes(_: &Context) -> Vec<Row> {
+    const BTREE: Oid = IndexMethod::BTree.oid();
+    let of_gin = gin::Class::ALL.map(|class| {
+        let (ty, is_default) = (class.input_type(), class != gin::Class::JsonbPath);
+        row![gin_class_oid(class), IndexMethod::Gin.oid(), class.name(), ty.oid(), is_default]
+    });
     let indexable = |ty: &&Type| match ty.category() {
         Category::Pseudo => matches!(ty, Type::AnyArray | Type::AnyEnum),
         _ => ty.is_ordered() && !matches!(ty, Type::Varchar | Type::Unknown),
@@ -191,5 +209,6 @@ fn operator_classes(_: &Context) -> Vec<Row> {
     });
     defaults
         .chain(PATTERN_CLASSES.map(|(oid, name, ty)| row![oid, BTREE, name, ty.oid(), false]))
+        .chain(of_gin)
         .collect()
 }

@@ -183,7 +183,9 @@ fn of_write(write: &WritePlan, key_templates: &mut Vec<KeyTemplate>) {
                     .and_then(|it| it.routed(&write.target, |id| row.get(id)));
                 key_templates
                     .extend(template.map(|it| KeyTemplate { purpose: Purpose::Insert, ..it }));
-                for index in indexes.iter().filter(|index| index.predicate.is_none()) {
+                for index in
+                    indexes.iter().filter(|index| index.predicate.is_none() && !index.is_gin())
+                {
                     let own = index.keys.iter().map(|(key, order)| match key.kind {
                         Kind::Slot(id) => (row.get(id), *order),
                         _ => (None, *order),

@@ -108,7 +108,9 @@ impl Parts {
             }
         }
         let mut counted = Vec::new();
-        let whole = relation.indexes().filter(|index| index.valid && index.predicate.is_none());
+        let whole = relation
+            .indexes()
+            .filter(|index| index.valid && index.predicate.is_none() && !index.is_gin());
         for index in whole.collect::<Vec<_>>() {
             counted.extend(count_keys(cx, index, rows).await?);
         }

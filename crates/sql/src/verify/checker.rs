@@ -63,6 +63,37 @@ enum Sought {
     Parent { foreign_key: usize },
 }
 
+impl Probe {
+    /// Brings together the look-ups of one key, and among them those for one index.
+    fn order(&self) -> (TreeId, &[u8], usize) {
+        let index = if let Sought::RowOfEntry { index, .. } = self.seeks { index } else { 0 };
+        (self.tree, &self.key, index)
+    }
+}
+
+/// The entries that one row is due in one index. They are kept from one look-up to the next, so that a row
+/// with many terms is not read and taken apart for each.
+#[derive(Default)]
+struct DueEntries {
+    index: usize,
+    row_key: Vec<u8>,
+    is_unique: bool,
+    /// These are in order.
+    keys: Vec<Vec<u8>>,
+}
+
+impl DueEntries {
+    fn has(&self, entry: Entry, key: &[u8]) -> bool {
+        self.is_unique == (entry == Entry::Unique)
+            && self.keys.binary_search_by(|due| due[..].cmp(key)).is_ok()
+    }
+
+    fn vouches_for(&self, probe: &Probe) -> bool {
+        matches!(probe.seeks, Sought::RowOfEntry { index, entry }
+            if index == self.index && probe.key == self.row_key && self.has(entry, &probe.source))
+    }
+}
+
 impl Checker {
     pub fn new(cx: &Context, table: &Arc<Relation>, snapshot: Snapshot) -> Result<Checker> {
         let mut bare = Relation::clone(table);
@@ -248,14 +279,17 @@ impl Checker {
             let rule = &self.rules.indexes[index];
             let mut key = Vec::new();
             match index_entry(rule, run, row, row_key, &mut key).await {
-                Ok(Entry::Absent) => {}
                 Ok(entry) => {
-                    if self.suspects(
-                        rule.tree,
-                        &key,
-                        if entry == Entry::Unique { row_key } else { &[] },
-                    ) {
-                        self.seek(rule.tree, key, row_key, Sought::EntryOfRow { index, entry });
+                    let tree = rule.tree;
+                    for (key, value) in entry.stored(&key, row_key) {
+                        if self.suspects(tree, &key, value) {
+                            self.seek(
+                                tree,
+                                key.into(),
+                                row_key,
+                                Sought::EntryOfRow { index, entry },
+                            );
+                        }
                     }
                 }
                 Err(error) => {
@@ -314,16 +348,20 @@ impl Checker {
     async fn make_probes(&mut self, run: &mut Run<'_>) -> Result<()> {
         let mut probes = std::mem::take(&mut self.probes);
         self.all_probe_bytes += std::mem::take(&mut self.probe_bytes);
-        probes.sort_unstable_by(|a, b| (a.tree, &a.key).cmp(&(b.tree, &b.key)));
+        probes.sort_unstable_by(|a, b| a.order().cmp(&b.order()));
+        let mut last = DueEntries::default();
         for probes in probes.chunks(PREFETCH_PROBES) {
             prefetch(run.cx, probes);
             for probe in probes {
+                if last.vouches_for(probe) {
+                    continue;
+                }
                 let found = match run.cx.txn.get(&self.snapshot, probe.tree, &probe.key).await {
                     // The check of that tree reports its damage.
                     Err(Error::Corrupt(_)) => continue,
                     found => found.sql()?,
                 };
-                if let Some(fault) = self.judge(run, probe, found).await? {
+                if let Some(fault) = self.judge(run, probe, found, &mut last).await? {
                     let row_key = match probe.seeks {
                         Sought::RowOfEntry { .. } => &probe.key,
                         _ => &probe.source,
@@ -342,6 +380,7 @@ impl Checker {
         run: &mut Run<'_>,
         probe: &Probe,
         found: Option<Blob>,
+        last: &mut DueEntries,
     ) -> Result<Option<Fault>> {
         let of_index = |index: usize, kind, detail: &str| {
             Some((kind, self.rules.indexes[index].name.clone(), detail.to_owned()))
@@ -357,7 +396,7 @@ impl Checker {
                 }
                 let other = self.read_row(run.cx, &holder).await?.unwrap_or_default();
                 if !other.is_empty()
-                    && self.has_entry(run, index, (&holder, &other), (entry, &probe.key)).await?
+                    && self.due_entries(run, index, &holder, &other).await?.has(entry, &probe.key)
                 {
                     let other = self.name_row(run.cx, &holder).await?;
                     of_index(index, Kind::Duplicate, &format!("{other} has the same unique key"))
@@ -373,7 +412,8 @@ impl Checker {
             (Sought::RowOfEntry { index, entry }, Some(value)) => {
                 // The check of the table reports a row that cannot be decoded.
                 let Ok(row) = self.decode(&probe.key, &value) else { return Ok(None) };
-                if self.has_entry(run, index, (&probe.key, &row), (entry, &probe.source)).await? {
+                *last = self.due_entries(run, index, &probe.key, &row).await?;
+                if last.has(entry, &probe.source) {
                     return Ok(None);
                 }
                 of_index(
@@ -394,19 +434,18 @@ impl Checker {
         })
     }
 
-    /// Whether a row, given with its key, is due exactly this entry.
-    async fn has_entry(
+    async fn due_entries(
         &self,
         run: &mut Run<'_>,
         index: usize,
-        (row_key, row): (&[u8], &[Value]),
-        (entry, key): (Entry, &[u8]),
-    ) -> Result<bool> {
-        let mut due_key = Vec::new();
-        match index_entry(&self.rules.indexes[index], run, row, row_key, &mut due_key).await {
-            Ok(due) => Ok(due == entry && due_key == key),
-            Err(error) => blame_row(error).map(|_| false),
-        }
+        row_key: &[u8],
+        row: &[Value],
+    ) -> Result<DueEntries> {
+        let mut encoded = Vec::new();
+        let entry = index_entry(&self.rules.indexes[index], run, row, row_key, &mut encoded).await;
+        let entry = entry.or_else(|error| blame_row(error).map(|_| Entry::Absent))?;
+        let keys = entry.stored(&encoded, row_key).map(|(key, _)| key.into()).collect();
+        Ok(DueEntries { index, row_key: row_key.into(), is_unique: entry == Entry::Unique, keys })
     }
 
     /// Reads the row with this key. Returns `None` if the row is missing or damaged.

@@ -1,6 +1,8 @@
 //! Reading `PARTITION BY` and `FOR VALUES`.
 
-use ledgerline_catalog::{Datum, IndexKey, PartitionBound, PartitionKey, Relation, Strategy};
+use ledgerline_catalog::{
+    Datum, IndexKey, IndexMethod, PartitionBound, PartitionKey, Relation, Strategy,
+};
 use ledgerline_value::builtin::PartitionHash;
 use ledgerline_value::{Coercion, Result, SqlError, Value, bail};
 use pg_query::NodeEnum;
@@ -36,11 +38,16 @@ pub(in crate::ddl) fn key(
     let parts = each!(spec.part_params, PartitionElem).map(|part| {
         let (name, expr) = (part.name.clone(), part.expr.clone());
         let (collation, opclass) = (part.collation.clone(), part.opclass.clone());
-        index::key(cx, table, &IndexElem { name, expr, collation, opclass, ..Default::default() })
+        index::key(
+            cx,
+            table,
+            IndexMethod::BTree,
+            &IndexElem { name, expr, collation, opclass, ..Default::default() },
+        )
     });
     let key = PartitionKey { strategy, parts: parts.collect::<Result<_>>()? };
 
-    index::check_ordered(&index::unbuilt("", key.parts.clone()))?;
+    index::check_key_types(&index::unbuilt("", key.parts.clone()))?;
     for IndexKey { ty, .. } in &key.parts {
         check_storable("partition key", ty)?;
         if strategy == Strategy::Hash && !PartitionHash::supports(ty) {

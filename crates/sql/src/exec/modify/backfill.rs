@@ -21,6 +21,9 @@ use crate::{Context, progress};
 const STEP_ROWS: usize = 500;
 /// Bounds how long a step that only reads holds its snapshot, and its lock on the table.
 const STEP_ENTRIES: u64 = 16 << 20;
+/// Taking a larger row apart for each of its suspect terms would cost the square of its size. Those entries
+/// are removed untested, and come back among the missing ones.
+const MAX_RETESTED_BYTES: usize = 8 << 10;
 
 /// What a [`Backfill`] mends.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,14 +56,15 @@ impl Search {
             return Ok(true);
         };
         visit.decode(layout, row_key, value)?;
-        match visit.entry(rule, row_key).await? {
-            Some(due) if sums.suspects(rule.tree, &visit.key, due) => {
-                let found =
-                    visit.run.cx.txn.get(visit.snapshot, rule.tree, &visit.key).await.sql()?;
-                Ok(found.as_deref() != Some(due))
+        for (key, due) in visit.entry(rule, row_key).await?.stored(&visit.key, row_key) {
+            if sums.suspects(rule.tree, &key, due) {
+                let found = visit.run.cx.txn.get(visit.snapshot, rule.tree, &key).await.sql()?;
+                if found.as_deref() != Some(due) {
+                    return Ok(true);
+                }
             }
-            _ => Ok(false),
         }
+        Ok(false)
     }
 
     async fn if_stale(
@@ -75,9 +79,12 @@ impl Search {
         }
         let malformed = || SqlError::internal("a new index has a malformed entry");
         let (entry, row_key) = row_of_entry(rule, key, value).ok_or_else(malformed)?;
-        if let Some(row) = visit.run.cx.txn.get(visit.snapshot, layout.tree, row_key).await.sql()? {
+        if let Some(row) = visit.run.cx.txn.get(visit.snapshot, layout.tree, row_key).await.sql()?
+            && !(rule.is_gin() && row.len() > MAX_RETESTED_BYTES)
+        {
             visit.decode(layout, row_key, &row)?;
-            if visit.entry(rule, row_key).await? == Some(value) && visit.key == key {
+            let mut due = visit.entry(rule, row_key).await?.stored(&visit.key, row_key);
+            if due.any(|due| (&*due.0, due.1) == (key, value)) {
                 return Ok(None);
             }
         }

@@ -51,18 +51,10 @@ impl Visit<'_> {
         layout.decode(key, value, &mut self.row)
     }
 
-    /// Leaves the key of `row`'s entry in `key`, and returns the entry's value. `None` if it has no entry.
+    /// Says how `row` appears in an index, and leaves what [`Entry::stored`] needs in `key`.
     #[inline]
-    pub(super) async fn entry<'k>(
-        &mut self,
-        rule: &IndexRule,
-        row_key: &'k [u8],
-    ) -> Result<Option<&'k [u8]>> {
-        Ok(match index_entry(rule, &mut self.run, &self.row, row_key, &mut self.key).await? {
-            Entry::Absent => None,
-            Entry::Unique => Some(row_key),
-            Entry::Plain => Some(&[]),
-        })
+    pub(super) async fn entry(&mut self, rule: &IndexRule, row_key: &[u8]) -> Result<Entry> {
+        index_entry(rule, &mut self.run, &self.row, row_key, &mut self.key).await
     }
 }
 
@@ -81,12 +73,12 @@ impl Visitor for IndexEntries {
         out: &mut Vec<u8>,
     ) -> Result<usize> {
         visit.decode(&self.layout, key, value)?;
-        if let Some(holder) = visit.entry(&self.rule, key).await? {
+        for (entry, holder) in visit.entry(&self.rule, key).await?.stored(&visit.key, key) {
             if holder.is_empty() {
-                refuse_if_only_row_key_overflows(&visit.key, key)?;
+                refuse_if_only_row_key_overflows(&entry, key)?;
             }
-            refuse_if_compressible(&visit.key)?;
-            append_record(out, &visit.key, holder);
+            refuse_if_compressible(&entry)?;
+            append_record(out, &entry, holder);
         }
         Ok(out.len())
     }

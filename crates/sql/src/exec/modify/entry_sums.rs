@@ -72,8 +72,8 @@ impl Visitor for Terms {
         if out.are_due {
             visit.decode(&self.layout, key, value)?;
             for rule in &self.rules {
-                if let Some(holder) = visit.entry(rule, key).await? {
-                    out.hashes.push(self.hash(rule.tree, &visit.key, holder));
+                for (entry, holder) in visit.entry(rule, key).await?.stored(&visit.key, key) {
+                    out.hashes.push(self.hash(rule.tree, &entry, holder));
                 }
             }
         } else {
@@ -94,8 +94,11 @@ impl EntrySums {
             rules.first().map(|_| layout.tree).into_iter().chain(rules.iter().map(|it| it.tree));
         let rest = trees.map(Span::all).collect();
 
-        let entries =
-            cx.txn.tree_size(layout.tree).await.sql()?.rows.saturating_mul(rules.len() as u64);
+        let mut entries = 0u64;
+        for rule in &rules {
+            let sized = if rule.is_gin() { rule.tree } else { layout.tree };
+            entries = entries.saturating_add(cx.txn.tree_size(sized).await.sql()?.rows);
+        }
         let most = MAX_SUMS.min(cx.account().budget().limit() / MEMORY_SHARE / size_of::<u64>());
         let mut count = 1 << (entries / ENTRIES_PER_SUM).min(most as u64).max(64).ilog2();
         let mut _memory = cx.account().charge();

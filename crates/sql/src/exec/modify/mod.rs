@@ -9,6 +9,7 @@ mod capture;
 mod deferred;
 mod entry_sums;
 pub mod foreign_key;
+mod gin;
 mod in_use;
 mod replicated;
 mod row;

@@ -1,5 +1,6 @@
 //! Writing one row: its triggers, constraints, indexes and foreign keys, in PostgreSQL's order.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -18,7 +19,7 @@ use ledgerline_value::{Result, SqlError, Value};
 
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
-use super::{AfterQueue, violation};
+use super::{AfterQueue, gin, violation};
 use crate::exec::Run;
 use crate::exec::authorship::Author;
 use crate::exec::foresight::foresee_dependents;
@@ -72,6 +73,29 @@ pub enum Entry {
     Unique,
     /// The row's key ends the entry's, so the row's lock guards it.
     Plain,
+    /// The row has a plain entry for each of some terms. A list of those stands in place of a key.
+    Terms,
+}
+
+impl Entry {
+    /// Returns the key and the value of each of the row's entries, in order. `encoded` is what
+    /// [`index_entry`] left.
+    #[inline]
+    pub fn stored<'a>(
+        self,
+        encoded: &'a [u8],
+        row_key: &'a [u8],
+    ) -> impl Iterator<Item = (Cow<'a, [u8]>, &'a [u8])> + Send {
+        let (only, terms) = match self {
+            Entry::Absent => (None, &[][..]),
+            Entry::Unique => (Some((encoded.into(), row_key)), &[][..]),
+            Entry::Plain => (Some((encoded.into(), &[][..])), &[][..]),
+            Entry::Terms => (None, encoded),
+        };
+        let mut terms = gin::terms(terms);
+        let of_terms = move || Some(([terms.next()?, row_key].concat().into(), &[][..]));
+        only.into_iter().chain(std::iter::from_fn(of_terms))
+    }
 }
 
 impl Writing {
@@ -439,6 +463,9 @@ async fn propagate(
             run.note_own_writes(first);
             continue;
         }
+        if [was, is] == [Entry::Terms; 2] && !moved {
+            gin::drop_shared_terms(old_entry, new_entry);
+        }
         remove_entry(index, run, was, old_entry, old_key).await?;
         if add_entry(index, run, is, new_entry, new_key).await?.is_some() {
             let key = index_values(index, run, new.unwrap_or_default()).await?;
@@ -587,6 +614,9 @@ pub async fn index_entry(
     if !run.passes(index.predicate.as_ref(), row).await? {
         return Ok(Entry::Absent);
     }
+    if index.is_gin() {
+        return Box::pin(gin::encode_terms(index, run, row, out)).await.map(|()| Entry::Terms);
+    }
     let mut unique = index.unique;
     for (expr, order) in &index.keys {
         let value = run.eval(expr, row).await?;
@@ -596,7 +626,7 @@ pub async fn index_entry(
     Ok(end_entry(unique, row_key, out))
 }
 
-/// Does what [`index_entry`] does, if the row has an entry that takes no waiting and raises no error.
+/// Does what [`index_entry`] does, if the row has one entry, which takes no waiting and raises no error.
 pub fn index_entry_at_once(
     index: &IndexRule,
     run: &Run<'_>,
@@ -606,7 +636,9 @@ pub fn index_entry_at_once(
 ) -> Option<Entry> {
     let eval = |expr: &Expr| (!expr.waits).then(|| expr.eval(&run.scope(row)).ok()).flatten();
     out.clear();
-    if !index.predicate.as_ref().is_none_or(|it| eval(it).is_some_and(|value| value.is_true())) {
+    if index.is_gin()
+        || !index.predicate.as_ref().is_none_or(|it| eval(it).is_some_and(|value| value.is_true()))
+    {
         return None;
     }
     let mut unique = index.unique;
@@ -627,7 +659,9 @@ pub fn row_of_entry<'e>(
     if !value.is_empty() {
         return Some((Entry::Unique, value));
     }
-    for (_, order) in &rule.keys {
+    // A term is one ascending column, whichever key it comes from.
+    let columns = if rule.is_gin() { 1 } else { rule.keys.len() };
+    for (_, order) in &rule.keys[..columns] {
         key::skip(&mut key, *order).ok()?;
     }
     Some((Entry::Plain, key))
@@ -707,12 +741,15 @@ pub(super) async fn add_entry(
     if entry == Entry::Plain {
         refuse_if_only_row_key_overflows(key, row_key)?;
     }
-    if entry != Entry::Absent {
+    if matches!(entry, Entry::Unique | Entry::Plain) {
         refuse_if_compressible(key)?;
     }
     let txn = &mut run.cx.txn;
     match entry {
         Entry::Absent => Ok(None),
+        Entry::Terms => {
+            Box::pin(gin::write_entries(index, run, key, row_key, true)).await.map(|()| None)
+        }
         Entry::Unique => txn.insert(index.tree, key, row_key).await.sql(),
         Entry::Plain => txn.write_unlocked(index.tree, key, Some(&[])).await.sql().map(|()| None),
     }
@@ -727,6 +764,7 @@ pub(super) async fn remove_entry(
 ) -> Result<()> {
     match entry {
         Entry::Absent => Ok(()),
+        Entry::Terms => Box::pin(gin::write_entries(index, run, key, row_key, false)).await,
         // A row that has failed a concurrent build, and never got an entry.
         _ if key.len() > MAX_KEY_BYTES => Ok(()),
         // The entry may be that of a duplicate of this row, which the build has reached first.
