@@ -4,9 +4,16 @@ use std::sync::LazyLock;
 
 use ledgerline_value::{Category, Oid, Type};
 
-/// PostgreSQL's oid for its built-in trigger function, which is what a trigger stores.
+/// PostgreSQL's oids for its built-in trigger functions, which are what triggers store.
 pub const SUPPRESS_REDUNDANT_UPDATES: Oid = 1291;
 pub const SUPPRESS_REDUNDANT_UPDATES_NAME: &str = "suppress_redundant_updates_trigger";
+pub const TSVECTOR_UPDATE: Oid = 3752;
+pub const TSVECTOR_UPDATE_BY_COLUMN: Oid = 3753;
+pub const TRIGGER_FUNCTIONS: [(Oid, &str); 3] = [
+    (SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME),
+    (TSVECTOR_UPDATE, "tsvector_update_trigger"),
+    (TSVECTOR_UPDATE_BY_COLUMN, "tsvector_update_trigger_column"),
+];
 
 /// The input and receive functions by which drivers tell arrays, enums and records.
 const SUPPORT_FUNCTIONS: &[(Oid, &str)] = &[
@@ -59,6 +66,7 @@ pub fn support_function_oid(name: &str) -> Option<Oid> {
     ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.1 == name).map(|known| known.0)
 }
 
-pub(crate) fn support_function_name(oid: Oid) -> Option<&'static str> {
-    ALL_SUPPORT_FUNCTIONS.iter().find(|known| known.0 == oid).map(|known| &*known.1)
+pub(crate) fn function_name(oid: Oid) -> Option<&'static str> {
+    let support = ALL_SUPPORT_FUNCTIONS.iter().map(|(oid, name)| (*oid, name.as_str()));
+    support.chain(TRIGGER_FUNCTIONS).find(|known| known.0 == oid).map(|known| known.1)
 }

@@ -6,7 +6,6 @@ use ledgerline_value::builtin::{self, quote_ident};
 use ledgerline_value::{ObjectNames, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 
-use crate::built_in_oids::{SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME};
 use crate::parse::parse_expression;
 use crate::{Catalog, Function, Object, Oid, Relation, SearchPath};
 
@@ -152,10 +151,7 @@ impl ObjectNames for Namer {
             Type::RegType => Some(self.bare_type(&catalog.type_by_oid(oid)?)),
             Type::RegProc => match catalog.function(oid) {
                 Some(function) => Some(self.function(function)),
-                None if oid == SUPPRESS_REDUNDANT_UPDATES => {
-                    Some(SUPPRESS_REDUNDANT_UPDATES_NAME.to_owned())
-                }
-                None => crate::built_in_oids::support_function_name(oid).map(str::to_owned),
+                None => crate::built_in_oids::function_name(oid).map(str::to_owned),
             },
             Type::RegProcedure => Some(self.function_with_types(catalog.function(oid)?)),
             Type::RegNamespace => Some(quote_ident(&catalog.schema(oid)?.name)),

@@ -19,8 +19,8 @@ const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
     int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
     nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
     pg_dependencies pg_mcv_list pg_ndistinct point polygon refcursor \
-    regcollation regconfig regdictionary table_am_handler tid timetz tsm_handler tsmultirange \
-    tsquery tsrange tstzmultirange tstzrange tsvector varbit xml";
+    regcollation regdictionary table_am_handler tid timetz tsm_handler tsmultirange \
+    tsrange tstzmultirange tstzrange varbit xml";
 
 pub(crate) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
     ty.oid().serialize(serializer)

@@ -23,6 +23,8 @@ pub struct Context {
     pub iso_intervals: bool,
     /// Whether `DateStyle` has the order `DMY`.
     pub day_first: bool,
+    /// The value of `default_text_search_config`.
+    pub text_search: crate::text_search::Config,
     pub transaction_time: i64,
     pub statement_time: i64,
     /// The present, for `clock_timestamp()`.
@@ -45,6 +47,7 @@ impl Context {
             time_zone: TimeZone::UTC,
             iso_intervals: false,
             day_first: false,
+            text_search: Default::default(),
             transaction_time: now,
             statement_time: now,
             clock: crate::datetime::now,

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::interrupt::checkpoint;
 use crate::key::{self, Order};
+use crate::text_search::{Node, Operator, Query, Vector};
 use crate::{Jsonb, Result, Type, Value};
 
 /// Beyond this many bytes a term has a hash in place of the rest, so that any value can be indexed.
@@ -27,6 +28,7 @@ enum Tag {
     Key = b'k',
     /// A hash of the keys that lead to a scalar in a document, and then the scalar.
     Scalar = b's',
+    Lexeme = b'l',
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,7 @@ pub enum Class {
     Jsonb,
     /// It lacks the terms of [`Class::Jsonb`] that serve `?`, `?|` and `?&`.
     JsonbPath,
+    TsVector,
 }
 
 /// What a condition asks of an indexed value, as an operator that has the value on its left.
@@ -47,6 +50,7 @@ pub enum Strategy {
     HasKey,
     HasAnyKey,
     HasAllKeys,
+    Matches,
 }
 
 /// The rows that may pass a condition.
@@ -55,6 +59,8 @@ pub enum Search {
     /// No term rules a row out. This is never a part of another search.
     EveryRow,
     Term(Term),
+    /// Any term that begins with these bytes.
+    Prefix(Vec<u8>),
     All(Vec<Search>),
     Any(Vec<Search>),
 }
@@ -100,6 +106,7 @@ impl Strategy {
             Strategy::HasKey => "?",
             Strategy::HasAnyKey => "?|",
             Strategy::HasAllKeys => "?&",
+            Strategy::Matches => "@@",
         }
     }
 
@@ -116,13 +123,14 @@ impl Strategy {
 
 impl Class {
     /// A type's default class comes before its others.
-    pub const ALL: [Class; 3] = [Class::Array, Class::Jsonb, Class::JsonbPath];
+    pub const ALL: [Class; 4] = [Class::Array, Class::Jsonb, Class::JsonbPath, Class::TsVector];
 
     pub fn name(self) -> &'static str {
         match self {
             Class::Array => "array_ops",
             Class::Jsonb => "jsonb_ops",
             Class::JsonbPath => "jsonb_path_ops",
+            Class::TsVector => "tsvector_ops",
         }
     }
 
@@ -130,6 +138,7 @@ impl Class {
         match self {
             Class::Array => Type::AnyArray,
             Class::Jsonb | Class::JsonbPath => Type::Jsonb,
+            Class::TsVector => Type::TsVector,
         }
     }
 
@@ -151,6 +160,7 @@ impl Class {
             Class::Array => &[Contains, ContainedBy, Overlaps, Equals],
             Class::Jsonb => &[Contains, HasKey, HasAnyKey, HasAllKeys],
             Class::JsonbPath => &[Contains],
+            Class::TsVector => &[Matches],
         }
     }
 }
@@ -172,6 +182,10 @@ impl Key {
             }
             Value::Array(array) => out.extend(array.items().iter().map(|it| self.element(it))),
             Value::Jsonb(json) => self.add_document(json, out),
+            Value::Text(vector) => {
+                let words = Vector::parse(vector)?.words;
+                out.extend(words.iter().map(|word| self.term(Tag::Lexeme, word.lexeme.as_bytes())));
+            }
             _ => return Err(value.mistyped()),
         }
         Ok(())
@@ -202,8 +216,53 @@ impl Key {
             (Strategy::HasKey, Value::Text(name)) => key(name),
             (Strategy::HasAnyKey, Value::Array(_)) => Search::any(keys),
             (Strategy::HasAllKeys, Value::Array(_)) => Search::all(keys),
+            (Strategy::Matches, Value::Text(query)) => {
+                self.search_text(&Query::parse(query, None)?)
+            }
             _ => return Err(operand.mistyped()),
         })
+    }
+
+    fn search_text(self, query: &Query) -> Search {
+        /// A search is walked by recursion, so a part that is nested deeper than this rules no row out.
+        const MAX_DEPTH: usize = 16;
+        let search =
+            query.fold(|node: Node<'_, (Search, usize)>| match node {
+                Node::Operand(operand) if operand.is_prefix => {
+                    let lexeme = operand.lexeme.as_bytes();
+                    // The next byte must be one of text and not of a hash, since a scan ends before 0xff.
+                    let mut prefix =
+                        self.term(Tag::Lexeme, &lexeme[..lexeme.len().min(MAX_PLAIN_BYTES - 1)]);
+                    prefix.pop();
+                    (Search::Prefix(prefix), 0)
+                }
+                Node::Operand(operand) => {
+                    (Search::Term(self.term(Tag::Lexeme, operand.lexeme.as_bytes())), 0)
+                }
+                Node::Not(_) => (Search::EveryRow, 0),
+                Node::Join(operator, (Search::EveryRow, _), other)
+                | Node::Join(operator, other, (Search::EveryRow, _)) => {
+                    if operator == Operator::Or { (Search::EveryRow, 0) } else { other }
+                }
+                Node::Join(operator, left, right) => {
+                    let is_union = operator == Operator::Or;
+                    let [(mut parts, left), (more, right)] =
+                        [left, right].map(|(side, depth)| match (side, is_union) {
+                            (Search::Any(parts), true) | (Search::All(parts), false) => {
+                                (parts, depth)
+                            }
+                            (other, _) => (vec![other], depth + 1),
+                        });
+                    parts.extend(more);
+                    match left.max(right) {
+                        depth if depth > MAX_DEPTH => (Search::EveryRow, 0),
+                        depth => {
+                            (if is_union { Search::Any(parts) } else { Search::All(parts) }, depth)
+                        }
+                    }
+                }
+            });
+        search.map_or(Search::NO_ROW, |(search, _)| search)
     }
 
     fn add_document(self, json: &Jsonb, out: &mut Vec<Term>) {

@@ -26,6 +26,7 @@ mod resolve;
 pub mod row;
 pub mod stack;
 pub mod state;
+pub mod text_search;
 mod types;
 mod typmod;
 mod value;

@@ -182,6 +182,9 @@ types! {
     Xid8 5069 271 "xid8" "xid8" 8 User,
     PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User,
     TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot" -1 User,
+    TsVector 3614 3643 "tsvector" "tsvector" -1 User,
+    TsQuery 3615 3645 "tsquery" "tsquery" -1 User,
+    RegConfig 3734 3735 "regconfig" "regconfig" 4 Numeric,
 }
 
 impl Type {
@@ -236,6 +239,7 @@ impl Type {
                 | RegType
                 | RegNamespace
                 | RegRole
+                | RegConfig
         )
     }
 

@@ -157,6 +157,9 @@ impl Binder<'_> {
         let catalog = self.env.catalog;
         let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
         add_enums(ty, &mut choices.enums);
+        if *ty == Type::RegConfig {
+            return choices.verbatim.extend([location]);
+        }
         if let Value::Reg(oid, _) = value {
             choices.reads.push(Read::Object(*oid));
         }

@@ -86,6 +86,8 @@ impl Binder<'_> {
                     .map_err(|error| error.at(location))?;
                 self.note_literal(location, ty, &value);
                 match &value {
+                    // Configurations are built in, so nothing depends on one.
+                    _ if *ty == Type::RegConfig => {}
                     Value::Reg(oid, _) => self.note_use(*oid),
                     Value::Array(array) => {
                         let oid = |item: &Value| {

@@ -90,6 +90,7 @@ impl Access<'_> {
         self.rest.len() < wider.rest.len()
             && self.rest.iter().all(|filter| theirs.any(|it| it == filter))
             && !wider.range.exact
+            && !wider.range.is_gin()
             && (stops_early(self) || !stops_early(wider))
     }
 }
@@ -336,9 +337,18 @@ impl Planner<'_> {
 
         // An operand that cannot change during the statement is computed once, and not for each row.
         let mut invariants = Vec::new();
-        let comparisons = quick.iter_mut().filter(|filter| matches!(filter.kind, Kind::Compare(_)));
+        let comparisons = quick.iter_mut().filter(|filter| match filter.kind {
+            Kind::Call(operator) => operator.name == "@@",
+            _ => matches!(filter.kind, Kind::Compare(_)),
+        });
         for operand in comparisons.flat_map(|filter| &mut filter.args).filter(|_| !range.exact) {
-            if operand.volatility() == Volatility::Stable && operand.columns().is_empty() {
+            let is_worth_keeping = match operand.volatility() {
+                Volatility::Immutable => {
+                    operand.ty == Type::TsQuery && operand.has_params() && !operand.args.is_empty()
+                }
+                volatility => volatility == Volatility::Stable,
+            };
+            if is_worth_keeping && operand.columns().is_empty() {
                 let id = ColId(self.fresh_id());
                 invariants.push((id, self.lower(operand, &[])?));
                 *operand = operand.stored_in(id);

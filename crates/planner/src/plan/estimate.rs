@@ -36,7 +36,7 @@ const EQUALITY_FILTER_SHARE: f64 = 0.01;
 /// The guess for an `IN` or an `IS NULL`.
 const LIST_FILTER_SHARE: f64 = 0.05;
 /// The guess for a search within documents or arrays.
-pub(super) const SEARCH_SHARE: f64 = 0.002;
+const SEARCH_SHARE: f64 = 0.002;
 const OTHER_FILTER_SHARE: f64 = 0.4;
 /// The guess for each end of an index's range, or for a partial index's predicate. It is low, because
 /// using an index in vain costs a bounded factor, and not using one does not.

@@ -5,14 +5,19 @@
 
 use ledgerline_catalog::Direction;
 use ledgerline_value::gin::{self, Strategy};
+use ledgerline_value::{Comparison, Value};
 
 use super::access::{Access, TABLE_ROWS, direction_for};
 use super::cost::SEEK_COST;
-use super::estimate::{LEAST_ESTIMATED_ROWS, SEARCH_SHARE};
+use super::estimate::LEAST_ESTIMATED_ROWS;
 use super::key_match::Matcher;
 use super::{KeyRange, Need, Planner};
 use crate::expr::{Expr, Kind};
 use crate::logical::{BoundIndex, Table};
+
+/// The share of a table that a condition is taken to find, without statistics. A B-tree's equality is
+/// preferred to it, and a B-tree's range is not.
+const GUESSED_SHARE: f64 = 3e-4;
 
 /// A condition on one key of a GIN index.
 #[derive(Clone)]
@@ -31,6 +36,12 @@ fn condition(
     key: gin::Key,
     indexed: &Expr,
 ) -> Option<GinCondition> {
+    // Django has written its searches as `(…) = true`.
+    if let (Kind::Compare(Comparison::Eq), [inner, truth]) = (&filter.kind, &filter.args[..])
+        && truth.as_constant().is_some_and(Value::is_true)
+    {
+        return condition(matcher, inner, key, indexed);
+    }
     let (operator, is_list) = match &filter.kind {
         Kind::Call(operator) => (operator.name, false),
         Kind::Compare(comparison) => (comparison.symbol(), false),
@@ -74,9 +85,12 @@ impl Planner<'_> {
         }
         let entries = match self.estimator.table_rows(table) {
             Some(size) => {
-                size * self.estimator.share_read(filters).min(self.unpruned_share(table, need))
+                size * self
+                    .estimator
+                    .share_read(filters.into_iter().chain(&index.predicate))
+                    .min(self.unpruned_share(table, need))
             }
-            None => TABLE_ROWS * SEARCH_SHARE / gin.len() as f64,
+            None => TABLE_ROWS * GUESSED_SHARE / gin.len() as f64,
         };
         // The rows come in the order of the table's own tree.
         let primary = table.indexes.first().filter(|first| first.primary);

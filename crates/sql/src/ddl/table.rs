@@ -206,7 +206,11 @@ pub(super) fn column_type(
 pub(super) fn check_storable(column: &str, ty: &Type) -> Result<()> {
     let element = ty.element().unwrap_or(ty);
     refuse(element.category() == Category::Composite, "a column of a composite type")?;
-    refuse(element.is_reg(), "a column of an object identifier type")?;
+    // Only configurations have oids and names that never change.
+    refuse(
+        element.is_reg() && *element != Type::RegConfig,
+        "a column of an object identifier type",
+    )?;
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{column}\" has pseudo-type {ty}");
     }

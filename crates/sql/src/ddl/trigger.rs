@@ -1,8 +1,6 @@
 //! `CREATE TRIGGER`.
 
-use ledgerline_catalog::built_in_oids::{
-    SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME,
-};
+use ledgerline_catalog::built_in_oids::TRIGGER_FUNCTIONS;
 use ledgerline_catalog::mentions::{self, Kind};
 use ledgerline_catalog::parse::Mode;
 use ledgerline_catalog::{Oid, Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
@@ -94,11 +92,10 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
 
 /// Returns the function that a new trigger names, which the current role must be allowed to call.
 fn trigger_function(cx: &Context, Name { schema, name }: Name) -> Result<Oid> {
-    if matches!(schema, "" | "pg_catalog") {
-        refuse(name.starts_with("tsvector_update_trigger"), "text search")?;
-        if name == SUPPRESS_REDUNDANT_UPDATES_NAME {
-            return Ok(SUPPRESS_REDUNDANT_UPDATES);
-        }
+    if matches!(schema, "" | "pg_catalog")
+        && let Some((oid, _)) = TRIGGER_FUNCTIONS.iter().find(|it| it.1 == name)
+    {
+        return Ok(*oid);
     }
     let overloads = cx.catalog.find_functions(&cx.path, schema, name)?;
     let Some(function) = overloads.into_iter().find(|f| f.inputs().next().is_none()) else {

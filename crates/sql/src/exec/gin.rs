@@ -112,15 +112,15 @@ impl Stream {
     ) -> BoxFuture<'a, Result<Stream>> {
         Box::pin(async move {
             run.cx.spend(SEEK_ROWS).await?;
+            memory.require(CURSOR_BYTES)?;
             let is_union = matches!(search, Search::Any(_));
             let source = match search {
                 Search::EveryRow => unreachable!("the table itself is read for that"),
-                Search::Term(term) => {
-                    memory.require(CURSOR_BYTES)?;
-                    Source::Term(Box::new(Postings { tree, term, cursor: None }))
+                Search::Term(term) => Source::Term(Box::new(Postings { tree, term, cursor: None })),
+                Search::Prefix(prefix) => {
+                    Source::Sorted(Box::new(sort_prefix(&prefix, tree, run).await?))
                 }
                 Search::Any(parts) if parts.len() > MAX_MERGED_PARTS => {
-                    memory.require(CURSOR_BYTES)?;
                     Source::Sorted(Box::new(sort_union(parts, tree, run).await?))
                 }
                 Search::All(parts) | Search::Any(parts) => {
@@ -235,6 +235,16 @@ fn entries(tree: TreeId, prefix: &[u8], from: &[u8], run: &mut Run<'_>) -> Curso
 
 fn row_key(mut entry: &[u8]) -> Result<&[u8]> {
     key::skip(&mut entry, Order::ASC).map(|()| entry)
+}
+
+async fn sort_prefix(prefix: &[u8], tree: TreeId, run: &mut Run<'_>) -> Result<Sorted> {
+    let (mut sorter, mut cursor) = (Sorter::new(run.cx), entries(tree, prefix, &[], run));
+    while let Some((entry, _)) = cursor.next(&mut run.cx.txn).await.sql()? {
+        sorter.push_bytes(row_key(entry)?, &[]);
+        sorter.make_room().await?;
+        run.cx.spend(1).await?;
+    }
+    sorter.finish().await
 }
 
 async fn sort_union(parts: Vec<Search>, tree: TreeId, run: &mut Run<'_>) -> Result<Sorted> {

@@ -54,8 +54,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         stxexprs pg_node_tree"),
     (3576, "pg_transform", "oid oid, trftype oid, trflang oid, trffromsql regproc, \
         trftosql regproc"),
-    (3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, \
-        cfgparser oid"),
     (3600, "pg_ts_dict", "oid oid, dictname name, dictnamespace oid, dictowner oid, \
         dicttemplate oid, dictinitoption text"),
     (3601, "pg_ts_parser", "oid oid, prsname name, prsnamespace oid, prsstart regproc, \

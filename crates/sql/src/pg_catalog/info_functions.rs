@@ -93,7 +93,8 @@ fn names() -> Vec<Function> {
         Stable "pg_operator_is_visible" [(Oid)] -> Bool = true;
         // No object of these two kinds exists.
         Stable "pg_statistics_obj_is_visible" [(Oid)] -> Bool = Value::Null;
-        Stable "pg_ts_config_is_visible" [(Oid)] -> Bool = Value::Null;
+        Stable "pg_ts_config_is_visible" [(Oid)] -> Bool =
+            ledgerline_value::text_search::Config::of(&args[0]).ok().map(|_| true);
         Stable "pg_is_other_temp_schema" [(Oid)] -> Bool = cx.refuse_foreign_temporary(oid(&args[0])).is_err();
         Stable "pg_my_temp_schema" [()] -> Oid = cx.path.temporary.unwrap_or(0);
         Stable "oidvectortypes" [(OidVector)] -> Text = {

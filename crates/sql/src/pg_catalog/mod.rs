@@ -19,6 +19,7 @@ mod routines;
 mod sets;
 mod summaries;
 mod support_functions;
+mod text_search;
 mod types;
 
 use std::sync::LazyLock;
@@ -47,6 +48,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         objects::relations(),
         partitions::relations(),
         publications::relations(),
+        text_search::relations(),
         crate::progress::relations(),
         crate::session::relations(),
         crate::session::replication::relations(),

@@ -2,8 +2,7 @@
 //! join `pg_type` to them, to learn what kind of type they have met.
 
 use ledgerline_catalog::built_in_oids::{
-    ALL_SUPPORT_FUNCTIONS, SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME, family,
-    support_function_oid,
+    ALL_SUPPORT_FUNCTIONS, TRIGGER_FUNCTIONS, family, support_function_oid,
 };
 use ledgerline_catalog::{BOOTSTRAP_SUPERUSER, Oid, PG_CATALOG};
 use ledgerline_value::{Type, Value};
@@ -23,8 +22,9 @@ pub(super) fn rows() -> impl Iterator<Item = Row> {
         let (parameters, result) = signature(name);
         describe(*oid, name, "i", &parameters, result)
     });
-    let (oid, name) = (SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME);
-    of_types.chain([describe(oid, name, "v", &[], Type::Trigger.oid())])
+    of_types.chain(
+        TRIGGER_FUNCTIONS.map(|(oid, name)| describe(oid, name, "v", &[], Type::Trigger.oid())),
+    )
 }
 
 /// The types of the parameters and of the result, which follow from the name.

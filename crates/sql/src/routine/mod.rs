@@ -22,7 +22,9 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledgerline_catalog::built_in_oids::SUPPRESS_REDUNDANT_UPDATES;
+use ledgerline_catalog::built_in_oids::{
+    SUPPRESS_REDUNDANT_UPDATES, TSVECTOR_UPDATE, TSVECTOR_UPDATE_BY_COLUMN,
+};
 use ledgerline_catalog::{Function, Language, Relation, Trigger};
 use ledgerline_engine::Snapshot;
 use ledgerline_planner::Command;
@@ -79,6 +81,9 @@ pub async fn fire_trigger(
 ) -> Result<Option<Vec<Value>>> {
     if trigger.function == SUPPRESS_REDUNDANT_UPDATES {
         return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
+    }
+    if matches!(trigger.function, TSVECTOR_UPDATE | TSVECTOR_UPDATE_BY_COLUMN) {
+        return built_in::update_tsvector(table, trigger, new).map(Some);
     }
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);

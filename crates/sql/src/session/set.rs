@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledgerline_catalog::EngineResult;
 use ledgerline_catalog::row_format::Rows;
 use ledgerline_planner::ResultColumn;
+use ledgerline_value::text_search::Config;
 use ledgerline_value::{Result, SqlError, Type, Value, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{DefElem, Node, VariableSetKind, VariableSetStmt, a_const::Val};
@@ -258,6 +259,8 @@ impl Context {
         self.env.time_zone = session.settings.time_zone.clone();
         self.env.iso_intervals = session.settings.get("IntervalStyle") == Some("iso_8601");
         self.env.day_first = session.settings.get("DateStyle") == Some("ISO, DMY");
+        let config = session.settings.get("default_text_search_config");
+        self.env.text_search = config.and_then(|name| Config::named(name).ok()).unwrap_or_default();
         session.backend.client.set_lock_timeout(session.settings.lock_timeout);
         self.txn.set_early_results(session.settings.is_on("ledgerline.early_results"));
         let logs_waits = session.settings.is_on("log_lock_waits");

@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// The families of comparable types. Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 23] = [
+const FAMILIES: [&[&str]; 25] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
@@ -24,6 +24,8 @@ const FAMILIES: [&[&str]; 23] = [
     &["timestamptz"],
     &["interval"],
     &["jsonb"],
+    &["tsvector"],
+    &["tsquery"],
     &["anyenum"],
     &["anyarray"],
     &["record"],

@@ -26,6 +26,7 @@ mod registry;
 mod send;
 mod series;
 mod text;
+mod text_search;
 mod time;
 mod time_combine;
 mod time_fields;
@@ -194,6 +195,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         json_read::register,
         json_build::register,
         array::register,
+        text_search::register,
         send::register,
         series::register,
         missing::register,
@@ -231,5 +233,15 @@ pub fn operator(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>>
     // An exact match always wins, and weighing all of `=`'s overloads is a large part of binding.
     let all = operators(name);
     let exact = all.iter().find(|f| f.signature.params == args).map(std::slice::from_ref);
-    crate::resolve_operator(name, exact.unwrap_or(all).iter().map(|f| (f, &f.signature)), args)
+    let found = crate::resolve_operator(
+        name,
+        exact.unwrap_or(all).iter().map(|f| (f, &f.signature)),
+        args,
+    )?;
+    if found.target.refused {
+        return Err(crate::SqlError::unsupported(format_args!(
+            "operator {name} with these operands"
+        )));
+    }
+    Ok(found)
 }

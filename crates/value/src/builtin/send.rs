@@ -14,6 +14,8 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("charsend(char) bytea", |_, a| send(&Type::Char, &a[0]));
     r.scalar("int2vectorsend(int2vector) bytea", |_, a| send(&Type::Int2Vector, &a[0]));
     r.scalar("oidvectorsend(oidvector) bytea", |_, a| send(&Type::OidVector, &a[0]));
+    r.scalar("tsvectorsend(tsvector) bytea", |_, a| send(&Type::TsVector, &a[0]));
+    r.scalar("tsquerysend(tsquery) bytea", |_, a| send(&Type::TsQuery, &a[0]));
 
     let by_value: ScalarFn = |_, a| send(&Type::Unknown, &a[0]);
     let plain =

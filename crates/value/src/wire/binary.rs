@@ -2,6 +2,7 @@
 
 use super::{char_byte, char_value, check_text, parse_text, reg_value, show};
 use crate::numeric::Digits;
+use crate::text_search::{Query, Vector};
 use crate::{
     Array, Context, Dimension, Interval, Numeric, Result, SqlError, Type, Value, bail, datetime,
     error,
@@ -31,6 +32,8 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::PgSnapshot | Type::TxidSnapshot => {
             crate::XidSnapshot::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into()
         }
+        Type::TsVector => Vector::read_binary(input).ok_or_else(malformed)?.to_value()?,
+        Type::TsQuery => Query::read_binary(input).ok_or_else(malformed)?.to_value()?,
         Type::Bool => Value::Bool(take(input)? != [0]),
         Type::Char => char_value(u8::from_be_bytes(take(input)?))?,
         Type::Float4 => f32::from_be_bytes(take(input)?).into(),
@@ -162,6 +165,8 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
         Value::Text(text) if matches!(ty, Type::PgSnapshot | Type::TxidSnapshot) => {
             crate::XidSnapshot::parse(text).ok_or_else(|| value.mistyped())?.write_binary(out);
         }
+        Value::Text(text) if *ty == Type::TsVector => Vector::parse(text)?.write_binary(out),
+        Value::Text(text) if *ty == Type::TsQuery => Query::parse(text, None)?.write_binary(out),
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::BpChar(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
         Value::Enum(label) => out.extend_from_slice(label.name.as_bytes()),

@@ -13,6 +13,7 @@ pub use binary::{parse_binary, write_binary};
 pub(crate) use scalar::{char_byte, char_value, hex, parse_bytea_escapes, parse_hex};
 
 use crate::datetime::{self, IntervalFields};
+use crate::text_search::{Config, Query, Vector};
 use crate::{Context, Jsonb, Numeric, Oid, Result, SqlError, Type, Value, bail, error, json};
 
 /// A value of type `name` holds at most this many bytes.
@@ -26,6 +27,8 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         PgSnapshot | TxidSnapshot => crate::XidSnapshot::parse(text)
             .ok_or_else(|| bad_syntax(Type::PgSnapshot, text))?
             .into(),
+        TsVector => Vector::parse(text)?.to_value()?,
+        TsQuery => Query::parse(text, None)?.to_value()?,
         Bool => Value::Bool(scalar::parse_bool(text)?),
         Float4 => Value::Float4(float::parse(ty, text)?),
         Float8 => Value::Float8(float::parse(ty, text)?),
@@ -88,13 +91,17 @@ fn parse_reg(context: &Context, ty: &Type, text: &str) -> Result<Oid> {
         _ if !text.is_empty() && text.bytes().all(|c| c.is_ascii_digit()) => {
             scalar::parse_int(&Type::Oid, text).map(|oid| oid as Oid)
         }
+        _ if *ty == Type::RegConfig => Config::named(text).map(Config::oid),
         (Some(names), _) => names.oid_of(ty, text),
         (None, _) => Err(SqlError::unsupported(format_args!("a {ty} name here"))),
     }
 }
 
 pub(crate) fn reg_value(context: &Context, ty: &Type, oid: Oid) -> Value {
-    let name = context.names.as_ref().and_then(|names| names.name_of(ty, oid));
+    let name = match ty {
+        Type::RegConfig => Config::of(&oid.into()).ok().map(|config| config.name().to_owned()),
+        _ => context.names.as_ref().and_then(|names| names.name_of(ty, oid)),
+    };
     Value::Reg(
         oid,
         Arc::new(name.unwrap_or_else(|| if oid == 0 { "-".into() } else { oid.to_string() })),

@@ -2,7 +2,8 @@
 
 use std::sync::LazyLock;
 
-use ledgerline_value::{Result, SqlError, TimeZone, bail, error};
+use ledgerline_value::text_search::Config;
+use ledgerline_value::{Result, SqlError, TimeZone, bail, error, state};
 use rustc_hash::FxHashMap;
 
 pub struct Definition {
@@ -28,6 +29,7 @@ pub enum Kind {
     /// Comma-separated identifiers.
     Names,
     TimeZone,
+    TextSearchConfig,
     /// The style ISO, with the order MDY or DMY.
     DateStyle,
     /// Some of PL/pgSQL's optional checks.
@@ -77,7 +79,7 @@ definitions! {
     "deadlock_timeout" = "1s": Milliseconds,
     "default_table_access_method" = "heap": Only(&[]),
     "default_tablespace" = "": Only(&["pg_default"]),
-    "default_text_search_config" = "pg_catalog.simple": Text,
+    "default_text_search_config" = "pg_catalog.english": TextSearchConfig,
     "default_toast_compression" = "pglz": Choice(&["pglz", "lz4"]),
     "default_transaction_deferrable" = "off": Bool,
     "default_transaction_isolation" = "read committed": Choice(ISOLATION_LEVELS),
@@ -291,6 +293,10 @@ impl Definition {
                 (*choice.ok_or_else(invalid)?).to_owned()
             }
             Kind::Text => value.to_owned(),
+            Kind::TextSearchConfig => match Config::named(value) {
+                Err(error) if error.state == state::UNDEFINED_OBJECT => return Err(invalid()),
+                config => format!("pg_catalog.{}", config?.name()),
+            },
             Kind::Names => split_names(value).map(|_| value.to_owned()).ok_or_else(invalid)?,
             Kind::ExtraChecks => {
                 super::ExtraChecks::parse(value).map(|_| value.to_owned()).ok_or_else(invalid)?
