@@ -92,10 +92,15 @@ pub enum Predicate {
     KOneAndUFrom(i32),
     /// Suits the index on an expression.
     SumFrom(i32),
+    /// Suits the GIN index, as a union of two terms.
+    Overlaps(i32, i32),
+    /// The same, as an intersection.
+    Contains(i32, i32),
 }
 
 impl Predicate {
     pub fn matches(self, row: &Row) -> bool {
+        let has = |n| [row.k, row.u].contains(&Some(n));
         match self {
             Predicate::All => true,
             Predicate::Tag(n) => row.tag == n,
@@ -109,6 +114,8 @@ impl Predicate {
             Predicate::RefFrom(n) => row.reference >= Some(n),
             Predicate::KOneAndUFrom(n) => row.k == Some(1) && row.u >= Some(n),
             Predicate::SumFrom(n) => row.k.zip(row.u).is_some_and(|(k, u)| k + u >= n),
+            Predicate::Overlaps(a, b) => has(a) || has(b),
+            Predicate::Contains(a, b) => has(a) && has(b),
         }
     }
 
@@ -133,6 +140,8 @@ impl fmt::Display for Predicate {
             Predicate::RefFrom(n) => write!(f, " where ref >= {n}"),
             Predicate::KOneAndUFrom(n) => write!(f, " where k = 1 and u >= {n}"),
             Predicate::SumFrom(n) => write!(f, " where k + u >= {n}"),
+            Predicate::Overlaps(a, b) => write!(f, " where array[k, u] && '{{{a},{b}}}'"),
+            Predicate::Contains(a, b) => write!(f, " where array[k, u] @> '{{{a},{b}}}'"),
         }
     }
 }

@@ -101,6 +101,8 @@ const INDEXES: &[(&str, &str, &str)] = &[
     ("k_u", "", "(k desc, u)"),
     ("partial", "unique ", "(u) where k = 1"),
     ("sum", "", "((k + u))"),
+    ("terms", "", "using gin ((array[k, u]))"),
+    ("terms", "", "using gin ((array[k, u]))"),
 ];
 
 fn select(draw: &mut Draw) -> Action {

@@ -141,7 +141,7 @@ impl Draw {
     }
 
     pub fn predicate(&mut self) -> Predicate {
-        match self.below(16) {
+        match self.below(18) {
             0 | 1 => Predicate::All,
             2..=5 => Predicate::K(self.k()),
             6 => Predicate::KFrom(self.k()),
@@ -151,6 +151,8 @@ impl Draw {
             10 => Predicate::IdFrom(self.id()),
             11 if self.chance(0.5) => Predicate::KOneAndUFrom(self.id()),
             11 => Predicate::SumFrom(self.id()),
+            12 => Predicate::Overlaps(self.k(), self.id()),
+            13 => Predicate::Contains(self.k(), self.id()),
             _ => self.one_row(),
         }
     }

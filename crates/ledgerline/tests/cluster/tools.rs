@@ -39,7 +39,7 @@ pub fn file(name: &str) -> PathBuf {
 }
 
 /// Echoes each statement with its rows, its tag or its SQLSTATE.
-fn transcript(dsn: &str, script: &Path) -> Command {
+pub fn transcript(dsn: &str, script: &Path) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-c", "psql -XaA -v VERBOSITY=sqlstate \"$0\" <\"$1\" 2>&1", dsn]).arg(script);
     shell.env("PGOPTIONS", "-c client_min_messages=error");
@@ -280,5 +280,20 @@ async fn partitions_go_in_and_come_back_out_of_a_dump() {
     let script = pair.cluster.site.path("describe.sql");
     std::fs::write(&script, "\\d+ payments\n\\d+ february\n\\d refunds\n\\d notes\n\\dP\n")
         .unwrap();
+    pair.agree(|dsn| transcript(dsn, &script)).await;
+}
+
+#[tokio::test]
+async fn gin_indexes_and_text_search_go_in_and_come_back_out_of_a_dump() {
+    let pair = Pair::start().await;
+    let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);
+    succeed(&mut strict_psql(original, &file("search.sql"))).await;
+    pair.copy(original, cluster).await;
+    let back = pair.postgres.create_database("back").await;
+    pair.copy(cluster, &back).await;
+    assert_same(&dump(original, &[]).await, &dump(&back, &[]).await);
+
+    let script = pair.cluster.site.path("describe.sql");
+    std::fs::write(&script, "\\d notes\n\\d by_two\n\\d events_rest\nTABLE refunds;\n").unwrap();
     pair.agree(|dsn| transcript(dsn, &script)).await;
 }

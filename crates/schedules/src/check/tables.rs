@@ -8,12 +8,13 @@ use crate::run::{Answer, Request, Runner};
 use crate::schedule::{Command, Step};
 
 /// Each of these is answered from one of the indexes that a schedule may build, if it exists.
-const PROBES: [Predicate; 5] = [
+const PROBES: [Predicate; 6] = [
     Predicate::KFrom(0),
     Predicate::UFrom(0),
     Predicate::RefFrom(0),
     Predicate::KOneAndUFrom(0),
     Predicate::SumFrom(0),
+    Predicate::Overlaps(1, 2),
 ];
 
 /// Reads both tables, and adds that to the run as its last request, for the other checks to judge.

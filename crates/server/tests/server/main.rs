@@ -13,6 +13,7 @@ mod element_assignments;
 mod explain;
 mod extended;
 mod generated_calls;
+mod gin;
 mod grouping_keys;
 mod handshakes;
 mod held_columns;

@@ -72,6 +72,7 @@ macro_rules! scripts {
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
 scripts!(loading);
+scripts!(gin text_search);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(stored_text stored_meaning);
 scripts!(inspection listen);

@@ -318,3 +318,19 @@ async fn the_sources_certificate_is_checked_as_sslmode_says() {
         assert_eq!(code(ours.batch_execute(&create(&dsn, "")).await), state, "{mode} {host}");
     }
 }
+
+#[tokio::test]
+async fn applied_rows_reach_a_gin_index() {
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY, words tsvector, language regconfig DEFAULT 'german');
+        CREATE INDEX ON t USING gin (words)";
+    let ([source, _node], [theirs, ours]) = pair(schema).await;
+    ask(&theirs, "INSERT INTO t VALUES (1, 'a b'), (2, 'a c'), (3, 'a')").await;
+    subscribe(&ours, &source.dsn(), "").await;
+    let changes = "UPDATE t SET words = 'b' WHERE id = 1; DELETE FROM t WHERE id = 2;
+        INSERT INTO t VALUES (4, 'a:1')";
+    ask(&theirs, changes).await;
+    until_answer(&ours, IDS, "1 3 4").await;
+    assert_eq!(ask(&ours, "SELECT id FROM t WHERE words @@ 'a' FOR SHARE").await, "3\n4");
+    assert_eq!(ask(&ours, "SELECT * FROM ledgerline_verify('t')").await, "");
+}

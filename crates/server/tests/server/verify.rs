@@ -290,3 +290,29 @@ async fn only_the_owner_may_check_and_the_owners_functions_run_as_the_owner_and_
     assert!(check().await.unwrap().get::<_, &str>(0).starts_with("checking it fails"));
     assert!(db.client.query("TABLE loot", &[]).await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn each_entry_of_a_gin_index_is_checked() {
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY, tags int[]); CREATE INDEX terms ON t USING gin (tags);
+        INSERT INTO t VALUES (1, '{1,2,3}'), (2, '{4,5}'), (3, '{6}'), (4, NULL)";
+    let db = Damaged::with(schema).await;
+    assert_eq!(db.problems().await, [""; 0]);
+    let entries = db.entries("terms").await;
+    assert_eq!(entries.len(), 6);
+    db.client
+        .batch_execute("UPDATE t SET tags = '{4}' WHERE id = 2; DELETE FROM t WHERE id = 3")
+        .await
+        .unwrap();
+    db.write("terms", &entries[1].0, None).await;
+    db.write("terms", &entries[4].0, Some(&[])).await;
+    db.write("terms", &entries[5].0, Some(&[])).await;
+    assert_eq!(
+        db.problems().await,
+        [
+            "extra_entry terms (id)=(3)",
+            "missing_entry terms (id)=(1)",
+            "wrong_entry terms (id)=(2)"
+        ]
+    );
+}

@@ -16,6 +16,7 @@ mod schedules;
 mod scripts;
 mod statement;
 mod template;
+mod text_search;
 
 use ledgerline_testbed::{Cluster, Postgres};
 
