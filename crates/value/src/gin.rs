@@ -14,7 +14,7 @@ use crate::{Jsonb, Result, Type, Value};
 /// Beyond this many bytes a term has a hash in place of the rest, so that any value can be indexed.
 const MAX_PLAIN_BYTES: usize = 96;
 
-/// One column of a key. It holds the position of the index's key, a [`Tag`], and the tag's bytes.
+/// One column of a key. It holds the position of the index's key, a tag, and the tag's bytes.
 pub type Term = Vec<u8>;
 
 #[derive(Clone, Copy)]
