@@ -188,16 +188,7 @@ fn amend(old: &Object, new: Option<&Object>) -> Option<Object> {
         (Object::Function(old), None) if old.security_definer => {
             Some(Function { security_definer: false, ..Function::clone(old) }.into())
         }
-        (_, Some(new)) => {
-            let (was, is) = (old.secured()?, new.secured()?);
-            if (was.owner(), was.acl()) == (is.owner(), is.acl()) {
-                return None;
-            }
-            let mut amended = old.clone();
-            let (owner, acl) = amended.owner_and_acl_mut()?;
-            (*owner, *acl) = (is.owner(), is.acl().clone());
-            Some(amended)
-        }
+        (_, Some(new)) => old.with_rights_of(new),
         (_, None) => None,
     }
 }

@@ -142,9 +142,12 @@ impl Catalog {
         references.extend(object.schema());
         if let Some(secured) = object.secured() {
             references.push(secured.owner());
-            references.extend(secured.acl().iter().flatten().map(|grant| grant.grantee));
+            references.extend(object.grantees());
         }
         match object {
+            Object::Relation(it) => {
+                references.extend(it.policies().iter().flat_map(|it| &it.roles))
+            }
             Object::Publication(publication) => references.extend(publication.members.keys()),
             Object::Subscription(it) => references.extend(it.tables.keys()),
             Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
@@ -177,6 +180,10 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
         named.extend(table.foreign_keys.iter().map(|key| key.parent));
         named.extend(table.partition_of.iter().map(|it| it.parent));
         texts.extend(table.partition_key.iter().flat_map(|key| key.expressions()));
+    }
+    for condition in relation.policies().iter().flat_map(|policy| policy.conditions()) {
+        texts.push(&condition.text);
+        named.extend(condition.reads.iter().map(|(relation, _)| relation));
     }
     named.extend(texts.into_iter().flat_map(|sql| &sql.uses));
 }
@@ -220,10 +227,7 @@ fn is_amendment(old: &Object, new: &Object) -> bool {
         (Object::Schema(old), Object::Schema(new)) => return old.name == new.name,
         _ => {}
     }
-    let mut undone = new.clone();
-    if let (Some(was), Some((owner, acl))) = (old.secured(), undone.owner_and_acl_mut()) {
-        (*owner, *acl) = (was.owner(), was.acl().clone());
-    }
+    let mut undone = new.with_rights_of(old).unwrap_or_else(|| new.clone());
     if let (Object::Relation(old), Object::Relation(relation)) = (old, &mut undone)
         && let (Some(was), Some(table)) = (old.table(), Arc::make_mut(relation).table_mut())
     {

@@ -5,6 +5,7 @@ pub mod built_in_oids;
 mod cache;
 mod changes;
 mod collation;
+mod column_privilege;
 mod conflicts;
 mod constraint;
 mod database;
@@ -26,6 +27,7 @@ mod privilege;
 mod publication;
 mod relation;
 pub mod row_format;
+mod row_security;
 mod size;
 mod slot;
 mod snapshot;
@@ -61,6 +63,7 @@ pub use relation::{
     Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
     StoredSql, Table, View, ViewSource,
 };
+pub use row_security::{Policy, PolicyCommand, PolicyCondition, RowSecurity};
 pub use size::check_object_bytes;
 pub use slot::{OutputPlugin, Slot, SlotState};
 pub use snapshot::{Catalog, SearchPath};

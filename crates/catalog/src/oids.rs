@@ -114,6 +114,7 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
             }
             oids.extend(table.checks.iter().map(|check| check.oid));
             oids.extend(table.foreign_keys.iter().map(|key| key.oid));
+            oids.extend(relation.policies().iter().map(|policy| policy.oid));
             for trigger in &table.triggers {
                 oids.extend(trigger.constraint.iter().map(|it| it.oid).chain([trigger.oid]));
             }

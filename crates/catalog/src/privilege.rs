@@ -22,6 +22,9 @@ pub struct Role {
     /// Whether it may use replication slots, and so read every change to every table.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     pub replication: bool,
+    /// `BYPASSRLS`. Its members do not inherit that.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub bypass_row_security: bool,
     /// The verifier of the role's password. Without one, the role cannot log in.
     pub verifier: Option<crate::ScramVerifier>,
     /// The `timestamptz` from which the password is refused.
@@ -58,6 +61,7 @@ impl Role {
             create_db: false,
             login: false,
             replication: false,
+            bypass_row_security: false,
             verifier: None,
             valid_until: None,
             connection_limit: None,
@@ -97,6 +101,8 @@ impl Privileges {
     pub const CONNECT: Self = Self(1 << 11);
 
     pub const ALL_ON_TABLE: Self = Self(0x7f);
+    pub const ALL_ON_COLUMN: Self =
+        Self::SELECT.with(Self::INSERT).with(Self::UPDATE).with(Self::REFERENCES);
     pub(crate) const ALL_ON_SEQUENCE: Self = Self::SELECT.with(Self::UPDATE).with(Self::USAGE);
     pub const ALL_ON_SCHEMA: Self = Self::USAGE.with(Self::CREATE);
     pub const ALL_ON_DATABASE: Self = Self::CREATE.with(Self::TEMPORARY).with(Self::CONNECT);

@@ -85,6 +85,9 @@ pub struct Column {
     pub commutative: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub dropped: bool,
+    /// What has been granted on this column alone.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub grants: Vec<crate::Grant>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub comment: Option<String>,
 }
@@ -125,6 +128,8 @@ pub struct Table {
     pub partition_key: Option<PartitionKey>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub partition_of: Option<PartitionOf>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub row_security: crate::RowSecurity,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -238,6 +243,7 @@ impl Column {
             statistics: -1,
             commutative: None,
             dropped: false,
+            grants: Vec::new(),
             comment: None,
         }
     }
@@ -366,6 +372,7 @@ impl Table {
             replica_identity: Default::default(),
             partition_key: None,
             partition_of: None,
+            row_security: Default::default(),
         }
     }
 

@@ -90,8 +90,9 @@ pub enum Logical {
         /// Whether the same query's outputs, which are computed above this, have effects.
         owes_calls: bool,
     },
-    /// The top of a `security_barrier` view, or of an `EXCEPT` whose equal values may differ. Only plain
-    /// comparisons may be moved beneath it: they leak nothing, and cannot tell such values apart.
+    /// The top of a `security_barrier` view, of a table's policies, or of an `EXCEPT` whose equal values
+    /// may differ. Only plain comparisons may be moved beneath it: they leak nothing, and cannot tell
+    /// such values apart.
     Barrier {
         input: Box<Logical>,
     },
@@ -133,6 +134,8 @@ pub struct Table {
     pub indexes: Vec<BoundIndex>,
     /// Set if the table is partitioned, and was named without `ONLY`.
     pub partitions: Option<Arc<crate::partitions::Partitions>>,
+    /// Whether the table's policies limit this mention.
+    pub has_row_security: bool,
 }
 
 #[derive(Clone)]

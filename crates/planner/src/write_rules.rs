@@ -31,6 +31,8 @@ pub struct Target {
     pub generated: Vec<(ColumnId, Expr)>,
     pub not_null: Vec<ColumnId>,
     pub checks: Vec<(String, Expr)>,
+    /// Set if row security limits the write.
+    pub policies: Option<Arc<PolicyChecks>>,
     pub indexes: Vec<IndexRule>,
     pub parents: Vec<ForeignKey>,
     pub children: Vec<ForeignKey>,
@@ -56,6 +58,26 @@ pub struct Target {
     pub leaf: Option<usize>,
     /// Set if it is one of those, and this update may take a row to another.
     pub moves: Option<Box<Moves>>,
+}
+
+/// What a table's policies demand of one kind of write. They may have subqueries, so unlike the other
+/// rules they are bound and planned with their statement.
+#[derive(Clone, Default)]
+pub struct PolicyChecks {
+    /// The name of the table that the statement names, whose policies hold for its partitions too.
+    pub table: String,
+    /// That the row in an upsert's way may be read.
+    pub conflicting_row: Vec<PolicyCheck>,
+    /// That an upsert or a `MERGE` may change a row. Other statements never find one that they may not.
+    pub old_row: Vec<PolicyCheck>,
+    pub new_row: Vec<PolicyCheck>,
+}
+
+#[derive(Clone)]
+pub struct PolicyCheck {
+    /// The name of a restrictive policy, or `None` for all the permissive ones together.
+    pub name: Option<String>,
+    pub condition: Expr,
 }
 
 /// How a table's changes are recorded for replication slots.

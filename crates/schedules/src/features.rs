@@ -577,6 +577,21 @@ pub fn grant(draw: &mut Draw) -> Action {
     draw.action(format!("grant {what} to {USER}"), Effect::Grants(right)).not_replayed()
 }
 
+/// The policy passes every row, so all the rules still hold. It reads a column that each write changes,
+/// and so is tested again after every wait.
+pub fn policy(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let condition = draw.one_of(&[
+        "history is distinct from current_user",
+        "(select history is null or history <> '?')",
+    ]);
+    let sql = format!(
+        "alter table {table} enable row level security; \
+         create policy everything on {table} using ({condition})"
+    );
+    draw.action(sql, Effect::Defines).not_replayed()
+}
+
 fn privilege(draw: &mut Draw) -> Action {
     let table = draw.table();
     let (sql, effect) = match draw.below(8) {

@@ -310,6 +310,9 @@ impl Generator {
         }
         if self.mix.restricted > 0.0 || self.mix.restricted_session.is_some() {
             actions.extend([features::grant(draw), features::grant(draw)]);
+            if draw.chance(0.5) {
+                actions.push(features::policy(draw));
+            }
         }
         self.push(0, Command::Statements(actions));
         if let Some(session) = self.mix.restricted_session {

@@ -79,7 +79,7 @@ fn may_draw_identity(cx: &Context, sequence: &Sequence) -> bool {
     cx.catalog.relation(table).is_some_and(|table| {
         let writes = Privileges::INSERT.with(Privileges::UPDATE);
         table.columns.get(column).is_some_and(|column| column.identity.is_some())
-            && cx.catalog.privileges(cx.path.role, &**table).intersects(writes)
+            && cx.catalog.any_column_privileges(cx.path.role, table).intersects(writes)
     })
 }
 

@@ -83,6 +83,10 @@ async fn pg_dumpall_carries_roles_and_databases_to_postgresql_and_back() {
         ALTER DATABASE fares SET work_mem = '8MB';
         ALTER ROLE app IN DATABASE fares SET statement_timeout = '5s';
         CREATE TABLE t AS SELECT 'first' AS home;
+        CREATE ROLE auditor BYPASSRLS;
+        GRANT SELECT (home), UPDATE (home) ON t TO app;
+        ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+        CREATE POLICY p ON t AS RESTRICTIVE FOR UPDATE TO app USING (home <> '') WITH CHECK (home > 'a');
         \\connect fares
         CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES;";
     restore(original, &first.dsn).await;

@@ -10,7 +10,7 @@ use pg_query::protobuf::{ColumnRef, FuncCall};
 
 use super::coerce::involves_time;
 use super::scope::is_star;
-use super::{Binder, strings};
+use super::{Binder, Item, strings};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::SetCall;
 use ledgerline_catalog::{ColumnId, Namer, Oid};
@@ -33,6 +33,8 @@ pub struct Choices {
     pub enums: BTreeSet<Oid>,
     /// For each column reference that is qualified by a relation's own name, that relation's mention.
     pub qualifiers: BTreeMap<Location, Location>,
+    /// The relation of each column reference that could be qualified by one.
+    pub column_sources: BTreeMap<Location, ColumnSource>,
     /// The mentions of relations that their names alone do not tell from something else.
     pub namesakes: BTreeSet<Location>,
     /// What each name meant, in the order of binding. Two texts that mean the same have the same list.
@@ -88,6 +90,14 @@ pub enum Read {
     Names(Vec<String>),
     /// What a literal names.
     Object(Oid),
+}
+
+pub struct ColumnSource {
+    pub relation: Oid,
+    /// The relation's alias, or else its name.
+    pub qualifier: String,
+    /// Whether the relation is in the `FROM` of the outermost query.
+    pub is_outermost: bool,
 }
 
 pub struct RoutineCall {
@@ -190,8 +200,10 @@ impl Binder<'_> {
         let mention = |qualifier: &[&str]| self.find_item(qualifier).ok()??.mention;
         let meant = mention(qualifier);
         let by_name_alone = qualifier.last().and_then(|name| mention(&[name]));
-        let Some(choices) = self.choices() else { return };
         let found: Vec<_> = found.into_iter().collect();
+        let source = self.column_source(qualifier, parts.last().copied(), &found);
+        let Some(choices) = self.choices() else { return };
+        choices.column_sources.extend(source.map(|it| (reference.location, it)));
         // On the nullable side of a join, a row is wrapped in a test of its presence.
         let is_row = |it: &Expr| {
             it.is_whole_row() || matches!(it.kind, Kind::Case) && it.args[1].is_whole_row()
@@ -207,6 +219,27 @@ impl Binder<'_> {
         choices.reads.push(if is_whole_row { Read::WholeRow } else { Read::Columns(columns) });
         choices.qualifiers.extend(meant.map(|meant| (reference.location, meant)));
         choices.namesakes.extend(meant.filter(|_| meant != by_name_alone));
+    }
+
+    fn column_source(
+        &self,
+        qualifier: &[&str],
+        name: Option<&str>,
+        found: &[&Expr],
+    ) -> Option<ColumnSource> {
+        let has_it = |item: &&Item| {
+            let mut columns = item.columns.iter();
+            item.oid.is_some() && columns.any(|(it, value)| Some(&**it) == name && [value] == found)
+        };
+        let item = if qualifier.is_empty() {
+            let item = self.levels.iter().rev().flat_map(|level| &level.items).find(has_it)?;
+            // A nearer item may have the same name.
+            self.find_item(&[&item.name]).ok()?.filter(has_it)?
+        } else {
+            self.find_item(qualifier).ok()??
+        };
+        let is_outermost = self.levels.first()?.items.iter().any(|it| std::ptr::eq(it, item));
+        Some(ColumnSource { relation: item.oid?, qualifier: item.name.clone(), is_outermost })
     }
 
     /// Call when a field is taken from a value by its name.
@@ -263,7 +296,6 @@ impl Binder<'_> {
 
     /// Call with the two columns that `USING` or `NATURAL` compares.
     pub(super) fn note_joined(&mut self, pair: &[Expr]) {
-        self.note_references(pair);
         if let Some(choices) = self.choices() {
             let columns = ColumnSet::default().and_read_by(pair);
             choices.reads.push(Read::Columns(columns.iter().collect()));

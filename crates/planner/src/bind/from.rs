@@ -12,6 +12,7 @@ use super::coerce::uncast;
 use super::limits::check_width;
 use super::select::LockRequest;
 use super::{Binder, ExprContext, Item, Query, each, inner, malformed, naming, required, strings};
+use crate::Command;
 use crate::expr::{ColId, Expr, Kind};
 use crate::logical::{BoundIndex, JoinKind, LockTarget, Logical, SetCall, Table};
 use crate::partitions::Partitions;
@@ -168,12 +169,13 @@ impl Binder<'_> {
         let relation = self.relation(name)?;
         let alias = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname);
         let lock = self.lock_request(alias);
-        self.require(&relation, Privileges::SELECT)?;
+        self.require(&relation, Privileges::SELECT, [])?;
         if lock.is_some() {
-            self.require(&relation, Privileges::UPDATE)?;
+            self.require(&relation, Privileges::UPDATE, [])?;
         }
         // Build the operator that reads this kind of relation.
-        let (query, ids) = match &relation.kind {
+        let mut mention = None;
+        let (query, mut ids) = match &relation.kind {
             RelationKind::Composite => {
                 bail!(WRONG_OBJECT_TYPE, "\"{}\" is a composite type", relation.name)
             }
@@ -200,7 +202,8 @@ impl Binder<'_> {
                         when_busy,
                     });
                 }
-                (Logical::Scan(table.clone()), table.columns.clone())
+                let commands = lock.map(|_| Command::Update).into_iter().chain([Command::Select]);
+                (self.allowed_rows(&table, commands)?, mention.insert(table).columns.clone())
             }
             RelationKind::View(view) => {
                 if relation.oid >= ledgerline_catalog::FIRST_USER_OID {
@@ -216,14 +219,18 @@ impl Binder<'_> {
                 (Logical::System { relation: relation.clone(), columns: columns.clone() }, columns)
             }
         };
+        let query = self.forbid_columns(&relation, query, &mut ids);
         self.note_relation_columns(relation.oid, &ids);
         if let Some(references) = self.references() {
             references.relations.push((relation.oid, ids.clone()));
         }
-        let table = if let Logical::Scan(table) = &query { Some(table.clone()) } else { None };
         Ok((
             query,
-            Item { mention: Some(name.location), table, ..self.relation_item(&relation, &ids) },
+            Item {
+                mention: Some(name.location),
+                table: mention,
+                ..self.relation_item(&relation, &ids)
+            },
         ))
     }
 
@@ -268,6 +275,7 @@ impl Binder<'_> {
             key,
             indexes,
             partitions,
+            has_row_security: self.note_row_security(relation)?,
         });
         self.found.tables.push(table.clone());
         Ok(table)
@@ -427,6 +435,7 @@ impl Binder<'_> {
                 take_column(&mut rest[0], &name, "left")?,
                 take_column(&mut rest[1], &name, "right")?,
             ];
+            self.refer_to(&pair)?;
             self.note_joined(&pair);
             on.push(self.operator("=", pair.clone())?);
             let left_side = pair[0].clone();

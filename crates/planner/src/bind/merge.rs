@@ -7,6 +7,7 @@ use ledgerline_value::{Result, SqlError, bail};
 use pg_query::protobuf::{CmdType, MergeMatchKind, MergeStmt, MergeWhenClause};
 
 use super::from::check_names;
+use super::row_security::Origin;
 use super::scope::Item;
 use super::{Binder, ExprContext, each, required};
 use crate::Command;
@@ -43,9 +44,11 @@ impl Binder<'_> {
         let read = ColumnSet::read_by(on.iter().chain(clauses.iter().flat_map(MergeClause::exprs)));
         // DO NOTHING needs no other privilege, and would still lock the table and tell what matched.
         let skips_rows = clauses.iter().any(|clause| clause.step.event().is_none());
-        if skips_rows || table.columns.iter().any(|id| read.contains(*id)) {
-            self.require(&table.relation, Privileges::SELECT)?;
+        if skips_rows {
+            self.require(&table.relation, Privileges::SELECT, [])?;
         }
+        let reads_rows =
+            self.require_readable(&table.relation, &table.columns, &read)? || skips_rows;
 
         let mut targets = Vec::new();
         for (event, privilege) in [
@@ -54,22 +57,21 @@ impl Binder<'_> {
             (Command::Delete, Privileges::DELETE),
         ] {
             if clauses.iter().any(|clause| clause.step.event() == Some(event)) {
-                self.require(&table.relation, privilege)?;
+                self.require(&table.relation, privilege, [])?;
                 let assigned = clauses.iter().flat_map(|clause| match &clause.step {
                     MergeStep::Update(assignments) => &assignments[..],
                     _ => &[],
                 });
-                targets.push(self.write_target(
-                    table,
-                    event,
-                    Some(&assigned.cloned().collect()),
-                    true,
-                )?);
+                let mut target =
+                    self.write_target(table, event, Some(&assigned.cloned().collect()), true)?;
+                self.add_policy_checks(table, &mut target, Origin::Merge, reads_rows)?;
+                targets.push(target);
             }
         }
         let inserts = targets.first().is_some_and(|target| target.event == Command::Insert);
         let kind = if inserts { JoinKind::Left } else { JoinKind::Inner };
-        let source = source.join(kind, Logical::Scan(table.clone()), on.clone());
+        let rows = self.allowed_rows(table, reads_rows.then_some(Command::Select))?;
+        let source = source.join(kind, rows, on.clone());
         Ok(Action::Merge(Box::new(Merge { source, on, clauses, targets })))
     }
 

@@ -6,6 +6,7 @@ mod before_sort;
 mod call;
 mod choices;
 mod coerce;
+mod column_privileges;
 mod const_errors;
 mod deparse;
 mod expr;
@@ -19,6 +20,7 @@ mod operator;
 mod parameterize;
 mod partitions;
 mod pulled_up;
+mod row_security;
 mod scope;
 mod select;
 mod set_op;
@@ -33,9 +35,7 @@ mod write_rules;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_catalog::{
-    ColumnId, FIRST_USER_OID, LockMode, Oid, Privileges, Relation, SearchPath,
-};
+use ledgerline_catalog::{ColumnId, FIRST_USER_OID, LockMode, Oid, SearchPath};
 use ledgerline_value::{Result, SqlError, Type, Value, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
@@ -45,7 +45,7 @@ use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{PlanEnv, Variables};
 
-pub use choices::{Choices, Location, Read, RoutineCall};
+pub use choices::{Choices, ColumnSource, Location, Read, RoutineCall};
 pub use coerce::involves_time;
 pub use deparse::{deparse, deparse_stored};
 pub use naming::output_name;
@@ -75,6 +75,10 @@ pub struct Binder<'a> {
     checks_execute: bool,
     /// Whether a missing privilege is left in [`Found::denial`], and does not end the binding.
     defers_denials: bool,
+    /// The columns in `FROM` that may not be named, with the error for each relation's.
+    forbidden: Vec<(ColumnSet, SqlError)>,
+    /// The policies' conditions that enclose this point.
+    open_policies: Vec<(Oid, row_security::Clause)>,
     variables: Option<&'a dyn Variables>,
     /// The enclosing queries, the innermost last.
     levels: Vec<Level>,
@@ -133,6 +137,8 @@ pub struct Found {
     pub modifies: Option<&'static str>,
     /// Whether it reads a view that a user defined.
     pub reads_views: bool,
+    /// The name of the first table whose policies limit it.
+    pub secured_table: Option<String>,
     pub calls_routines: bool,
     pub calls_stable_routines: bool,
     /// Set if binding stopped at something that a lone expression cannot hold.
@@ -184,6 +190,8 @@ impl<'a> Binder<'a> {
             reader: Some(env.path.role),
             checks_execute: true,
             defers_denials: false,
+            forbidden: Vec::new(),
+            open_policies: Vec::new(),
             variables,
             levels: Vec::new(),
             forbids_subqueries: None,
@@ -288,17 +296,6 @@ impl<'a> Binder<'a> {
             return Err(denial);
         }
         self.found.denial.get_or_insert(denial);
-        Ok(())
-    }
-
-    fn require(&mut self, relation: &Relation, needed: Privileges) -> Result<()> {
-        let Some(role) = self.reader else { return Ok(()) };
-        if let Err(denial) = self.env.catalog.require(role, relation, needed) {
-            return self.deny(denial);
-        }
-        if needed.contains(Privileges::SELECT) {
-            self.env.catalog.confirm_rights_apply(role, relation)?;
-        }
         Ok(())
     }
 

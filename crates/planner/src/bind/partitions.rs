@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::row_format::Layout;
-use ledgerline_catalog::{ColumnId, ColumnMap, Oid, PartitionMap, Relation};
+use ledgerline_catalog::{ColumnId, ColumnMap, Oid, PartitionMap, Relation, RowSecurity};
 use ledgerline_value::stack::with_stack;
 use ledgerline_value::{Comparison, Result, Type};
 
@@ -155,8 +155,12 @@ fn leaf_target(
     assigned: &[ColumnId],
 ) -> Result<Target> {
     // The rights on the table that the statement names decide what an error may show.
-    let renumbered =
+    let mut renumbered =
         Relation { owner: root.owner, acl: root.acl.clone(), ..leaf.numbered_like(root) };
+    renumbered.copy_column_grants(root);
+    if let Some(table) = renumbered.table_mut() {
+        table.row_security = RowSecurity { policies: Vec::new(), ..*root.row_security() };
+    }
     let columns = ColumnMap::new(leaf, root);
     let layout = Layout::of(leaf)?.renumbered(&columns, root.columns.len());
     let mut target = Target::with_layout(env, &Arc::new(renumbered), layout, event, assigned)?;

@@ -350,7 +350,7 @@ impl Binder<'_> {
 
     pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
         let found = self.resolve_column(reference)?;
-        self.note_references([&found]);
+        self.refer_to([&found])?;
         self.note_column(reference, [&found]);
         if let (Kind::Row(_) | Kind::Case, Some(level)) = (&found.kind, self.levels.last_mut()) {
             level.whole_rows.push(reference.location);
@@ -423,7 +423,7 @@ impl Binder<'_> {
     pub(super) fn expand_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
         let columns = self.resolve_star(reference)?;
         self.count_nodes(columns.len())?;
-        self.note_references(columns.iter().map(|(_, column)| column));
+        self.refer_to(columns.iter().map(|(_, column)| column))?;
         self.note_column(reference, columns.iter().map(|(_, column)| column));
         if let Some(choices) = self.choices() {
             let names = columns.iter().map(|(name, _)| name.clone());

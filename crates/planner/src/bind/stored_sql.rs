@@ -132,7 +132,11 @@ impl Binder<'_> {
         })
     }
 
-    fn stored_condition(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+    pub(super) fn stored_condition(
+        &mut self,
+        stored: &StoredSql,
+        items: Vec<Item>,
+    ) -> Result<Expr> {
         let condition = self.stored_expr(stored, items)?;
         self.coerce(condition, &Type::Bool, Coercion::Assignment)
     }

@@ -15,6 +15,7 @@ use pg_query::protobuf::{
 use super::from::{aliased, item_of};
 use super::limits::check_width;
 use super::pulled_up::Moved;
+use super::row_security::Origin;
 use super::select::has_effects;
 use super::shared_keys::varies;
 use super::write_rules::affected_generated;
@@ -196,7 +197,7 @@ impl Binder<'_> {
         };
         match relation.kind {
             RelationKind::Table(_) if relation.materialized().is_none() => {
-                self.require(&relation, privilege)?
+                self.require(&relation, privilege, [])?
             }
             RelationKind::Table(_) | RelationKind::Sequence(_) | RelationKind::Composite => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change {} \"{}\"", relation.noun(), relation.name)
@@ -273,14 +274,23 @@ impl Binder<'_> {
                 recheck.iter().chain(assignments.iter().flatten().map(|(_, value)| value)),
             );
         }
-        if table.columns.iter().chain(&xmax).any(|id| read.contains(*id)) {
-            self.require(&table.relation, Privileges::SELECT)?;
+        let xmax = xmax.filter(|id| read.contains(*id));
+        if xmax.is_some() {
+            self.require(&table.relation, Privileges::SELECT, [])?;
         }
+        let reads_rows = self.require_readable(&table.relation, &table.columns, &read)?
+            || xmax.is_some()
+            || matches!(&action, Action::Insert { on_conflict: Some(it), .. } if !it.takes_any);
         let mut target = self.write_target(&table, event, assigned, false)?;
+        self.add_policy_checks(&table, &mut target, Origin::Statement, reads_rows)?;
+        if let Action::Change { source, .. } = &mut action
+            && table.has_row_security
+        {
+            self.limit_victims(source, event, reads_rows)?;
+        }
         if let Action::Change { assignments: Some(assignments), .. } = &mut action {
             keep_generated_values(&table, &mut target, assignments);
         }
-        let xmax = xmax.filter(|id| read.contains(*id));
         Ok((Write { table, target, action, returning, xmax }, returned))
     }
 
@@ -352,6 +362,7 @@ impl Binder<'_> {
         }
         // PostgreSQL computes them in the table's order, which `currval` after `nextval` can tell.
         assignments.sort_by_key(|(id, _)| *id);
+        self.require(relation, Privileges::UPDATE, assignments.iter().map(|(id, _)| *id))?;
         Ok(assignments)
     }
 
@@ -487,6 +498,7 @@ impl Binder<'_> {
         } else if width < named.len() {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
+        self.require(relation, Privileges::INSERT, columns[..width].iter().copied())?;
         // Put each value in its column, and fill the rest with defaults, each of which is bound
         // once.
         let mut defaults = vec![None; relation.columns.len()];
@@ -557,7 +569,7 @@ impl Binder<'_> {
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
             Some(infer) => {
-                self.require(&table.relation, Privileges::SELECT)?;
+                self.require(&table.relation, Privileges::SELECT, [])?;
                 self.arbiters(infer, table)?
             }
             None if updates => {
@@ -576,7 +588,6 @@ impl Binder<'_> {
             return Ok(OnConflict { arbiters, takes_any: clause.infer.is_none(), update: None });
         }
         let relation = &table.relation;
-        self.require(relation, Privileges::UPDATE.with(Privileges::SELECT))?;
         let excluded: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
         self.level().items.push(item_of(relation, "excluded", &excluded));
@@ -585,7 +596,11 @@ impl Binder<'_> {
             self.condition(ExprContext::parameterizing("WHERE"), clause.where_clause.as_deref())?,
         );
         self.level().items.pop();
-        let target = self.write_target(table, Command::Update, Some(&assignments), true)?;
+        let read = ColumnSet::read_by(assignments.iter().map(|(_, value)| value).chain(&condition));
+        self.require_readable(relation, &table.columns, &read)?;
+        self.require_readable(relation, &excluded, &read)?;
+        let mut target = self.write_target(table, Command::Update, Some(&assignments), true)?;
+        self.add_policy_checks(table, &mut target, Origin::Conflict, true)?;
         Ok(OnConflict {
             arbiters,
             takes_any: clause.infer.is_none(),
@@ -603,6 +618,8 @@ impl Binder<'_> {
             if let Some(index) = index.filter(|_| self.choices().is_some()) {
                 self.note_use(index.oid);
             }
+            let keys = index.iter().flat_map(|index| &index.keys);
+            self.require(relation, Privileges::SELECT, keys.filter_map(|key| key.column()))?;
             return index.map(|index| vec![index.tree]).ok_or_else(|| {
                 error!(
                     UNDEFINED_OBJECT,
@@ -626,6 +643,11 @@ impl Binder<'_> {
         }
         let terms =
             self.condition(ExprContext::plain("index predicates"), infer.where_clause.as_deref())?;
+        self.require_readable(
+            relation,
+            &table.columns,
+            &ColumnSet::read_by(keys.iter().chain(&terms)),
+        )?;
         // An arbiter is a unique index with exactly those keys, whose predicate the `WHERE`
         // implies.
         let fits = |index: &&BoundIndex| {

@@ -156,6 +156,7 @@ impl Target {
             assigns_key,
             lock: if may_remove_key { RowLock::Update } else { RowLock::NoKeyUpdate },
             capture: capture(env.catalog, relation, event)?,
+            policies: None,
             routes: None,
             leaf: None,
             moves: None,

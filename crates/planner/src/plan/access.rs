@@ -302,8 +302,17 @@ impl Planner<'_> {
     }
 
     pub(super) fn plan_scan(&mut self, table: &Arc<Table>, need: &Need) -> Result<PlanNode> {
-        let Access { index, range, mut rest, direction, rows, cost, guards, .. } =
-            self.choose_access(table, need);
+        let access = self.choose_access(table, need);
+        self.plan_access(table, access, need)
+    }
+
+    pub(super) fn plan_access(
+        &mut self,
+        table: &Arc<Table>,
+        access: Access<'_>,
+        need: &Need,
+    ) -> Result<PlanNode> {
+        let Access { index, range, mut rest, direction, rows, cost, guards, .. } = access;
 
         // Decode only the columns that the parent or a remaining filter reads.
         let mut wanted = need.columns.and_read_by(&rest);

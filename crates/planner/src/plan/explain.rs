@@ -169,7 +169,7 @@ impl<'p> Explain<'p> {
             && !exprs.iter().any(|expr| expr.waits)
         {
             let top = self.steps.len();
-            self.node(input, depth);
+            self.beneath(node, |explain| explain.node(input, depth));
             self.steps[top].output = self.show_all(exprs, &self.row(input));
             return;
         }
@@ -186,16 +186,23 @@ impl<'p> Explain<'p> {
             step.details.push(("Workers Launched", workers.to_string()));
         }
         let subplans = std::mem::take(&mut self.subplans);
-        with_stack(|| {
+        self.beneath(node, |explain| {
             for input in node.inputs() {
-                self.node(input, depth + 1);
+                explain.node(input, depth + 1);
             }
             for subplan in subplans {
-                let top = self.steps.len();
-                self.node(&subplan.node, depth + 1);
-                self.steps[top].subplan = Some(subplan.id);
+                let top = explain.steps.len();
+                explain.node(&subplan.node, depth + 1);
+                explain.steps[top].subplan = Some(subplan.id);
             }
         });
+    }
+
+    fn beneath(&mut self, node: &PlanNode, add_inputs: impl FnOnce(&mut Self)) {
+        let actuals = self.actuals;
+        self.actuals = actuals.filter(|_| !node.hides_rows);
+        with_stack(|| add_inputs(self));
+        self.actuals = actuals;
     }
 
     fn details(&mut self, node: &'p PlanNode) {

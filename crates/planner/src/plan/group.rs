@@ -104,12 +104,12 @@ impl Planner<'_> {
         columns: &ColumnSet,
     ) -> Result<Option<PlanNode>> {
         // The input must be one table, under no volatile filter.
-        let (table, terms) = match input {
+        let (rows, terms) = match input {
             Logical::Filter { input, terms } => (&**input, &terms[..]),
             other => (other, &[][..]),
         };
-        let Logical::Scan(table) = table else { return Ok(None) };
-        if calls.is_empty() || terms.iter().any(Expr::is_volatile) {
+        let Some((table, policies)) = rows.as_table() else { return Ok(None) };
+        if calls.is_empty() || policies.iter().chain(terms).any(Expr::is_volatile) {
             return Ok(None);
         }
         // Each call becomes a branch that reads the first non-null value in its order.
@@ -125,7 +125,7 @@ impl Planner<'_> {
                 _ => return Ok(None),
             };
             let known = Expr::test(Kind::Is(None), vec![value.clone()]).negated();
-            let filters = [terms, &[known]].concat();
+            let filters = [policies, terms, &[known]].concat();
             let need = Need {
                 filters,
                 order: vec![key],
@@ -137,7 +137,7 @@ impl Planner<'_> {
             if !self.plan_scan(table, &need)?.ordered {
                 return Ok(None);
             }
-            let input = Box::new(Logical::Scan(table.clone()).filter(need.filters));
+            let input = Box::new(rows.clone().filter(need.filters[policies.len()..].to_vec()));
             let input = Box::new(Logical::Sort { input, keys: need.order });
             let count = Some(Expr::constant(1, ledgerline_value::Type::Int8));
             let query =

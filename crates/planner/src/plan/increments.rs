@@ -69,6 +69,10 @@ impl Increments {
             sums.push(Sum { column: format.column(*id)?.clone(), terms, bounds: Vec::new() });
         }
         let mut other_checks = Vec::new();
+        for check in target.policies.iter().flat_map(|it| &it.new_row) {
+            other_checks
+                .push(Some(check.condition.clone()).filter(|it| is_independent(relation, it))?);
+        }
         for conjunct in target.checks.iter().flat_map(|(_, it)| it.clone().into_conjuncts()) {
             if is_independent(relation, &conjunct) {
                 other_checks.push(conjunct);

@@ -216,7 +216,7 @@ fn is_plain(mut query: &Logical) -> bool {
                 Some(body) => &body.query,
                 None => return true,
             },
-            other => return matches!(other, Logical::Scan(_) | Logical::Join { .. }),
+            other => return other.as_table().is_some() || matches!(other, Logical::Join { .. }),
         };
     }
 }

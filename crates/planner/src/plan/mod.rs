@@ -35,6 +35,7 @@ mod outline;
 mod partitions;
 mod recheck;
 mod row_identity;
+mod row_security;
 mod semi_join;
 mod system;
 mod write;
@@ -83,7 +84,7 @@ pub(crate) struct Planner<'c> {
     /// Whether statistics or the parameters' values might lead to another plan.
     met_choice: bool,
     /// Whether another plan might lock other rows or make a volatile call for other rows, or its
-    /// estimates might tell of rows that a `security_barrier` view hides.
+    /// estimates might tell of rows that a policy or a `security_barrier` view hides.
     shuns_statistics: bool,
     next_id: usize,
     effort: usize,
@@ -464,8 +465,15 @@ impl<'c> Planner<'c> {
             }
             Logical::Barrier { input } => {
                 self.shuns_statistics = true;
-                let above = need.hold_back(barrier::is_leakproof);
-                (self.plan(input, need)?, above)
+                let mut above = need.hold_back(barrier::is_leakproof);
+                let node = match self.plan_secured_range(query, &need, &mut above)? {
+                    Some(node) => node,
+                    None => self.plan(input, need)?,
+                };
+                (
+                    PlanNode { hides_rows: node.hides_rows || query.as_table().is_some(), ..node },
+                    above,
+                )
             }
             Logical::Append { branches, columns } => {
                 let above = need.hold_back(|_| true);

@@ -25,6 +25,8 @@ pub struct PlanNode {
     pub cost: f64,
     /// Whether its rows come in the order that the planner asked of it.
     pub ordered: bool,
+    /// Whether the operators beneath it meet rows that a policy hides, and so must not show their counts.
+    pub(super) hides_rows: bool,
     /// The answer of [`PlanNode::has_effects`].
     pub(super) effects: OnceLock<bool>,
     /// The answer of [`PlanNode::is_divisible`].
@@ -34,7 +36,7 @@ pub struct PlanNode {
 impl PlanNode {
     pub(super) fn new(op: Op, layout: Vec<ColId>, rows: f64, cost: f64, ordered: bool) -> PlanNode {
         let (effects, divisible) = Default::default();
-        PlanNode { op, layout, rows, cost, ordered, effects, divisible }
+        PlanNode { op, layout, rows, cost, ordered, hides_rows: false, effects, divisible }
     }
 
     /// Returns a number that tells this node from the others of its plan.

@@ -44,7 +44,7 @@ impl Planner<'_> {
             Logical::Expand { calls, ordinality: None, .. } if is_inlined(calls) => {
                 unchanged(query, changing)
             }
-            Logical::Sort { input, .. } => of(input),
+            Logical::Sort { input, .. } | Logical::Barrier { input } => of(input),
             Logical::Filter { input, terms } => {
                 let mut steps = of(input);
                 steps.extend(tests(terms, changing));

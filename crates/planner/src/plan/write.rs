@@ -199,7 +199,8 @@ impl Planner<'_> {
     }
 
     pub(crate) fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
-        let Write { table, target, action, mut returning, xmax } = write;
+        let Write { table, mut target, action, mut returning, xmax } = write;
+        self.lower_policy_checks(&table, &mut target)?;
         // The row that expressions will be evaluated over. Other tables may add their columns to it.
         let mut layout = table.columns.clone();
         let action = match action {
@@ -216,6 +217,7 @@ impl Planner<'_> {
                     .unwrap_or_default();
                 let leaf_arbiters = self.leaf_arbiters(&target, &arbiters, takes_any)?;
                 if let Some(update) = &mut update {
+                    self.lower_policy_checks(&table, &mut update.target)?;
                     let both = [&layout[..], &update.excluded].concat();
                     self.lower_assignments(&mut update.assignments, &both)?;
                     update.condition = self.lower_condition_once(update.condition.take(), &both)?;
@@ -237,6 +239,7 @@ impl Planner<'_> {
                 }))
             }
             Action::Change { source, mut recheck, mut assignments } => {
+                let policies = source.policies_of_victims();
                 // A whole primary key leads straight to the row. Otherwise a query finds the rows, and
                 // must also give whatever the assignments and `RETURNING` read.
                 let victims = match self.by_key(&table, &source)? {
@@ -254,7 +257,7 @@ impl Planner<'_> {
                         Victims::Found(self.find_victims(
                             &table,
                             &source,
-                            &recheck,
+                            &[policies, &recheck].concat(),
                             &later,
                             &mut layout,
                         )?)
@@ -263,7 +266,7 @@ impl Planner<'_> {
                 if let Some(assignments) = &mut assignments {
                     self.lower_assignments(assignments, &layout)?;
                 }
-                let recheck = self.lower_condition(&recheck, &layout)?;
+                let recheck = self.lower_guarded(policies, &recheck, &layout)?;
                 let is_alone =
                     !(company.other_reads || company.routines || target.has_statement_triggers);
                 let mut change = Change {
@@ -298,7 +301,18 @@ impl Planner<'_> {
         merge: Merge<Logical>,
         layout: &mut Vec<ColId>,
     ) -> Result<Merge<Found>> {
-        let Merge { source, on, mut clauses, targets } = merge;
+        let Merge { source, on, mut clauses, mut targets } = merge;
+        for target in &mut targets {
+            self.lower_policy_checks(table, target)?;
+        }
+        // These are tested in turn on a row that has changed, which may be hidden by now.
+        let policies = match &source {
+            Logical::Join { right: rows, .. } | Logical::Filter { input: rows, .. } => {
+                rows.policies_of_victims()
+            }
+            rows => rows.policies_of_victims(),
+        };
+        let on = [policies, &on].concat();
         // Each clause guards its own expressions, and those of the clauses after it.
         for MergeClause { condition, step, .. } in &mut clauses {
             let values: Vec<_> = match step {
@@ -335,7 +349,8 @@ impl Planner<'_> {
     /// Returns the key and the rest of the condition, if that fixes the whole primary key.
     fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
         let Logical::Filter { input, terms } = source else { return Ok(None) };
-        if !matches!(**input, Logical::Scan(_)) || terms.iter().any(Expr::has_calls) {
+        let Some((_, policies)) = input.as_table() else { return Ok(None) };
+        if policies.iter().chain(terms).any(Expr::has_calls) {
             return Ok(None);
         }
         // With `ONLY`, the key must not lead to a partition.
@@ -346,7 +361,11 @@ impl Planner<'_> {
         if !super::gate::take(&mut filters, &[input]).is_empty() {
             return Ok(None);
         }
-        let access = self.choose_access(table, &Need { filters, ..Need::default() });
+        // A policy may give a part of the key. All of them are tested apart from the rest.
+        let policies = self.simplified(policies);
+        filters.extend_from_slice(&policies);
+        let mut access = self.choose_access(table, &Need { filters, ..Need::default() });
+        access.rest.retain(|it| !policies.contains(it));
         let one = access.index.is_some_and(|index| index.primary)
             && access.range.exact
             && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));

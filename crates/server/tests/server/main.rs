@@ -40,6 +40,7 @@ mod refusals;
 mod replication;
 mod roles;
 mod routine_corners;
+mod row_security;
 mod schedules;
 mod scripts;
 mod security;

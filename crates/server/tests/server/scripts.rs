@@ -52,6 +52,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "with_writes",
         "routine_loops",
         "altering_tables",
+        "row_security",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -73,6 +74,7 @@ scripts!(owners_code name_capture privileges predefined_roles view_security advi
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
 scripts!(loading);
 scripts!(gin text_search);
+scripts!(row_security row_security_leaks policy_definitions column_privileges);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(stored_text stored_meaning);
 scripts!(inspection listen);

@@ -174,7 +174,18 @@ async fn lock_target(
     loop {
         cx.refresh_catalog().await?;
         let (table, ids) = resolve(cx, copy, name)?;
-        cx.catalog.require(cx.path.role, &*table, Privileges::INSERT)?;
+        cx.catalog.require_on_columns(
+            cx.path.role,
+            &table,
+            Privileges::INSERT,
+            ids.iter().copied(),
+        )?;
+        if cx.catalog.has_row_security(cx.path.role, &table)? {
+            cx.session.settings.admit_policies(&table.name)?;
+            let error =
+                error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");
+            return Err(error.with_hint("Use INSERT statements instead."));
+        }
         if cx.is_read_only(table.oid) {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }

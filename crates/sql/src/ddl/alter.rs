@@ -260,8 +260,14 @@ async fn apply(
             options.retain(|old| !given.iter().any(|new| same(old, new)));
             options.extend(given.into_iter().filter(|_| kind == AtSetRelOptions));
         }
+        kind @ (AtEnableRowSecurity | AtDisableRowSecurity) => {
+            table_mut(&mut table)?.row_security.enabled = kind == AtEnableRowSecurity;
+        }
+        kind @ (AtForceRowSecurity | AtNoForceRowSecurity) => {
+            table_mut(&mut table)?.row_security.forced = kind == AtForceRowSecurity;
+        }
         // Every table is so already.
-        AtSetLogged | AtDropOids | AtDropCluster | AtDisableRowSecurity | AtNoForceRowSecurity => {}
+        AtSetLogged | AtDropOids | AtDropCluster => {}
         other => {
             let form = super::spell(other.as_str_name().trim_start_matches("AT_"));
             return Err(SqlError::unsupported(format_args!("ALTER TABLE … {form}")));

@@ -252,7 +252,12 @@ async fn add_foreign_key(
     let columns = column_ids(table, &constraint.fk_attrs, role)?;
     let (parent_index, parent_columns) =
         referenced_key(&parent, column_ids(&parent, &constraint.pk_attrs, role)?)?;
-    cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
+    cx.catalog.require_on_columns(
+        cx.path.role,
+        &parent,
+        Privileges::REFERENCES,
+        parent_columns.iter().copied(),
+    )?;
     cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
     // A running write to a partition does not look for keys that are newer than its plan.
     for partition in cx.catalog.partition_tree(parent.oid) {

@@ -25,6 +25,7 @@ pub(crate) enum Item {
     Check(Oid, Oid),
     ForeignKey(Oid, Oid),
     Trigger(Oid, Oid),
+    Policy(Oid, Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +51,7 @@ impl Item {
     pub fn relation(self) -> Option<Oid> {
         use Item::*;
         match self {
-            Relation(oid) | Column(oid, _) | Default(oid, _) => Some(oid),
+            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) => Some(oid),
             Index(oid, _) | Check(oid, _) | ForeignKey(oid, _) | Trigger(oid, _) => Some(oid),
             _ => None,
         }
@@ -97,6 +98,10 @@ impl Item {
             Item::ForeignKey(_, oid) => {
                 let key = table?.foreign_keys.iter().find(|key| key.oid == oid)?;
                 format!("constraint {} on {}", key.name, whole?)
+            }
+            Item::Policy(_, oid) => {
+                let policy = relation?.policies().iter().find(|it| it.oid == oid)?;
+                format!("policy {} on {}", policy.name, whole?)
             }
             Item::Trigger(_, oid) => {
                 format!(
@@ -288,6 +293,15 @@ impl Graph<'_> {
             let item = Item::ForeignKey(oid, key.oid);
             self.columns(item, oid, &key.columns, Link::Automatic);
             self.add(item, Item::Index(key.parent, key.parent_index), Link::Normal);
+        }
+        for policy in relation.policies() {
+            let item = Item::Policy(oid, policy.oid);
+            for condition in policy.conditions() {
+                self.sql(item, &condition.text);
+                for &(relation, id) in &condition.reads {
+                    self.add(item, Item::Column(relation, id), Link::Normal);
+                }
+            }
         }
         for trigger in &table.triggers {
             let item = Item::Trigger(oid, trigger.oid);

@@ -32,7 +32,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
             cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
-            && kind != ObjectType::ObjectTrigger
+            && !matches!(kind, ObjectType::ObjectTrigger | ObjectType::ObjectPolicy)
         {
             let noun = target::keywords(kind).to_lowercase();
             let name = parts(object).pop();
@@ -349,6 +349,7 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
         Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
         Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),
         Item::Trigger(_, oid) => table_mut(relation)?.triggers.retain(|trigger| trigger.oid != oid),
+        Item::Policy(_, oid) => _ = super::policy::remove(relation, oid)?,
         Item::Index(_, oid) => {
             let old = relation.clone();
             let table = table_mut(relation)?;

@@ -106,6 +106,9 @@ fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
     for index in table.all_indexes() {
         all.extend(index.expressions().map(|it| (Item::Index(oid, index.oid), it)));
     }
+    for policy in relation.policies() {
+        all.extend(policy.conditions().map(|it| (Item::Policy(oid, policy.oid), &it.text)));
+    }
     for trigger in &table.triggers {
         all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
     }
@@ -122,6 +125,9 @@ struct Sense {
 
 fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let (choices, outputs) = bind_text(cx, item, stored)?;
+    if let Item::Policy(..) = item {
+        return Ok(Sense { reads: choices.traced_reads(), outputs });
+    }
     if !matches!(item, Item::Relation(_)) {
         return Ok(Sense { reads: choices.reads, outputs });
     }
@@ -133,6 +139,9 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
 
 /// Binds a text as its readers will. Returns the binder's choices, and the types of a query's outputs.
 fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choices>, Vec<Oid>)> {
+    if let Item::Policy(table, _) = item {
+        return Ok((super::policy::bind_stored(cx, table, stored)?, Vec::new()));
+    }
     let unnoted = || SqlError::internal("the binder noted no choices");
     let table = item.relation().and_then(|oid| cx.catalog.relation(oid)).map(|it| &**it);
     let versions =

@@ -31,6 +31,7 @@ mod old_snapshot;
 mod owner;
 mod partition;
 mod pin;
+mod policy;
 mod publication;
 mod rename;
 mod retype;
@@ -177,6 +178,8 @@ async fn change(
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
+        CreatePolicyStmt(it) => Box::pin(policy::create(cx, it)),
+        AlterPolicyStmt(it) => Box::pin(policy::alter(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
         DropStmt(it) => Box::pin(drop::drop(cx, it)),
         TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),

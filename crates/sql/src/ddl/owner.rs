@@ -94,7 +94,11 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
         bail!(INSUFFICIENT_PRIVILEGE, "the owner of a subscription must be a superuser");
     }
     if let Some((owner, acl)) = object.owner_and_acl_mut() {
+        let former = *owner;
         give(owner, acl, role);
+        for grants in object.column_grants_mut() {
+            replace_grantee(grants, former, role);
+        }
     }
     cx.save(object).await
 }
@@ -102,12 +106,16 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
 /// Makes `role` the owner. The new owner takes the old one's place in the access list too.
 pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     if let Some(grants) = acl {
-        for Grant { grantee, privileges } in std::mem::take(grants) {
-            let grantee = if grantee == *owner { role } else { grantee };
-            Grant { grantee, privileges }.add_to(grants);
-        }
+        replace_grantee(grants, *owner, role);
     }
     *owner = role;
+}
+
+fn replace_grantee(grants: &mut Vec<Grant>, old: Oid, new: Oid) {
+    for Grant { grantee, privileges } in std::mem::take(grants) {
+        let grantee = if grantee == old { new } else { grantee };
+        Grant { grantee, privileges }.add_to(grants);
+    }
 }
 
 /// Returns the listed roles, which the current role must be able to act as.
@@ -152,5 +160,6 @@ pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> R
     let mut items: Vec<Item> = owned_by(cx, &roles)?.iter().map(item_of).collect();
     items.retain(|item| !matches!(item, Item::Database(_)));
     drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
+    super::policy::forget_roles(cx, &roles).await?;
     grant::revoke_everything(cx, &roles).await
 }

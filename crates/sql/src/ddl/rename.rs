@@ -42,7 +42,7 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     refuse(kind == ObjectAttribute, "changing the fields of a type")?;
     // Find what is to be renamed.
     let item = match kind {
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
+        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
@@ -126,6 +126,9 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         stored_sql::rename_column(relation, &old, new)?;
         return view::rename_outputs(relation);
     }
+    if let Item::Policy(_, oid) = part {
+        return super::policy::rename(relation, oid, new);
+    }
     let (noun, taken) = match part {
         Item::Trigger(..) => {
             ("trigger", table_of(relation)?.triggers.iter().any(|t| t.name == new))
@@ -166,6 +169,10 @@ fn name_and_comment(
         Item::ForeignKey(_, oid) => {
             let key = table_mut(relation)?.foreign_keys.iter_mut().find(|key| key.oid == oid);
             key.map(|key| (&mut key.name, &mut key.comment))
+        }
+        Item::Policy(_, oid) => {
+            let mut policies = table_mut(relation)?.row_security.policies.iter_mut();
+            policies.find(|it| it.oid == oid).map(|it| (&mut it.name, &mut it.comment))
         }
         Item::Trigger(_, oid) => {
             let trigger =

@@ -142,6 +142,7 @@ fn prepare(
         let user = match dependent {
             Item::Relation(oid) if cx.draft(oid)?.definition().is_some() => "a view or rule",
             Item::Trigger(..) => "a trigger definition",
+            Item::Policy(..) => "a policy definition",
             Item::Column(..) => "a generated column",
             _ => continue,
         };

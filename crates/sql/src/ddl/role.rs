@@ -14,6 +14,7 @@ use pg_query::protobuf::{
     RoleStmtType,
 };
 
+use super::dependency::Item;
 use super::grant::invalid_grant;
 use super::owner::item_of;
 use super::syntax::{
@@ -120,7 +121,10 @@ async fn configure(
                 )
             }
             "isreplication" => role.replication = flag_option(option),
-            "bypassrls" => refuse(flag_option(option), "BYPASSRLS")?,
+            "bypassrls" if !may_set_superuser(cx, &role, option) => {
+                bail!(INSUFFICIENT_PRIVILEGE, "must be superuser to change bypassrls attribute")
+            }
+            "bypassrls" => role.bypass_row_security = flag_option(option),
             "connectionlimit" => role.connection_limit = connection_limit(option)?,
             "validUntil" => {
                 let text = text_option(option).unwrap_or_default();
@@ -270,8 +274,16 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
         let Some(secured) = object.secured() else { continue };
         if secured.owner() == role {
             uses.push(format!("owner of {}", item_of(object).describe(&namer)));
-        } else if secured.acl().iter().flatten().any(|grant| grant.grantee == role) {
+        } else if object.grantees().any(|grantee| grantee == role) {
             uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
+        }
+    }
+    for table in cx.catalog.relations() {
+        for policy in table.policies().iter().filter(|it| it.roles.contains(&role)) {
+            uses.push(format!(
+                "target of {}",
+                Item::Policy(table.oid, policy.oid).describe(&namer)
+            ));
         }
     }
     for other in others {

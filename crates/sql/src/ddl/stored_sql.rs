@@ -69,7 +69,7 @@ pub(super) fn all_uses(uses: &[Oid], choices: &Choices) -> Vec<Oid> {
     uses.iter().chain(&choices.enums).copied().collect()
 }
 
-fn dotted(parts: &[String]) -> String {
+pub(super) fn dotted(parts: &[String]) -> String {
     let quote = |part: &String| if part == "*" { part.clone() } else { quote_ident(part) };
     parts.iter().map(quote).collect::<Vec<_>>().join(".")
 }
@@ -305,6 +305,7 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
         if let Some(earlier) = before.relation(old.oid).filter(|it| it.name != old.name) {
             rename_whole_rows(&mut new, &earlier.name)?;
         }
+        super::policy::follow_changes(cx, &mut new, before)?;
         if let Some(view) = old.definition() {
             view_rows::confirm_unaffected(view, before, &after)?;
         }

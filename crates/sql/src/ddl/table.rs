@@ -378,6 +378,7 @@ fn copy_columns(
             statistics: -1,
             commutative: None,
             identity: None,
+            grants: Vec::new(),
             default: column.default.clone().filter(|_| keeps_default),
             comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),
             ..column.clone()

@@ -37,7 +37,7 @@ pub(super) fn find_or_miss(
         ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
             class(cx, Name::from_parts(cx, &parts)?, kind)
         }
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
+        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
@@ -65,8 +65,8 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
-        | ObjectRule | ObjectStatisticExt
+        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectRule
+        | ObjectStatisticExt
             if is_lenient =>
         {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
@@ -105,10 +105,13 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     }
 }
 
-/// Finds a table's column, constraint or trigger by its name.
+/// Finds a table's column, constraint, policy or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
         ObjectType::ObjectColumn => column(table, name),
+        ObjectType::ObjectPolicy => {
+            Ok(Item::Policy(table.oid, super::policy::find(table, name)?.oid))
+        }
         ObjectType::ObjectTabconstraint => constraint(table, name),
         _ => {
             let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);

@@ -153,6 +153,7 @@ async fn replace(
             );
         }
         new.comment = old.comment.clone();
+        new.grants = old.grants.clone();
     }
     let new = Relation { columns, kind, ..Relation::clone(&old) };
     refuse(reads_view(&cx.catalog, &new, oid), "a view that refers to itself")?;

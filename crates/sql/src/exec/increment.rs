@@ -81,6 +81,10 @@ impl Writer<'_> {
         let seen = run.cx.txn.get(run.state.snapshot(), layout.tree, key).await.sql()?;
         let Some(value) = seen else { return Ok(()) };
         layout.decode(key, &value, old)?;
+        // Only the newest version is known to pass the policies.
+        if target.policies.is_some() && !run.passes(change.recheck.as_ref(), old).await? {
+            return Ok(());
+        }
         new.clone_from_slice(&old[..layout.width]);
         for (id, expr) in change.assignments.iter().flatten() {
             new[*id] = eval!(run, expr, old)?;

@@ -16,7 +16,7 @@ use super::Run;
 use super::key_change::lock_for;
 use super::unfenced::EarlyWrites;
 use super::write::{FoundRows, Scratch, Writer};
-use crate::exec::modify::{insert_row, may_change, prepare_row, route};
+use crate::exec::modify::{Checked, check_policies, insert_row, may_change, prepare_row, route};
 
 /// Finds the first `WHEN MATCHED` or `WHEN NOT MATCHED` clause whose condition `row` meets, and
 /// gives its action. `None` if there is no such clause, or it says `DO NOTHING`.
@@ -116,6 +116,7 @@ impl Writer<'_> {
             let Some(chosen) = choose_clause(merge, run, true, old).await? else { return Ok(true) };
             (step, target) = (chosen.0, chosen.1.beside(leaf));
         }
+        check_policies(target, run, Checked::Merged, old).await?;
         match step {
             MergeStep::Update(assignments) => self.update(run, target, assignments).await?,
             _ => self.delete(run, target).await?,

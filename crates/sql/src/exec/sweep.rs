@@ -44,6 +44,7 @@ pub(super) fn sweepable_assignments<'a>(
         .chain(&change.recheck);
     let is_plain = target.before_row.is_empty()
         && plan.returning.is_none()
+        && target.policies.is_none()
         && change.increments.is_none()
         && !target.moves_rows
         && target.routes.is_none()

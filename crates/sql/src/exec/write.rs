@@ -23,8 +23,8 @@ use super::sweep::{Swept, can_sweep_inserts, sweepable_assignments};
 use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
-    AfterQueue, Conflict, Writing, delete_row, fire_before_statement, insert_row, may_change,
-    prepare_row, queue_after_statement, route, spill_load, update_row,
+    AfterQueue, Checked, Conflict, Writing, check_policies, delete_row, fire_before_statement,
+    insert_row, may_change, prepare_row, queue_after_statement, route, spill_load, update_row,
 };
 use crate::session::TreeEvent;
 
@@ -375,7 +375,9 @@ impl<'a> Writer<'a> {
         old.resize(layout.width, Value::Null);
         layout.decode(&writing.key, &value, old)?;
         old.extend_from_slice(new);
+        check_policies(target, run, Checked::Conflicting, old).await?;
         if run.passes(condition.as_ref(), old).await? {
+            check_policies(target, run, Checked::Upserted, old).await?;
             self.update(run, target, assignments).await?;
         } else {
             run.cx.note_skipped_row();

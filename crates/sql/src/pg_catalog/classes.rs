@@ -6,7 +6,7 @@ use ledgerline_catalog::{
 };
 use ledgerline_value::{Type, Value};
 
-use super::rights::acl;
+use super::rights::{acl, acl_items};
 use super::types::{self, Physical};
 use crate::Context;
 use crate::ddl::index::column_names;
@@ -27,8 +27,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
              relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
              relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
-             relhastriggers bool, relhassubclass bool, relrowsecurity bool=f, \
-             relforcerowsecurity bool=f, relispopulated bool, relreplident char, \
+             relhastriggers bool, relhassubclass bool, relrowsecurity bool, \
+             relforcerowsecurity bool, relispopulated bool, relreplident char, \
              relispartition bool, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
              relacl _aclitem, reloptions _text, relpartbound pg_node_tree",
             classes,
@@ -40,7 +40,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
              attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
              atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
-             attislocal bool, attinhcount int4, attcollation oid, attacl _aclitem=null, \
+             attislocal bool, attinhcount int4, attcollation oid, attacl _aclitem, \
              attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
             attributes,
         ),
@@ -133,6 +133,8 @@ fn classes(cx: &Context) -> Vec<Row> {
             relation.definition().is_some(),
             has_triggers(cx, relation),
             partitions().next().is_some(),
+            relation.row_security().enabled,
+            relation.row_security().forced,
             relation.require_populated().is_ok(),
             relation.replica_identity().code(),
             relation.partition_of().is_some(),
@@ -162,6 +164,8 @@ fn classes(cx: &Context) -> Vec<Row> {
                 false,
                 false,
                 partitions().any(|it| cx.catalog.attached_index(it, oid).is_some()),
+                false,
+                false,
                 true,
                 "n",
                 index.inherits.is_some(),
@@ -195,6 +199,8 @@ fn attributes(cx: &Context) -> Vec<Row> {
                 id,
                 column,
                 relation.partition_of().is_some() && !column.dropped,
+                (!column.grants.is_empty())
+                    .then(|| acl_items(&cx.catalog, relation.owner, &column.grants)),
             )
         }));
         for index in relation.indexes() {
@@ -207,14 +213,20 @@ fn attributes(cx: &Context) -> Vec<Row> {
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false)
+                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false, None)
             }));
         }
     }
     rows
 }
 
-fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -> Row {
+fn attribute(
+    relation: Oid,
+    id: ColumnId,
+    column: &Column,
+    is_inherited: bool,
+    acl: Option<Value>,
+) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
     let option =
         column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
@@ -242,6 +254,7 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -
         !is_inherited,
         i32::from(is_inherited),
         column.collation.map_or(collation, Collation::oid),
+        acl,
         list(option.as_deref()),
     ]
 }

@@ -5,6 +5,7 @@ use ledgerline_catalog::{Catalog, Oid, RelationKind};
 use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
 use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
+use super::policies::{self, PG_POLICY};
 use super::routines::PG_EXTENSION;
 use super::types::PG_TYPE;
 use crate::Context;
@@ -35,6 +36,7 @@ fn address(item: Item) -> Address {
         Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
         Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
         Item::Check(_, oid) | Item::ForeignKey(_, oid) => (PG_CONSTRAINT, oid, 0),
+        Item::Policy(_, oid) => (PG_POLICY, oid, 0),
         Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
     }
 }
@@ -115,6 +117,9 @@ fn dependencies(cx: &Context) -> Vec<Row> {
     }
     for (table, trigger) in constraints::triggers(catalog) {
         all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));
+    }
+    for (table, policy) in policies::all(catalog) {
+        all.push(((PG_POLICY, policy.oid, 0), (PG_CLASS, table.oid, 0), "a"));
     }
     all.sort_unstable();
     all.dedup();

@@ -22,8 +22,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool"),
     (3466, "pg_event_trigger", "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, \
         evtenabled char, evttags _text"),
-    (12018, "pg_policies", "schemaname name, tablename name, policyname name, permissive text, \
-        roles _name, cmd text, qual text, with_check text"),
     (12090, "pg_prepared_xacts", "transaction xid, gid text, prepared timestamptz, owner name, \
         database name"),
     (12023, "pg_rules", "schemaname name, tablename name, rulename name, definition text"),
@@ -41,8 +39,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
     (2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, \
         opfowner oid"),
     (6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"),
-    (3256, "pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, \
-        polroles _oid, polqual pg_node_tree, polwithcheck pg_node_tree"),
     (3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, \
         rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
     (3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"),

@@ -13,6 +13,7 @@ mod info_functions;
 mod information_schema;
 mod objects;
 pub(crate) mod partitions;
+mod policies;
 mod publications;
 mod rights;
 mod routines;
@@ -47,6 +48,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         information_schema::relations(),
         objects::relations(),
         partitions::relations(),
+        policies::relations(),
         publications::relations(),
         text_search::relations(),
         crate::progress::relations(),
@@ -69,6 +71,7 @@ static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {
         info_functions::functions(),
         information_schema::functions(),
         partitions::functions(),
+        policies::functions(),
         publications::functions(),
         rights::functions(),
         sets::functions(),

@@ -11,6 +11,7 @@ use ledgerline_value::{Value, Volatility};
 use super::classes::{HEAP, PG_CLASS};
 use super::constraints::{self, PG_CONSTRAINT, PG_TRIGGER};
 use super::definitions;
+use super::policies::{self, PG_POLICY};
 use super::rights::{acl, acl_items};
 use super::routines::{BUILT_IN, PG_EXTENSION};
 use super::types::PG_TYPE;
@@ -172,12 +173,17 @@ fn role_relations() -> Vec<SystemRelation> {
             PG_AUTHID,
             "pg_authid",
             "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, \
-             rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool=f, \
+             rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool, \
              rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz",
             |cx| {
                 let verifier = |role: &Role| {
                     let text = role.verifier.as_ref().map(|it| it.to_text());
-                    row![shown_limit(role.connection_limit), text, valid_until(role)]
+                    row![
+                        role.bypass_row_security,
+                        shown_limit(role.connection_limit),
+                        text,
+                        valid_until(role)
+                    ]
                 };
                 cx.catalog
                     .roles()
@@ -191,13 +197,14 @@ fn role_relations() -> Vec<SystemRelation> {
             "pg_roles",
             "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, \
              rolcanlogin bool, rolreplication bool, rolconnlimit int4, \
-             rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, \
+             rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool, \
              rolconfig _text, oid oid",
             |cx| {
                 let rest = |it: &Role| {
                     row![
                         shown_limit(it.connection_limit),
                         valid_until(it),
+                        it.bypass_row_security,
                         settings(&it.settings),
                         it.oid
                     ]
@@ -209,7 +216,7 @@ fn role_relations() -> Vec<SystemRelation> {
             12014,
             "pg_user",
             "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, \
-             usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text",
+             usebypassrls bool, passwd text=********, valuntil timestamptz, useconfig _text",
             |cx| {
                 let users = cx.catalog.roles().filter(|role| role.login);
                 let describe = |it: &Role| {
@@ -219,6 +226,7 @@ fn role_relations() -> Vec<SystemRelation> {
                         it.create_db,
                         it.superuser,
                         it.replication,
+                        it.bypass_row_security,
                         valid_until(it),
                         settings(&it.settings)
                     ]
@@ -393,6 +401,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
                 .map(|(oid, _)| (oid, PG_EXTENSION, 0, Some(extension.comment))),
         );
     }
+    all.extend(policies::all(catalog).map(|(_, it)| (it.oid, PG_POLICY, 0, it.comment.as_deref())));
     let triggers = constraints::triggers(catalog);
     all.extend(triggers.map(|(_, it)| (it.oid, PG_TRIGGER, 0, it.comment.as_deref())));
     all.into_iter()

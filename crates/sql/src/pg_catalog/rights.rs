@@ -20,7 +20,7 @@ pub(super) fn functions() -> Vec<Function> {
         Stable "has_any_column_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
-        ] -> Bool = holds(cx, args, class_oid)?;
+        ] -> Bool = holds_on_any_column(cx, args)?;
         Stable "has_sequence_privilege" [
             (Name, Text, Text) (Name, Oid, Text) (Oid, Text, Text) (Oid, Oid, Text)
             (Text, Text) (Oid, Text)
@@ -139,46 +139,81 @@ fn holds(
     else {
         return Ok(None);
     };
+    has_any(cx, role, object, cx.catalog.privileges(role, object), &asked).map(Some)
+}
+
+/// Whether any privilege that is `asked` about is among those that the role holds.
+fn has_any(
+    cx: &Context,
+    role: Oid,
+    object: &dyn Secured,
+    held: Privileges,
+    asked: &[String],
+) -> Result<bool> {
     let mut any = false;
     for word in asked {
         let to_pass_on = word.strip_suffix(" WITH GRANT OPTION");
-        let Some(privilege) = Privileges::from_keyword(to_pass_on.unwrap_or(&word)) else {
+        let Some(privilege) = Privileges::from_keyword(to_pass_on.unwrap_or(word)) else {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
         };
         any |= match to_pass_on {
             Some(_) => cx.catalog.acts_as(role, object.owner()),
-            None => cx.catalog.privileges(role, object).contains(privilege),
+            None => held.contains(privilege),
         };
     }
-    Ok(Some(any))
+    Ok(any)
 }
 
-/// Answers `has_column_privilege`. There are no grants on columns, so the answer is the table's. It
-/// is null for a column that was dropped, or for a number that no column has.
+/// As [`question`], for the privileges that a column can have.
+fn column_question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Value, Vec<String>)> {
+    let (role, table, asked) = question(cx, args)?;
+    let is_known = |word: &str| Privileges::ALL_ON_COLUMN.keywords().any(|it| word.starts_with(it));
+    if let Some(word) = asked.iter().find(|word| !is_known(word)) {
+        bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
+    }
+    Ok((role, table, asked))
+}
+
+fn holds_on_any_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
+    let (role, table, asked) = column_question(cx, args)?;
+    let Some(table) = cx.catalog.relation(class_oid(cx, table)?) else { return Ok(None) };
+    has_any(cx, role, &**table, cx.catalog.any_column_privileges(role, table), &asked).map(Some)
+}
+
+/// Answers `has_column_privilege`. It is null for a column that was dropped, or for a number
+/// that no column has.
 fn holds_on_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
     /// The `attnum`s of `ctid`, `xmin` and the other system columns.
     const SYSTEM_COLUMNS: Range<i64> = -6..0;
     let mut args = args.to_vec();
     let column = args.remove(args.len() - 2);
-    let Some(table) = cx.catalog.relation(class_oid(cx, &args[args.len() - 2])?) else {
+    let (role, table, asked) = column_question(cx, &args)?;
+    let Some(table) = cx.catalog.relation(class_oid(cx, table)?) else {
         return Ok(None);
     };
-    let exists = match (column.as_str(), column.as_int()) {
-        (Some("tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid"), _) => true,
-        (Some(name), _) => match table.columns.iter().find(|column| column.name == name) {
-            Some(column) => !column.dropped,
+    // A system column has no grants of its own.
+    let id = match (column.as_str(), column.as_int()) {
+        (Some("tableoid" | "xmin" | "cmin" | "xmax" | "cmax" | "ctid"), _) => None,
+        (Some(name), _) => match table.columns.iter().position(|column| column.name == name) {
+            Some(id) if table.columns[id].dropped => return Ok(None),
+            Some(id) => Some(id),
             None => bail!(
                 UNDEFINED_COLUMN,
                 "column \"{name}\" of relation \"{}\" does not exist",
                 table.name
             ),
         },
-        (None, number) => {
-            number.is_some_and(|number| SYSTEM_COLUMNS.contains(&number))
-                || table.live_columns().any(|(id, _)| number == Some(attnum(id)))
-        }
+        (None, Some(number)) if SYSTEM_COLUMNS.contains(&number) => None,
+        (None, number) => match table.live_columns().find(|(id, _)| number == Some(attnum(*id))) {
+            Some((id, _)) => Some(id),
+            None => return Ok(None),
+        },
     };
-    Ok(holds(cx, &args, class_oid)?.filter(|_| exists))
+    let held = match id {
+        Some(id) => cx.catalog.column_privileges(role, table, id),
+        None => cx.catalog.privileges(role, &**table),
+    };
+    has_any(cx, role, &**table, held, &asked).map(Some)
 }
 
 fn has_role(cx: &Context, args: &[Value]) -> Result<bool> {

@@ -17,14 +17,19 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             12033,
             "pg_tables",
             "schemaname name, tablename name, tableowner name, tablespace name=null, \
-             hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool=f",
+             hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool",
             |cx| {
                 let tables = cx
                     .catalog
                     .relations()
                     .filter(|relation| matches!(relkind(relation), "r" | "p"));
-                let flags =
-                    |it: &Relation| row![it.indexes().next().is_some(), has_triggers(cx, it)];
+                let flags = |it: &Relation| {
+                    row![
+                        it.indexes().next().is_some(),
+                        has_triggers(cx, it),
+                        it.row_security().enabled
+                    ]
+                };
                 tables.map(|table| [heading(cx, table), flags(table)].concat()).collect()
             },
         ),

@@ -54,6 +54,8 @@ pub struct Plan {
     needs_snapshot: bool,
     /// See [`Found::reads_views`].
     reads_views: bool,
+    /// See [`Found::secured_table`].
+    secured_table: Option<String>,
     /// See [`Found::denial`] and [`Found::failure`].
     failure: Option<SqlError>,
     /// How the statement is named when a read-only transaction refuses it.
@@ -153,6 +155,7 @@ impl Plan {
             choices: None,
             locks: Vec::new(),
             failure: None,
+            secured_table: None,
             tuning: None,
             key_templates: Vec::new(),
             explain: None,
@@ -288,6 +291,7 @@ fn bind_and_plan(cx: &Context, binder: Binder<'_>, node: &NodeEnum) -> Result<(P
         needs_snapshot: !found.locks.is_empty() || found.calls_stable_routines,
         locks: std::mem::take(&mut found.locks),
         reads_views: found.reads_views,
+        secured_table: found.secured_table.take(),
         failure: found.denial.take().or(found.failure.take()),
         modifies: found.modifies,
         key_templates: prefetch::key_templates(&writes, &body),

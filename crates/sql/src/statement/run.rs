@@ -182,9 +182,10 @@ impl Plan {
                 state.open = Some(cx.exec.open_statement());
             }
         }
-        match (self.is_current(cx), &self.failure) {
-            (true, Some(error)) => Err(error.clone()),
-            (is_current, _) => Ok(is_current),
+        match (self.is_current(cx), &self.failure, &self.secured_table) {
+            (true, Some(error), _) => Err(error.clone()),
+            (true, None, Some(table)) => cx.session.settings.admit_policies(table).map(|()| true),
+            (is_current, ..) => Ok(is_current),
         }
     }
 

@@ -61,17 +61,20 @@ async fn size(cx: &mut Context, oid: Oid) -> Result<Option<TreeSize>> {
 
 /// Lists the columns of the tables that this node has sampled, and that the user may read.
 async fn pg_stats(cx: &mut Context) -> Result<Vec<Row>> {
-    let catalog = cx.catalog.clone();
+    let (catalog, role) = (cx.catalog.clone(), cx.path.role);
     let mut rows = Vec::new();
     for relation in catalog.relations() {
-        let may_read = catalog.privileges(cx.path.role, &**relation).intersects(Privileges::SELECT)
+        let may_read = catalog.shows_every_row(role, relation)
             && !catalog.is_foreign_temporary(relation.schema, cx.path.temporary);
         let Some(sample) =
             cx.kept_sample(relation).filter(|it| may_read && !it.statistics.sample.is_empty())
         else {
             continue;
         };
-        for (id, column) in relation.columns.iter().enumerate().filter(|(_, it)| !it.dropped) {
+        let held = |id| catalog.column_privileges(role, relation, id);
+        for (id, column) in
+            relation.live_columns().filter(|it| held(it.0).contains(Privileges::SELECT))
+        {
             let heading = row![
                 catalog.schema_name(relation.schema),
                 &*relation.name,

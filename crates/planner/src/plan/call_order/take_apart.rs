@@ -154,7 +154,7 @@ fn ends_subquery(mut query: &Logical) -> bool {
                 input
             }
             Logical::Join { is_subquery, .. } => return *is_subquery,
-            other => return !matches!(other, Logical::Scan(_)),
+            other => return other.as_table().is_none(),
         }
     }
 }

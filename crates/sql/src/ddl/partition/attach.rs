@@ -46,6 +46,7 @@ pub(super) fn copy_of_column(column: &Column) -> Column {
         identity: None,
         missing: None,
         statistics: -1,
+        grants: Vec::new(),
         comment: None,
         ..column.clone()
     }

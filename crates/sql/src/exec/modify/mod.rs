@@ -11,6 +11,7 @@ mod entry_sums;
 pub mod foreign_key;
 mod gin;
 mod in_use;
+mod policy;
 mod replicated;
 mod row;
 mod violation;
@@ -26,6 +27,7 @@ pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
+pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{
     Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,

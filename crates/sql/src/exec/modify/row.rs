@@ -19,7 +19,7 @@ use ledgerline_value::{Result, SqlError, Value};
 
 use super::capture::record_row;
 use super::foreign_key::{self, Obligation};
-use super::{AfterQueue, gin, violation};
+use super::{AfterQueue, Checked, check_policies, gin, violation};
 use crate::exec::Run;
 use crate::exec::authorship::Author;
 use crate::exec::foresight::foresee_dependents;
@@ -143,6 +143,9 @@ pub async fn prepare_row(
     for (id, value) in &target.generated {
         new[*id] = run.eval(value, new).await?;
     }
+    if target.policies.is_some() {
+        Box::pin(check_policies(target, run, Checked::New, new)).await?;
+    }
     if let Some(&id) = target.not_null.iter().find(|&&id| new[id].is_null()) {
         return Err(violation::not_null(run.cx, &target.relation, id, new));
     }
@@ -154,7 +157,7 @@ pub async fn prepare_row(
     Ok(true)
 }
 
-/// [`prepare_row`], where there is no `BEFORE` trigger and no expression waits.
+/// [`prepare_row`], where there is no `BEFORE` trigger or policy, and no expression waits.
 #[inline]
 pub fn prepare_row_at_once(target: &Target, run: &Run<'_>, new: &mut [Value]) -> Result<()> {
     for (id, value) in &target.generated {
@@ -243,6 +246,7 @@ pub fn can_insert_at_once(target: &Target) -> bool {
     let mut exprs = (target.generated.iter().map(|(_, expr)| expr))
         .chain(target.checks.iter().map(|(_, condition)| condition));
     target.before_row.is_empty()
+        && target.policies.is_none()
         && !target.layout.key.is_empty()
         && target.routes.is_none()
         && !target.has_dependents()

@@ -15,9 +15,16 @@ fn about(cx: &Context, table: &Relation, error: SqlError) -> SqlError {
     error.with_table(cx.catalog.schema_name(table.schema), &table.name)
 }
 
-/// An error's detail quotes values of a row, which a role that may only write must not learn.
-fn may_read(cx: &Context, table: &Relation) -> bool {
-    cx.catalog.privileges(cx.path.role, table).contains(Privileges::SELECT)
+/// An error's detail quotes values of a row, which a role must not learn unless it could read them.
+fn may_read(cx: &Context, table: &Relation, columns: impl IntoIterator<Item = ColumnId>) -> bool {
+    cx.catalog.shows_every_row(cx.path.role, table)
+        && cx.catalog.require_on_columns(cx.path.role, table, Privileges::SELECT, columns).is_ok()
+}
+
+/// An expression is taken to read every column.
+fn may_read_key(cx: &Context, table: &Relation, keys: &[IndexKey]) -> bool {
+    let columns: Option<Vec<_>> = keys.iter().map(IndexKey::column).collect();
+    may_read(cx, table, columns.unwrap_or_else(|| table.live_columns().map(|it| it.0).collect()))
 }
 
 fn shown(cx: &Context, value: &Value) -> String {
@@ -26,17 +33,25 @@ fn shown(cx: &Context, value: &Value) -> String {
 
 fn with_failing_row(cx: &Context, table: &Relation, row: &[Value], error: SqlError) -> SqlError {
     let error = about(cx, table, error);
-    if !may_read(cx, table) {
+    let readable: Vec<_> =
+        table.live_columns().filter(|(id, _)| may_read(cx, table, [*id])).collect();
+    if readable.is_empty() {
         return error;
     }
-    let values = table.live_columns().map(|(id, _)| {
+    let names: Vec<_> = readable.iter().map(|(_, column)| column.name.as_str()).collect();
+    let names = match cx.catalog.privileges(cx.path.role, table).contains(Privileges::SELECT) {
+        true => String::new(),
+        false => format!("({}) = ", names.join(", ")),
+    };
+    let values = readable.iter().map(|&(id, _)| {
         let text = shown(cx, &row[id]);
         match (0..=SHOWN_BYTES).rev().find(|&at| text.is_char_boundary(at)) {
             Some(end) if text.len() > SHOWN_BYTES => format!("{}...", &text[..end]),
             _ => text,
         }
     });
-    error.with_detail(format!("Failing row contains ({}).", values.collect::<Vec<_>>().join(", ")))
+    let values = values.collect::<Vec<_>>().join(", ");
+    error.with_detail(format!("Failing row contains {names}({values})."))
 }
 
 fn key_text(cx: &Context, names: impl Iterator<Item = String>, values: &[Value]) -> String {
@@ -53,7 +68,7 @@ fn index_key(cx: &Context, table: &Relation, keys: &[IndexKey], values: &[Value]
 }
 
 fn column_key(cx: &Context, table: &Relation, columns: &[ColumnId], values: &[Value]) -> String {
-    if !may_read(cx, table) {
+    if !may_read(cx, table, columns.iter().copied()) {
         return "Key".to_owned();
     }
     key_text(cx, columns.iter().map(|&id| table.columns[id].name.clone()), values)
@@ -91,7 +106,7 @@ pub fn duplicate(cx: &Context, table: &Relation, name: &str, key: &[Value]) -> S
         error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");
     let mut error = about(cx, table, error).with_constraint(name);
     error.detail = (table.indexes().find(|index| index.name == name))
-        .filter(|_| may_read(cx, table))
+        .filter(|index| may_read_key(cx, table, &index.keys))
         .map(|index| format!("{} already exists.", index_key(cx, table, &index.keys, key)));
     error
 }
@@ -179,10 +194,11 @@ pub fn no_partition(cx: &Context, table: &Relation, values: &[Value]) -> SqlErro
     let error =
         error!(CHECK_VIOLATION, "no partition of relation \"{}\" found for row", table.name);
     let mut error = about(cx, table, error);
-    error.detail = table.partition_key().filter(|_| may_read(cx, table)).map(|key| {
-        let key = index_key(cx, table, &key.parts, values).replacen(")=(", ") = (", 1);
-        format!("Partition key of the failing row contains{}.", key.trim_start_matches("Key"))
-    });
+    error.detail =
+        table.partition_key().filter(|key| may_read_key(cx, table, &key.parts)).map(|key| {
+            let key = index_key(cx, table, &key.parts, values).replacen(")=(", ") = (", 1);
+            format!("Partition key of the failing row contains{}.", key.trim_start_matches("Key"))
+        });
     error
 }
 

@@ -3,7 +3,10 @@
 use ledgerline_catalog::{Column, Privileges, Relation};
 use ledgerline_value::Value;
 
-use super::{BEYOND_READING, ON_COLUMNS, has_any, name, owns, table_name, tables_with, view, yes};
+use super::{
+    BEYOND_READING, ON_COLUMNS, has_any, is_column_visible, name, owns, table_name, tables_with,
+    view, yes,
+};
 use crate::Context;
 use crate::pg_catalog::constraints::{self, Constraint, Kind, spelling};
 use crate::pg_catalog::definitions;
@@ -93,7 +96,8 @@ fn key_columns(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for (name, it) in declared(cx, ON_COLUMNS).filter(|(_, it)| !matches!(it.kind, Kind::Check(_)))
     {
-        for (position, id) in it.columns().into_iter().enumerate() {
+        let is_visible = |&(_, id): &(usize, usize)| is_column_visible(cx, it.table, id);
+        for (position, id) in it.columns().into_iter().enumerate().filter(is_visible) {
             let in_parent = it.foreign_key().and_then(|key| {
                 let keys = &cx.catalog.index(key.parent_index)?.1.keys;
                 keys.iter().position(|part| part.column() == Some(key.parent_columns[position]))

@@ -128,13 +128,20 @@ fn on_tables(cx: &Context, shown: Shown) -> Vec<Row> {
     listing.rows
 }
 
-/// There are no grants on columns, so each column has its table's.
+/// Each column has its table's grants as well as its own.
 fn on_columns(cx: &Context, shown: Shown) -> Vec<Row> {
     let mut listing = Listing::new(cx, shown);
     for table in cx.catalog.relations().filter(|it| is_table_or_view(it)) {
         for (_, column) in table.live_columns() {
             let names = [table_name(cx, table), row![&*column.name]].concat();
-            listing.add_all(&names, &**table, ON_COLUMNS);
+            let mut grants = column.grants.clone();
+            for grant in table.grants() {
+                Grant { privileges: grant.privileges.common(ON_COLUMNS), ..grant }
+                    .add_to(&mut grants);
+            }
+            for grant in grants {
+                listing.add(&names, table.owner, grant, |keyword| keyword);
+            }
         }
     }
     listing.rows

@@ -11,7 +11,7 @@ mod usage;
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{Oid, Privileges, Relation, Secured};
+use ledgerline_catalog::{ColumnId, Oid, Privileges, Relation, Secured};
 use ledgerline_value::interrupt::checkpoint;
 pub(super) use types::functions;
 
@@ -21,10 +21,7 @@ use crate::system_object::relation::Row;
 use crate::system_object::{SystemRelation, row};
 
 /// What a role may be allowed on a column.
-const ON_COLUMNS: Privileges = Privileges::SELECT
-    .with(Privileges::INSERT)
-    .with(Privileges::UPDATE)
-    .with(Privileges::REFERENCES);
+const ON_COLUMNS: Privileges = Privileges::ALL_ON_COLUMN;
 /// The standard hides a table's constraints and triggers from a role that may only read it.
 const BEYOND_READING: Privileges = Privileges::ALL_ON_TABLE.without(Privileges::SELECT);
 
@@ -82,13 +79,17 @@ fn owns(cx: &Context, object: &dyn Secured) -> bool {
     cx.catalog.acts_as(cx.path.role, object.owner())
 }
 
-/// Whether the current role owns the object, or has any of `privileges` on it.
-fn has_any(cx: &Context, object: &dyn Secured, privileges: Privileges) -> bool {
-    owns(cx, object) || cx.catalog.privileges(cx.path.role, object).intersects(privileges)
+/// Whether the current role owns the relation, or has any of `privileges` on it or on a column.
+fn has_any(cx: &Context, table: &Relation, privileges: Privileges) -> bool {
+    owns(cx, table) || cx.catalog.any_column_privileges(cx.path.role, table).intersects(privileges)
+}
+
+fn is_column_visible(cx: &Context, table: &Relation, id: ColumnId) -> bool {
+    owns(cx, table) || cx.catalog.column_privileges(cx.path.role, table, id) != Privileges::NONE
 }
 
 fn is_visible(cx: &Context, object: &dyn Secured) -> bool {
-    has_any(cx, object, object.all_privileges())
+    owns(cx, object) || cx.catalog.privileges(cx.path.role, object) != Privileges::NONE
 }
 
 /// The standard knows no materialized views, and counts sequences and row types apart.
@@ -101,6 +102,6 @@ fn tables_with(cx: &Context, privileges: Privileges) -> impl Iterator<Item = &Ar
     cx.catalog.relations().filter(move |it| {
         is_table_or_view(it)
             && cx.refuse_foreign_temporary(it.schema).is_ok()
-            && has_any(cx, &***it, privileges)
+            && has_any(cx, it, privileges)
     })
 }

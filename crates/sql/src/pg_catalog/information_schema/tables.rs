@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 
 use super::types::{LENGTHS, PRECISIONS, collation, data_type, lengths, precisions, type_name};
 use super::{
-    BEYOND_READING, ON_COLUMNS, has_any, is_visible, name, owns, table_name, tables_with, view, yes,
+    BEYOND_READING, ON_COLUMNS, has_any, is_column_visible, is_visible, name, owns, table_name,
+    tables_with, view, yes,
 };
 use crate::Context;
 use crate::pg_catalog::classes::{relkind, visible_default};
@@ -118,7 +119,8 @@ fn columns(cx: &Context) -> Vec<Row> {
     let namer = cx.namer();
     let mut rows = Vec::new();
     for table in tables_with(cx, ON_COLUMNS) {
-        rows.extend(table.live_columns().map(|(id, _)| column(cx, &namer, table, id)));
+        let visible = table.live_columns().filter(|(id, _)| is_column_visible(cx, table, *id));
+        rows.extend(visible.map(|(id, _)| column(cx, &namer, table, id)));
     }
     rows
 }

@@ -48,6 +48,8 @@ pub struct Values {
     pub extra_warnings: ExtraChecks,
     /// `pg_dump` asks for this, so that a table which is swapped for a view cannot run code as it.
     pub restricts_views: bool,
+    /// `row_security`. `pg_dump` turns it off, to get an error instead of a part of a table.
+    applies_policies: bool,
     /// `session_user`.
     pub session_role: Oid,
     /// What `SET ROLE` chose.
@@ -104,6 +106,17 @@ impl Values {
         self.get(name) == Some("on")
     }
 
+    /// Call before running a statement that the policies of `table` limit.
+    pub fn admit_policies(&self, table: &str) -> Result<()> {
+        if !self.applies_policies {
+            bail!(
+                INSUFFICIENT_PRIVILEGE,
+                "query would be affected by row-level security policy for table \"{table}\""
+            );
+        }
+        Ok(())
+    }
+
     fn recharge(&mut self) -> Result<()> {
         let names = self.text.keys().chain(self.set_at.keys());
         let texts = names.chain(self.text.values()).chain(&self.search_path);
@@ -136,6 +149,7 @@ impl Values {
                 let kinds = table::split_names(value).unwrap_or_default();
                 self.restricts_views = kinds.iter().any(|kind| kind.eq_ignore_ascii_case("view"));
             }
+            "row_security" => self.applies_policies = value == "on",
             "client_min_messages" => self.least_severity = Severity::from_level(value),
             "default_transaction_isolation" => {
                 self.default_modes.set("transaction_isolation", value)
@@ -192,6 +206,7 @@ impl Settings {
             extra_errors: ExtraChecks::default(),
             extra_warnings: ExtraChecks::default(),
             restricts_views: false,
+            applies_policies: true,
             session_role: ledgerline_catalog::PUBLIC,
             role: None,
             set_at: BTreeMap::new(),
