@@ -40,7 +40,7 @@ impl Catalog {
 }
 
 impl Relation {
-    fn column_grants(&self) -> impl Iterator<Item = &Grant> {
+    pub fn column_grants(&self) -> impl Iterator<Item = &Grant> {
         self.columns.iter().flat_map(|column| &column.grants)
     }
 
@@ -53,11 +53,15 @@ impl Relation {
 }
 
 impl Object {
-    /// Lists the roles in its access list, and in those of its columns.
-    pub fn grantees(&self) -> impl Iterator<Item = Oid> {
+    /// Lists the grants in its access list, and in those of its columns.
+    pub fn stored_grants(&self) -> impl Iterator<Item = &Grant> {
         let relation = if let Object::Relation(it) = self { Some(it) } else { None };
         let own = self.secured().into_iter().flat_map(|it| it.acl().iter().flatten());
-        own.chain(relation.into_iter().flat_map(|it| it.column_grants())).map(|it| it.grantee)
+        own.chain(relation.into_iter().flat_map(|it| it.column_grants()))
+    }
+
+    pub fn roles_in_grants(&self) -> impl Iterator<Item = Oid> {
+        self.stored_grants().flat_map(Grant::roles)
     }
 
     pub fn column_grants_mut(&mut self) -> impl Iterator<Item = &mut Vec<Grant>> {

@@ -142,7 +142,7 @@ impl Catalog {
         references.extend(object.schema());
         if let Some(secured) = object.secured() {
             references.push(secured.owner());
-            references.extend(object.grantees());
+            references.extend(object.roles_in_grants());
         }
         match object {
             Object::Relation(it) => {

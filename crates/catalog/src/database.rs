@@ -130,13 +130,13 @@ impl Database {
     /// Unless they are `open`, only superusers may connect.
     pub async fn furnish_standard(txn: &mut Transaction, open: bool) -> Result<[Database; 3]> {
         let owner = BOOTSTRAP_SUPERUSER;
-        let mut acl = vec![Grant { grantee: owner, privileges: Privileges::ALL_ON_DATABASE }];
+        let mut acl = vec![Grant::new(owner, Privileges::ALL_ON_DATABASE)];
         let postgres = Database {
             acl: (!open).then(|| acl.clone()),
             ..Database::new(DatabaseId::POSTGRES, "postgres", owner)
         };
         if open {
-            acl.insert(0, Grant { grantee: PUBLIC, privileges: Privileges::CONNECT });
+            acl.insert(0, Grant::new(PUBLIC, Privileges::CONNECT));
         }
         let template = |id, name| Database {
             acl: Some(acl.clone()),

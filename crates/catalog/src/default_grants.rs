@@ -35,7 +35,7 @@ impl ObjectClass {
 
     pub fn built_in_grants(self, owner: Oid) -> Vec<Grant> {
         let public = (self == ObjectClass::Function).then_some(PUBLIC);
-        let grant = |grantee| Grant { grantee, privileges: self.all_privileges() };
+        let grant = |grantee| Grant::new(grantee, self.all_privileges());
         public.into_iter().chain([owner]).map(grant).collect()
     }
 }

@@ -14,6 +14,7 @@ mod description;
 pub mod encoding;
 mod engine_error;
 mod function;
+mod grant_option;
 mod load;
 pub mod mentions;
 mod names;

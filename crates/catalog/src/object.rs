@@ -28,8 +28,8 @@ impl Schema {
             name: "public".into(),
             owner,
             acl: Some(vec![
-                Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
-                Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+                Grant::new(owner, Privileges::ALL_ON_SCHEMA),
+                Grant::new(PUBLIC, Privileges::USAGE),
             ]),
             comment: Some("standard public schema".into()),
         }

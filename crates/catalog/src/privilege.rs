@@ -157,19 +157,46 @@ impl Privileges {
 /// for that kind of object.
 pub type Acl = Option<Vec<Grant>>;
 
-/// A grant of privileges to one grantee. It is always made in the name of the object's owner: there
-/// are no grant options.
+/// A grant of privileges to one grantee. A list has one for each pair of grantee and grantor.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     pub grantee: Oid,
     pub privileges: Privileges,
+    /// Those of `privileges` that the grantee may pass on.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub options: Privileges,
+    /// `None` for the object's owner, whoever that is.
+    #[serde(default, skip_serializing_if = "super::encoding::is_default")]
+    pub grantor: Option<Oid>,
 }
 
 impl Grant {
+    /// Makes a grant by the owner, with no grant option.
+    pub const fn new(grantee: Oid, privileges: Privileges) -> Grant {
+        Grant { grantee, privileges, options: Privileges::NONE, grantor: None }
+    }
+
+    pub fn limited_to(self, most: Privileges) -> Grant {
+        Grant {
+            privileges: self.privileges.common(most),
+            options: self.options.common(most),
+            ..self
+        }
+    }
+
+    /// Lists the grantee, and the grantor unless that is the owner.
+    pub fn roles(&self) -> impl Iterator<Item = Oid> {
+        self.grantor.into_iter().chain([self.grantee])
+    }
+
     pub fn add_to(self, grants: &mut Vec<Grant>) {
-        match grants.iter_mut().find(|grant| grant.grantee == self.grantee) {
-            Some(grant) => grant.privileges = grant.privileges.with(self.privileges),
+        match grants.iter_mut().find(|it| (it.grantee, it.grantor) == (self.grantee, self.grantor))
+        {
+            Some(grant) => {
+                grant.privileges = grant.privileges.with(self.privileges);
+                grant.options = grant.options.with(self.options);
+            }
             None => grants.push(self),
         }
     }
@@ -194,8 +221,8 @@ pub trait Secured {
 
     fn grants(&self) -> Vec<Grant> {
         self.acl().clone().unwrap_or_else(|| {
-            let public = Grant { grantee: PUBLIC, privileges: self.public_by_default() };
-            let owner = Grant { grantee: self.owner(), privileges: self.all_privileges() };
+            let public = Grant::new(PUBLIC, self.public_by_default());
+            let owner = Grant::new(self.owner(), self.all_privileges());
             [public, owner].into_iter().filter(|g| g.privileges != Privileges::NONE).collect()
         })
     }
@@ -218,8 +245,8 @@ impl Secured for Relation {
     fn predefined_grants(&self) -> &'static [Grant] {
         const WRITES: Privileges =
             Privileges::INSERT.with(Privileges::UPDATE).with(Privileges::DELETE);
-        const READER: Grant = Grant { grantee: READ_ALL_DATA, privileges: Privileges::SELECT };
-        const WRITER: Grant = Grant { grantee: WRITE_ALL_DATA, privileges: WRITES };
+        const READER: Grant = Grant::new(READ_ALL_DATA, Privileges::SELECT);
+        const WRITER: Grant = Grant::new(WRITE_ALL_DATA, WRITES);
         if self.oid < FIRST_USER_OID { &[READER] } else { &[READER, WRITER] }
     }
     fn noun_and_name(&self) -> (&'static str, &str) {
@@ -256,10 +283,11 @@ impl Secured for Schema {
         Privileges::ALL_ON_SCHEMA
     }
     fn predefined_grants(&self) -> &'static [Grant] {
-        &[
-            Grant { grantee: READ_ALL_DATA, privileges: Privileges::USAGE },
-            Grant { grantee: WRITE_ALL_DATA, privileges: Privileges::USAGE },
-        ]
+        const GRANTS: [Grant; 2] = [
+            Grant::new(READ_ALL_DATA, Privileges::USAGE),
+            Grant::new(WRITE_ALL_DATA, Privileges::USAGE),
+        ];
+        &GRANTS
     }
     fn noun_and_name(&self) -> (&'static str, &str) {
         ("schema", &self.name)
@@ -324,7 +352,7 @@ impl Catalog {
 
     /// Returns `role` and every role that it is a member of, directly or not. If `inheriting`, it
     /// returns only those whose privileges it has without `SET ROLE`.
-    fn roles_reached(&self, role: Oid, inheriting: bool) -> Vec<Oid> {
+    pub(crate) fn roles_reached(&self, role: Oid, inheriting: bool) -> Vec<Oid> {
         let mut reached = vec![role];
         let mut next = 0;
         while let Some(&oid) = reached.get(next) {

@@ -84,7 +84,8 @@ async fn pg_dumpall_carries_roles_and_databases_to_postgresql_and_back() {
         ALTER ROLE app IN DATABASE fares SET statement_timeout = '5s';
         CREATE TABLE t AS SELECT 'first' AS home;
         CREATE ROLE auditor BYPASSRLS;
-        GRANT SELECT (home), UPDATE (home) ON t TO app;
+        GRANT SELECT (home), UPDATE (home) ON t TO app WITH GRANT OPTION;
+        SET ROLE app; GRANT SELECT (home) ON t TO auditor; RESET ROLE;
         ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
         CREATE POLICY p ON t AS RESTRICTIVE FOR UPDATE TO app USING (home <> '') WITH CHECK (home > 'a');
         \\connect fares

@@ -139,7 +139,7 @@ fn catalog() -> Catalog {
     catalog.insert(payments.relation.into());
 
     let regions = TableBuilder::new(22_000, "regions", &[("id", Type::Int4), ("name", Type::Text)]);
-    let acl = Some(vec![Grant { grantee: CLERK, privileges: Privileges::SELECT }]);
+    let acl = Some(vec![Grant::new(CLERK, Privileges::SELECT)]);
     catalog.insert(Relation { acl, ..regions.relation }.into());
 
     let numbers = ["shop", "till", "id", "buyer"].map(|name| (name, Type::Int4));

@@ -74,7 +74,7 @@ scripts!(owners_code name_capture privileges predefined_roles view_security advi
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
 scripts!(loading);
 scripts!(gin text_search);
-scripts!(row_security row_security_leaks policy_definitions column_privileges);
+scripts!(row_security row_security_leaks policy_definitions column_privileges grant_options);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(stored_text stored_meaning);
 scripts!(inspection listen);

@@ -5,6 +5,7 @@
 //! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
 mod access;
+mod access_list;
 mod alter;
 mod attempt;
 pub(crate) mod bound_body;

@@ -97,7 +97,7 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
         let former = *owner;
         give(owner, acl, role);
         for grants in object.column_grants_mut() {
-            replace_grantee(grants, former, role);
+            replace_owner(grants, former, role);
         }
     }
     cx.save(object).await
@@ -106,15 +106,15 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
 /// Makes `role` the owner. The new owner takes the old one's place in the access list too.
 pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     if let Some(grants) = acl {
-        replace_grantee(grants, *owner, role);
+        replace_owner(grants, *owner, role);
     }
     *owner = role;
 }
 
-fn replace_grantee(grants: &mut Vec<Grant>, old: Oid, new: Oid) {
-    for Grant { grantee, privileges } in std::mem::take(grants) {
-        let grantee = if grantee == old { new } else { grantee };
-        Grant { grantee, privileges }.add_to(grants);
+fn replace_owner(grants: &mut Vec<Grant>, old: Oid, new: Oid) {
+    for grant in std::mem::take(grants) {
+        let grantee = if grant.grantee == old { new } else { grant.grantee };
+        Grant { grantee, grantor: grant.grantor.filter(|it| *it != new), ..grant }.add_to(grants);
     }
 }
 

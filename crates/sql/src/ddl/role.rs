@@ -274,7 +274,7 @@ fn check_unused(cx: &Context, others: &[Arc<Catalog>], role: Oid) -> Result<()> 
         let Some(secured) = object.secured() else { continue };
         if secured.owner() == role {
             uses.push(format!("owner of {}", item_of(object).describe(&namer)));
-        } else if object.grantees().any(|grantee| grantee == role) {
+        } else if object.roles_in_grants().any(|grantee| grantee == role) {
             uses.push(format!("privileges for {}", item_of(object).describe(&namer)));
         }
     }

@@ -85,7 +85,7 @@ impl Context {
         let (oid, name) = (self.new_oids(1)?, self.session.backend.temporary_schema());
         self.session.temporaries =
             Some(Temporaries { schema: name.clone(), epoch: self.txn.epoch() });
-        let acl = Some(vec![Grant { grantee: PUBLIC, privileges: Privileges::ALL_ON_SCHEMA }]);
+        let acl = Some(vec![Grant::new(PUBLIC, Privileges::ALL_ON_SCHEMA)]);
         self.save(Schema { oid, name, owner: BOOTSTRAP_SUPERUSER, acl, comment: None }).await?;
         Ok(oid)
     }

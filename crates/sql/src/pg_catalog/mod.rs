@@ -91,8 +91,8 @@ static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
     let owner = BOOTSTRAP_SUPERUSER;
     let acl = Some(vec![
-        Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
-        Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+        Grant::new(owner, Privileges::ALL_ON_SCHEMA),
+        Grant::new(PUBLIC, Privileges::USAGE),
     ]);
     for (oid, name) in [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")] {
         let schema = Schema { oid, name: name.into(), owner, acl: acl.clone(), comment: None };

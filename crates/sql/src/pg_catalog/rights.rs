@@ -61,20 +61,21 @@ pub(super) fn acl(catalog: &Catalog, object: &dyn Secured) -> Value {
     object.acl().as_ref().map_or(Value::Null, |grants| acl_items(catalog, object.owner(), grants))
 }
 
-pub(super) fn acl_items(catalog: &Catalog, grantor: Oid, grants: &[Grant]) -> Value {
+pub(super) fn acl_items(catalog: &Catalog, owner: Oid, grants: &[Grant]) -> Value {
     let name = |role: Oid| match catalog.role_name(role) {
         name if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') => name.to_owned(),
         name => format!("\"{}\"", name.replace('"', "\"\"")),
     };
     Value::array(grants.iter().map(|grant| {
         let held = Privileges::NAMED.iter().filter(|named| grant.privileges.contains(named.0));
-        let letters: String = held.map(|named| named.2).collect();
-        format!("{}={letters}/{}", name(grant.grantee), name(grantor)).into()
+        let star = |privilege| grant.options.contains(privilege).then_some('*');
+        let letters: String = held.flat_map(|it| [it.2].into_iter().chain(star(it.0))).collect();
+        format!("{}={letters}/{}", name(grant.grantee), name(grant.grantor.unwrap_or(owner))).into()
     }))
 }
 
 fn default_acl(catalog: &Catalog, kind: &str, owner: Oid) -> Value {
-    let grant = |grantee, privileges| Grant { grantee, privileges };
+    let grant = Grant::new;
     let grants = match kind {
         "r" => ObjectClass::Table.built_in_grants(owner),
         "s" => ObjectClass::Sequence.built_in_grants(owner),
@@ -139,7 +140,7 @@ fn holds(
     else {
         return Ok(None);
     };
-    has_any(cx, role, object, cx.catalog.privileges(role, object), &asked).map(Some)
+    has_any(cx, role, object, cx.catalog.privileges(role, object), &[], &asked).map(Some)
 }
 
 /// Whether any privilege that is `asked` about is among those that the role holds.
@@ -148,8 +149,11 @@ fn has_any(
     role: Oid,
     object: &dyn Secured,
     held: Privileges,
+    on_columns: &[Grant],
     asked: &[String],
 ) -> Result<bool> {
+    let grants = [&object.grants(), on_columns].concat();
+    let options = cx.catalog.grant_options(role, object.owner(), &grants, object.all_privileges());
     let mut any = false;
     for word in asked {
         let to_pass_on = word.strip_suffix(" WITH GRANT OPTION");
@@ -157,7 +161,7 @@ fn has_any(
             bail!(INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"{word}\"");
         };
         any |= match to_pass_on {
-            Some(_) => cx.catalog.acts_as(role, object.owner()),
+            Some(_) => options.contains(privilege),
             None => held.contains(privilege),
         };
     }
@@ -177,7 +181,9 @@ fn column_question<'a>(cx: &Context, args: &'a [Value]) -> Result<(Oid, &'a Valu
 fn holds_on_any_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
     let (role, table, asked) = column_question(cx, args)?;
     let Some(table) = cx.catalog.relation(class_oid(cx, table)?) else { return Ok(None) };
-    has_any(cx, role, &**table, cx.catalog.any_column_privileges(role, table), &asked).map(Some)
+    let grants: Vec<_> = table.column_grants().copied().collect();
+    has_any(cx, role, &**table, cx.catalog.any_column_privileges(role, table), &grants, &asked)
+        .map(Some)
 }
 
 /// Answers `has_column_privilege`. It is null for a column that was dropped, or for a number
@@ -213,7 +219,8 @@ fn holds_on_column(cx: &Context, args: &[Value]) -> Result<Option<bool>> {
         Some(id) => cx.catalog.column_privileges(role, table, id),
         None => cx.catalog.privileges(role, &**table),
     };
-    has_any(cx, role, &**table, held, &asked).map(Some)
+    let grants = id.map_or(&[][..], |id| &table.columns[id].grants);
+    has_any(cx, role, &**table, held, grants, &asked).map(Some)
 }
 
 fn has_role(cx: &Context, args: &[Value]) -> Result<bool> {

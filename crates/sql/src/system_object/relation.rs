@@ -88,8 +88,8 @@ impl SystemRelation {
     }
 
     pub(crate) fn describe(&self) -> Relation {
-        let owner = Grant { grantee: BOOTSTRAP_SUPERUSER, privileges: Privileges::ALL_ON_TABLE };
-        let public = Grant { grantee: PUBLIC, privileges: Privileges::SELECT };
+        let owner = Grant::new(BOOTSTRAP_SUPERUSER, Privileges::ALL_ON_TABLE);
+        let public = Grant::new(PUBLIC, Privileges::SELECT);
         Relation {
             oid: self.oid,
             schema: if self.oid > INFORMATION_SCHEMA { INFORMATION_SCHEMA } else { PG_CATALOG },

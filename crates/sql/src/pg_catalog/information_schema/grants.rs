@@ -82,8 +82,7 @@ impl<'a> Listing<'a> {
         Listing { cx, shown, rows: Vec::new() }
     }
 
-    /// Adds a row for each privilege, if the current role may see the grant. There are no grant
-    /// options, so the owner is the grantor, and only those who act as the owner can grant.
+    /// Adds a row for each privilege, if the current role may see the grant.
     fn add(
         &mut self,
         object: &Row,
@@ -93,15 +92,17 @@ impl<'a> Listing<'a> {
     ) {
         checkpoint();
         let Listing { cx, shown, rows } = self;
-        let (grantee, is_shown, is_grantable) = match grant.grantee {
+        let (grantee, is_shown, is_owner) = match grant.grantee {
             PUBLIC => ("PUBLIC", *shown == Shown::WithPublic, false),
             role => {
                 (cx.catalog.role_name(role), is_enabled(cx, role), cx.catalog.acts_as(role, owner))
             }
         };
-        if is_shown || is_enabled(cx, owner) {
-            let parties = row![cx.catalog.role_name(owner), grantee];
+        let grantor = grant.grantor.unwrap_or(owner);
+        if is_shown || is_enabled(cx, grantor) {
+            let parties = row![cx.catalog.role_name(grantor), grantee];
             rows.extend(grant.privileges.keywords().map(|keyword| {
+                let is_grantable = is_owner || grant.options.keywords().any(|it| it == keyword);
                 [parties.clone(), object.clone(), row![spell(keyword), yes(is_grantable)]].concat()
             }));
         }
@@ -110,7 +111,7 @@ impl<'a> Listing<'a> {
     /// Adds those of the object's grants that are among `privileges`.
     fn add_all(&mut self, names: &Row, object: &dyn Secured, privileges: Privileges) {
         for grant in object.grants() {
-            let grant = Grant { privileges: grant.privileges.common(privileges), ..grant };
+            let grant = grant.limited_to(privileges);
             self.add(names, object.owner(), grant, |keyword| keyword);
         }
     }
@@ -136,8 +137,7 @@ fn on_columns(cx: &Context, shown: Shown) -> Vec<Row> {
             let names = [table_name(cx, table), row![&*column.name]].concat();
             let mut grants = column.grants.clone();
             for grant in table.grants() {
-                Grant { privileges: grant.privileges.common(ON_COLUMNS), ..grant }
-                    .add_to(&mut grants);
+                grant.limited_to(ON_COLUMNS).add_to(&mut grants);
             }
             for grant in grants {
                 listing.add(&names, table.owner, grant, |keyword| keyword);
@@ -156,7 +156,7 @@ fn on_routines(cx: &Context, shown: Shown) -> Vec<Row> {
 }
 
 fn usage(grantee: Oid) -> Grant {
-    Grant { grantee, privileges: Privileges::USAGE }
+    Grant::new(grantee, Privileges::USAGE)
 }
 
 /// Grants on types are refused, so each row type has the default ones.
