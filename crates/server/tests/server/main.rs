@@ -18,6 +18,7 @@ mod grouping_keys;
 mod handshakes;
 mod held_columns;
 mod held_replies;
+mod hidden_rows;
 mod imported_snapshots;
 mod interrupts;
 mod isolation;
