@@ -26,3 +26,11 @@ Only the chosen one of each was built, and none was timed.
 - `FOR UPDATE` repeated no test beneath a barrier, since a view's locks are inside it. A table's are outside.
 - `EXPLAIN ANALYZE` counts the rows of the scan beneath a policy's filter, which tells whether a hidden row has a given value. Those counts are left out.
 - An upsert's `WHERE` reads the row in its way. That row must first pass the policies for `SELECT`.
+
+## What a dump showed
+The first tests passed, and a dump of harder policies then found four faults. `tableoid` was written back as a number. Renaming an enum's label left a policy
+unreadable. `EXISTS (SELECT * …)` over a join kept columns from being added, and a bare whole row kept its table from being renamed.
+
+## Grant options
+A grant records its grantor, or none for the owner, so older volumes read unchanged. A revocation does not follow grants from its grantee, as PostgreSQL's does.
+It keeps those that a chain of options still leads to from the owner. That one rule also covers a column's grants that rest on the table's, and the test for cycles.

@@ -98,6 +98,8 @@ pub struct ColumnSource {
     pub qualifier: String,
     /// Whether the relation is in the `FROM` of the outermost query.
     pub is_outermost: bool,
+    /// Whether the reference is the qualifier alone, and so stands for the whole row.
+    pub is_bare_row: bool,
 }
 
 pub struct RoutineCall {
@@ -229,7 +231,10 @@ impl Binder<'_> {
     ) -> Option<ColumnSource> {
         let has_it = |item: &&Item| {
             let mut columns = item.columns.iter();
-            item.oid.is_some() && columns.any(|(it, value)| Some(&**it) == name && [value] == found)
+            let is_its_row = Some(&*item.name) == name && [&item.whole_row()] == found;
+            item.oid.is_some()
+                && (is_its_row
+                    || columns.any(|(it, value)| Some(&**it) == name && [value] == found))
         };
         let item = if qualifier.is_empty() {
             let item = self.levels.iter().rev().flat_map(|level| &level.items).find(has_it)?;
@@ -238,8 +243,14 @@ impl Binder<'_> {
         } else {
             self.find_item(qualifier).ok()??
         };
+        let is_bare_row = qualifier.is_empty() && [&item.whole_row()] == found;
         let is_outermost = self.levels.first()?.items.iter().any(|it| std::ptr::eq(it, item));
-        Some(ColumnSource { relation: item.oid?, qualifier: item.name.clone(), is_outermost })
+        Some(ColumnSource {
+            relation: item.oid?,
+            qualifier: item.name.clone(),
+            is_outermost,
+            is_bare_row,
+        })
     }
 
     /// Call when a field is taken from a value by its name.

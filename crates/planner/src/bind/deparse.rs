@@ -100,7 +100,9 @@ impl Deparser<'_> {
         }
         let mut binder = Binder { keeps_casts: true, ..binder.storing() };
         let node = parse_expression(sql).ok()?;
-        self.whole(&binder.lone_expr(&node, Some(self.table), "a definition").ok()?)
+        let bound = binder.lone_expr(&node, Some(self.table), "a definition").ok()?;
+        // `tableoid` is bound as a number, which would be wrong once the table is restored.
+        self.whole(&bound).filter(|_| binder.table_oids.is_empty())
     }
 
     fn whole(&self, expr: &Expr) -> Option<String> {

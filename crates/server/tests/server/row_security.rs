@@ -121,8 +121,11 @@ async fn a_role_cannot_take_itself_off_a_policy() {
 async fn a_rename_that_a_policy_cannot_follow_is_refused() {
     let node = Node::writer();
     let client = node.client().await;
-    let script = "CREATE TABLE t (id int); CREATE TABLE m (k int);
+    let script =
+        "CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (id int, e e); CREATE TABLE m (k int);
+        CREATE POLICY label ON t USING (e = 'a');
         CREATE POLICY p ON t USING (id IN (SELECT k FROM m a JOIN m b USING (k)))";
     ask(&client, script).await;
+    assert_eq!(code(client.batch_execute("ALTER TYPE e RENAME VALUE 'a' TO 'b'").await), "0A000");
     assert_eq!(code(client.batch_execute("ALTER TABLE m RENAME k TO j").await), "0A000");
 }

@@ -119,7 +119,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         let spelt_out = is_spelt_out(cx, item, &statement.old_val);
         refuse(
             spelt_out,
-            "renaming an enum label that a default, constraint, index or view names",
+            "renaming an enum label that a default, constraint, index, policy or view names",
         )?;
         ty.labels[at].name = label.clone();
     } else {
@@ -146,7 +146,9 @@ fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     let users = dependents(&cx.catalog, ty);
     let in_relation = |relation: &Relation| {
         let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
+        let mut of_policies = relation.policies().iter().flat_map(|policy| policy.conditions());
         relation.definition().is_some_and(|view| may_spell(&view.query.sql, label))
+            || of_policies.any(|condition| may_spell(&condition.text.sql, label))
             || uses_type
                 && relation.clone().expressions_mut().iter().any(|e| may_spell(&e.sql, label))
     };

@@ -7,19 +7,19 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::mentions::{self, Kind, Mention};
-use ledgerline_catalog::parse::{Mode, parse, parse_expression};
+use ledgerline_catalog::parse::{Mode, parse, parse_expression, visit_nodes};
 use ledgerline_catalog::{Catalog, Namer, Oid, PolicyCondition, Relation, StoredSql};
 use ledgerline_planner::bind::{Binder, Choices, Read};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, SqlError, bail};
 use pg_query::NodeEnum;
-use pg_query::protobuf::Node;
+use pg_query::protobuf::{Node, SubLinkType};
 
 use crate::Context;
 use crate::ddl::deparse::deparse_expression;
 use crate::ddl::pin::{confirm_same, pin};
 use crate::ddl::stored_sql::{all_uses, dotted, freeze};
-use crate::ddl::syntax::required;
+use crate::ddl::syntax::{each, required};
 use crate::ddl::{meaning, view_groups};
 use crate::statement::{Plan, compile_bound};
 
@@ -54,7 +54,8 @@ pub(super) fn store(cx: &Context, table: &Relation, node: &Node) -> Result<Polic
     }
     let choices = required(&plan.choices)?;
     // A star must not take in the columns that are added later.
-    if let Some(expanded) = view_groups::without_stars(written, choices) {
+    let starless = without_unread_stars(written);
+    if let Some(expanded) = starless.or_else(|| view_groups::without_stars(written, choices)) {
         return store(cx, table, &Node { node: Some(expanded) });
     }
     let pinned = deparse_expression(&Node { node: Some(pin(cx, written, choices)?) })?;
@@ -77,6 +78,35 @@ pub(super) fn store(cx: &Context, table: &Relation, node: &Node) -> Result<Polic
     Ok(PolicyCondition { text, reads })
 }
 
+/// Empties the list of each `EXISTS (SELECT * …)`, whose columns may have no distinct names to be
+/// written out by. Returns `None` if there is none.
+fn without_unread_stars(condition: &NodeEnum) -> Option<NodeEnum> {
+    let mut has_star = false;
+    let mut empty = |node: &mut NodeEnum| {
+        if let NodeEnum::SubLink(link) = node
+            && link.sub_link_type() == SubLinkType::ExistsSublink
+            && let Some(NodeEnum::SelectStmt(query)) =
+                link.subselect.as_mut().and_then(|it| it.node.as_mut())
+            && [&query.sort_clause, &query.group_clause, &query.distinct_clause]
+                .iter()
+                .all(|it| it.is_empty())
+            && let [Node { node: Some(NodeEnum::ResTarget(only)) }] = &query.target_list[..]
+            && let Some(NodeEnum::ColumnRef(name)) =
+                only.val.as_ref().and_then(|it| it.node.as_ref())
+            && each!(name.fields, AStar).next().is_some()
+        {
+            query.target_list.clear();
+            has_star = true;
+        }
+    };
+    let copy = mentions::with_walk_stack(condition.encoded_len(), || {
+        let mut copy = condition.clone();
+        visit_nodes(&mut copy, &mut empty);
+        copy
+    });
+    has_star.then_some(copy)
+}
+
 /// Returns the text in the names of `to`. If it reads other relations, its columns are qualified, so
 /// that none which is added to one of those can take their place.
 fn respelled(stored: &StoredSql, choices: &Choices, from: &Namer, to: &Namer) -> Result<String> {
@@ -88,6 +118,9 @@ fn respelled(stored: &StoredSql, choices: &Choices, from: &Namer, to: &Namer) ->
         let new = to.catalog.relation(source.relation)?;
         let name = old.column_id(mention.name()).map_or(mention.name(), |id| &new.columns[id].name);
         let qualifier = if source.is_outermost { &new.name } else { &source.qualifier };
+        if source.is_bare_row {
+            return Some(quote_ident(qualifier));
+        }
         let is_qualified = reads_others || mention.parts.len() > 1;
         Some(dotted(&[qualifier.clone(), name.to_owned()][usize::from(!is_qualified)..]))
     };
