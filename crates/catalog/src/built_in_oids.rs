@@ -29,6 +29,8 @@ const SUPPORT_FUNCTIONS: &[(Oid, &str)] = &[
     (2291, "record_out"),
     (2402, "record_recv"),
     (2403, "record_send"),
+    (2597, "domain_in"),
+    (2598, "domain_recv"),
     (6179, "array_subscript_handler"),
 ];
 
@@ -47,6 +49,7 @@ pub fn family(ty: &Type) -> String {
     match ty {
         Array(_) => "array_".into(),
         Enum(_) => "enum_".into(),
+        Domain(domain) => family(&domain.under),
         Composite(_) => "record_".into(),
         Json | Jsonb | Numeric | Uuid | Inet | PgLsn | PgNodeTree | PgSnapshot | TxidSnapshot => {
             ty.name() + "_"

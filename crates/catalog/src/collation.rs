@@ -26,7 +26,7 @@ impl Collation {
                 return Err(SqlError::unsupported(format_args!("collation \"{other}\"")));
             }
         };
-        if ty.element().unwrap_or(ty).category() != Category::String {
+        if ty.innermost().category() != Category::String {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {ty}");
         }
         Ok(Some(collation))

@@ -120,9 +120,16 @@ impl Catalog {
     /// Returns the stored objects that `object` names, once for each mention. It must cover every
     /// edge of `ddl/dependency.rs`, and all that keeps a role from being dropped.
     pub fn references(&self, object: &Object) -> Vec<Oid> {
-        let types = object.types().into_iter().filter_map(|ty| self.type_definition(ty.oid()));
-        let mut named: Vec<Oid> = types.map(Object::oid).collect();
+        let mut named: Vec<Oid> = Vec::new();
+        // Whoever changes a type must find every table that stores it, however deep inside another.
+        for ty in object.types() {
+            ty.any_part(&mut |part| {
+                named.extend(self.type_definition(part.oid()).map(Object::oid));
+                false
+            });
+        }
         match object {
+            Object::Domain(domain) => named.extend(domain.expressions().flat_map(|sql| &sql.uses)),
             Object::Relation(relation) => add_named_by(relation, &mut named),
             Object::Function(function) => {
                 named.extend(function.bound.iter().flat_map(|body| &body.uses));
@@ -196,6 +203,7 @@ fn names(object: &Object) -> Vec<Name<'_>> {
         Object::Subscription(it) => vec![Name::Subscription(&it.name)],
         Object::Role(role) => vec![Name::Role(&role.name)],
         Object::Enum(ty) => vec![Name::Class(ty.schema, &ty.name)],
+        Object::Domain(it) => vec![Name::Class(it.schema, &it.name)],
         Object::Function(function) => {
             let extension = function.extension.as_deref().map(Name::Extension);
             extension.into_iter().chain([Name::Function(function.schema, &function.name)]).collect()

@@ -37,6 +37,9 @@ pub struct ColumnDescription {
     /// The schema of a type that is not built in.
     #[serde(default, skip_serializing_if = "is_default")]
     pub type_schema: Option<String>,
+    /// The same for the base type of a domain.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub base_schema: Option<String>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub typmod: Option<i32>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -53,11 +56,16 @@ impl Catalog {
         if !self.is_captured(table) {
             return None;
         }
+        let schema_of = |ty: &Type| {
+            let schema = self.type_definition(ty.oid()).and_then(Object::schema);
+            schema.map(|schema| self.schema_name(schema).to_owned())
+        };
         let column = |column: &Column| ColumnDescription {
             name: column.name.clone(),
             ty: column.ty.clone(),
-            type_schema: (self.type_definition(column.ty.oid()).and_then(Object::schema))
-                .map(|schema| self.schema_name(schema).to_owned()),
+            type_schema: schema_of(&column.ty),
+            base_schema: schema_of(column.ty.base())
+                .filter(|_| matches!(column.ty, Type::Domain(_))),
             typmod: Some(column.typmod).filter(|typmod| *typmod >= 0),
             missing: column.missing.clone(),
             generated: column.generated,

@@ -11,6 +11,7 @@ mod constraint;
 mod database;
 mod default_grants;
 mod description;
+mod domain;
 pub mod encoding;
 mod engine_error;
 mod function;
@@ -48,6 +49,7 @@ pub use constraint::{
 pub use database::{Database, DatabaseId, LoginSettings};
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use description::{ColumnDescription, TableDescription};
+pub use domain::Domain;
 pub use engine_error::{EngineResult, engine_error};
 pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use names::Namer;

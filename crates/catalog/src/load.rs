@@ -142,7 +142,7 @@ pub(crate) fn needs_linking(old: Option<&Object>, new: Option<&Object>) -> bool 
     // Linking goes through the whole catalog, and `CREATE TABLE` alone saves its table several times.
     let redefines_type = match (old, new) {
         (Some(Object::Relation(old)), Object::Relation(new)) => !has_same_row_type(old, new),
-        (old, _) => matches!(old, Some(Object::Enum(_) | Object::Relation(_))),
+        (old, _) => matches!(old, Some(Object::Enum(_) | Object::Domain(_) | Object::Relation(_))),
     };
     redefines_type || new.types().iter().any(|ty| ty.oid() >= FIRST_USER_OID)
 }

@@ -77,6 +77,7 @@ impl Namer {
     fn type_parts(&self, ty: &Type) -> Option<(Oid, &str)> {
         match self.catalog.type_definition(ty.oid())? {
             Object::Enum(ty) => Some((ty.schema, &ty.name)),
+            Object::Domain(domain) => Some((domain.schema, &domain.name)),
             Object::Relation(relation) => Some((relation.schema, &relation.name)),
             _ => None,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, DATABASE_OWNER, Database, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
+    Acl, DATABASE_OWNER, Database, Domain, Function, Grant, Oid, PUBLIC, PUBLIC_SCHEMA, Privileges,
     Publication, Relation, Role, Secured, Subscription,
 };
 
@@ -70,6 +70,7 @@ pub enum Object {
     Role(Arc<Role>),
     Publication(Arc<Publication>),
     Subscription(Arc<Subscription>),
+    Domain(Arc<Domain>),
 }
 
 impl Object {
@@ -86,6 +87,7 @@ impl Object {
             Object::Relation(it) => Some(&**it),
             Object::Function(it) => Some(&**it),
             Object::Enum(it) => Some(&**it),
+            Object::Domain(it) => Some(&**it),
             Object::Publication(it) => Some(&**it),
             Object::Subscription(it) => Some(&**it),
             Object::Role(_) => None,
@@ -105,6 +107,7 @@ impl Object {
             Object::Relation(it) => fields!(it),
             Object::Function(it) => fields!(it),
             Object::Enum(it) => fields!(it),
+            Object::Domain(it) => fields!(it),
             Object::Publication(it) => fields!(it),
             Object::Subscription(it) => fields!(it),
             Object::Role(_) => None,
@@ -117,6 +120,7 @@ impl Object {
             Object::Relation(it) => Some(it.schema),
             Object::Function(it) => Some(it.schema),
             Object::Enum(it) => Some(it.schema),
+            Object::Domain(it) => Some(it.schema),
             _ => None,
         }
     }
@@ -128,6 +132,7 @@ impl Object {
             Object::Relation(relation) => relation.oid,
             Object::Function(function) => function.oid,
             Object::Enum(ty) => ty.oid,
+            Object::Domain(domain) => domain.oid,
             Object::Role(role) => role.oid,
             Object::Publication(publication) => publication.oid,
             Object::Subscription(subscription) => subscription.oid,
@@ -147,5 +152,6 @@ macro_rules! into_object {
 
 into_object!(
     Database => Database, Schema => Schema, Relation => Relation, Function => Function,
-    EnumType => Enum, Role => Role, Publication => Publication, Subscription => Subscription
+    EnumType => Enum, Role => Role, Publication => Publication, Subscription => Subscription,
+    Domain => Domain
 );

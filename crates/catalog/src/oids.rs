@@ -106,6 +106,7 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
     match object {
         Object::Database(database) => oids.extend(database.default_grants.iter().map(|it| it.oid)),
         Object::Enum(ty) => oids.extend(ty.labels.iter().map(|it| it.oid).chain([ty.array_oid])),
+        Object::Domain(it) => oids.extend(it.checks.iter().map(|it| it.oid).chain([it.oid + 1])),
         Object::Relation(relation) => {
             oids.extend(relation.oid + 1..relation.oid + Relation::OIDS);
             let Some(table) = relation.table() else { return };

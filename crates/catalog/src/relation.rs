@@ -255,6 +255,11 @@ impl Relation {
         self.columns.iter().enumerate().filter(|(_, column)| !column.dropped)
     }
 
+    /// Whether the type of a column, or any that it is made of, passes the test.
+    pub fn stores(&self, mut test: impl FnMut(&Type) -> bool) -> bool {
+        self.columns.iter().any(|column| column.ty.any_part(&mut test))
+    }
+
     pub fn column_id(&self, name: &str) -> Option<ColumnId> {
         self.live_columns().find(|(_, column)| column.name == name).map(|(id, _)| id)
     }

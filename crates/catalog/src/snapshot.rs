@@ -14,7 +14,7 @@ use crate::load::Stored;
 use crate::partition::Siblings;
 use crate::store::{Header, Origin};
 use crate::{
-    Database, DatabaseId, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG,
+    Database, DatabaseId, Domain, EnumType, ForeignKey, Function, Index, Object, Oid, PG_CATALOG,
     Privileges, Publication, Relation, Role, Schema, Subscription, denied,
 };
 
@@ -52,7 +52,8 @@ struct Names {
     /// Indexes share this name space with relations.
     relations: SharedMap<String, Oid>,
     functions: SharedMap<String, Vec<Oid>>,
-    enums: SharedMap<String, Oid>,
+    /// Enums and domains.
+    types: SharedMap<String, Oid>,
 }
 
 /// Each is drawn at random when the objects that it covers change.
@@ -141,6 +142,7 @@ impl Catalog {
     by_oid!(relation, relations, Relation, Relation);
     by_oid!(function, functions, Function, Function);
     by_oid!(enum_type, enum_types, Enum, EnumType);
+    by_oid!(domain, domains, Domain, Domain);
     by_oid!(role, roles, Role, Role);
 
     pub fn object(&self, oid: Oid) -> Option<&Object> {
@@ -403,20 +405,22 @@ impl Catalog {
         Ok(found)
     }
 
-    pub fn enum_in(&self, schema: Oid, name: &str) -> Option<&Arc<EnumType>> {
-        self.enum_type(*self.names.get(&schema)?.enums.get(name)?)
+    /// Returns the enum or the domain with this name.
+    pub fn type_in(&self, schema: Oid, name: &str) -> Option<&Object> {
+        self.object(*self.names.get(&schema)?.types.get(name)?)
     }
 
-    pub fn find_enum(
+    pub fn find_enum_or_domain(
         &self,
         path: &SearchPath,
         schema: &str,
         name: &str,
-    ) -> Result<Option<&Arc<EnumType>>> {
+    ) -> Result<Option<&Object>> {
         let candidates = self.candidates(path, schema)?;
-        let found = candidates.iter().find_map(|names| self.enum_type(*names.enums.get(name)?));
-        self.confirm_same_meaning(path, found.map(|it| it.oid), |catalog, path| {
-            catalog.find_enum(path, schema, name).into_iter().flatten().map(|it| it.oid).collect()
+        let found = candidates.iter().find_map(|names| self.object(*names.types.get(name)?));
+        self.confirm_same_meaning(path, found.map(Object::oid), |catalog, path| {
+            let found = catalog.find_enum_or_domain(path, schema, name);
+            found.into_iter().flatten().map(Object::oid).collect()
         })?;
         Ok(found)
     }
@@ -437,7 +441,10 @@ impl Catalog {
                 drop(self.subscriptions.insert(it.name.clone(), it.clone()))
             }
             Object::Role(role) => drop(self.roles.insert(role.name.clone(), oid)),
-            Object::Enum(ty) => drop(self.names_mut(ty.schema).enums.insert(ty.name.clone(), oid)),
+            Object::Enum(ty) => drop(self.names_mut(ty.schema).types.insert(ty.name.clone(), oid)),
+            Object::Domain(it) => {
+                self.names_mut(it.schema).types.insert(it.name.clone(), oid);
+            }
             Object::Function(function) => {
                 let names = self.names_mut(function.schema);
                 let overloads = names.functions.entry(function.name.clone()).or_default();
@@ -470,7 +477,8 @@ impl Catalog {
             Some(Object::Publication(it)) => drop(self.publications.remove(&it.name)),
             Some(Object::Subscription(it)) => drop(self.subscriptions.remove(&it.name)),
             Some(Object::Role(role)) => drop(self.roles.remove(&role.name)),
-            Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).enums.remove(&ty.name)),
+            Some(Object::Enum(ty)) => drop(self.names_mut(ty.schema).types.remove(&ty.name)),
+            Some(Object::Domain(it)) => drop(self.names_mut(it.schema).types.remove(&it.name)),
             Some(Object::Function(function)) => {
                 remove_from(&mut self.names_mut(function.schema).functions, &function.name, oid);
             }
@@ -500,7 +508,7 @@ impl Catalog {
 
 impl Names {
     fn is_empty(&self) -> bool {
-        self.relations.is_empty() && self.functions.is_empty() && self.enums.is_empty()
+        self.relations.is_empty() && self.functions.is_empty() && self.types.is_empty()
     }
 }
 

@@ -139,6 +139,7 @@ impl Catalog {
             && newest.references_to(table) == seen.references_to(table)
             && seen.has_same_partitions(newest, table)
             && !seen.relation(table).is_some_and(|it| self.has_enum(it, has_swapped_labels))
+            && !seen.relation(table).is_some_and(|it| seen.lacks_domain_constraint(newest, it))
         {
             return Ok(());
         }
@@ -157,21 +158,20 @@ impl Catalog {
     /// Whether any enum in a table's columns passes a test of its versions in the snapshot and now.
     fn has_enum(&self, table: &Relation, test: fn(&EnumType, &EnumType) -> bool) -> bool {
         let Some(Sources { in_snapshot, newest }) = &self.sources else { return false };
-        let mut pending: Vec<_> = table.live_columns().map(|(_, column)| &column.ty).collect();
-        while let Some(ty) = pending.pop() {
-            match ty {
-                Type::Array(element) => pending.push(element),
-                Type::Composite(row) => pending.extend(row.fields.iter().map(|field| &field.ty)),
-                Type::Enum(ty) => {
-                    let versions = in_snapshot.enum_type(ty.oid).zip(newest.enum_type(ty.oid));
-                    if versions.is_some_and(|(was, is)| test(was, is)) {
-                        return true;
-                    }
-                }
-                _ => {}
-            }
-        }
-        false
+        table.stores(|ty| {
+            let Type::Enum(ty) = ty else { return false };
+            let versions = in_snapshot.enum_type(ty.oid).zip(newest.enum_type(ty.oid));
+            versions.is_some_and(|(was, is)| test(was, is))
+        })
+    }
+
+    /// Whether a domain in a table's columns has a constraint in `newest` that it has not here.
+    fn lacks_domain_constraint(&self, newest: &Catalog, table: &Relation) -> bool {
+        table.stores(|ty| {
+            let Type::Domain(ty) = ty else { return false };
+            let versions = self.domain(ty.oid).zip(newest.domain(ty.oid));
+            versions.is_some_and(|(was, is)| is.is_stricter_than(was))
+        })
     }
 
     /// Whether the columns of any of these tables have changed since the transaction's snapshot.

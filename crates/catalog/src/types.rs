@@ -1,11 +1,13 @@
 //! Types in the catalog: stored by oid, and held in memory with their labels and fields.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ledgerline_value::{self as value, CompositeType, Field, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, TypeName, a_const};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -87,6 +89,7 @@ impl Object {
             Object::Function(function) => {
                 function.parameters.iter().map(|p| &p.ty).chain([&function.returns]).collect()
             }
+            Object::Domain(domain) => vec![&domain.under],
             _ => Vec::new(),
         }
     }
@@ -111,20 +114,23 @@ impl Object {
                 }
                 visit(&mut function.returns);
             }
+            Object::Domain(domain) => visit(&mut Arc::make_mut(domain).under),
             _ => {}
         }
     }
 }
 
 impl Catalog {
-    /// Returns the enum or relation that defines a user's type, or the element of its array.
+    /// Returns the object that defines a user's type, or the element of its array.
     pub fn type_definition(&self, oid: Oid) -> Option<&Object> {
         if oid < FIRST_USER_OID {
             return None;
         }
         let (&defined, object) = self.objects.range(..=oid).next_back()?;
         match (object, oid - defined) {
-            (Object::Enum(_), 0 | 1) | (Object::Relation(_), 1 | 2) => Some(object),
+            (Object::Enum(_) | Object::Domain(_), 0 | 1) | (Object::Relation(_), 1 | 2) => {
+                Some(object)
+            }
             _ => None,
         }
     }
@@ -133,6 +139,7 @@ impl Catalog {
     pub fn type_by_oid(&self, oid: Oid) -> Option<Type> {
         let ty = match self.type_definition(oid) {
             Some(Object::Enum(ty)) => ty.to_type(),
+            Some(Object::Domain(domain)) => domain.to_type(),
             Some(Object::Relation(relation)) => relation.row_type(),
             _ => return Type::from_oid(oid),
         };
@@ -145,25 +152,38 @@ impl Catalog {
         is_users.then(|| self.type_by_oid(ty.oid())).flatten().map_or(Cow::Borrowed(ty), Cow::Owned)
     }
 
-    /// Gives each mention of a user's type its present labels or fields. Relations
-    /// go first, since a function may take one's row type, and a column cannot.
+    /// Gives each mention of a user's type its present labels or fields.
     pub(crate) fn link_types(&mut self) {
         let mentions = |object: &&Object| object.types().iter().any(|t| t.oid() >= FIRST_USER_OID);
-        let mut users: Vec<Object> = self.objects.values().filter(mentions).cloned().collect();
-        users.sort_by_key(|object| matches!(object, Object::Function(_)));
+        let mut unlinked: BTreeSet<Oid> =
+            self.objects.values().filter(mentions).map(Object::oid).collect();
         // All mentions share one copy, since a type may be far larger than its name.
-        let mut types = rustc_hash::FxHashMap::default();
-        for mut object in users {
-            object.for_each_type(|ty| {
-                if ty.oid() >= FIRST_USER_OID
-                    && let Some(linked) =
-                        types.entry(ty.oid()).or_insert_with(|| self.type_by_oid(ty.oid()))
-                {
-                    *ty = linked.clone();
-                }
-            });
-            self.objects.insert(object.oid(), object);
+        let mut types = FxHashMap::default();
+        while let Some(&oid) = unlinked.first() {
+            self.link(oid, &mut unlinked, &mut types);
         }
+    }
+
+    /// Links one object, after those that define the types which it mentions.
+    fn link(
+        &mut self,
+        oid: Oid,
+        unlinked: &mut BTreeSet<Oid>,
+        types: &mut FxHashMap<Oid, Option<Type>>,
+    ) {
+        let Some(mut object) = unlinked.take(&oid).and_then(|oid| self.object(oid)).cloned() else {
+            return;
+        };
+        object.for_each_type(|ty| {
+            let Some(definition) = self.type_definition(ty.oid()).map(Object::oid) else { return };
+            self.link(definition, unlinked, types);
+            if let Some(linked) =
+                types.entry(ty.oid()).or_insert_with(|| self.type_by_oid(ty.oid()))
+            {
+                *ty = linked.clone();
+            }
+        });
+        self.objects.insert(oid, object);
     }
 
     /// Returns the type that a name means. `schema` is empty if the name is unqualified.
@@ -171,7 +191,7 @@ impl Catalog {
         if schema.is_empty() || schema == self.schema_name(PG_CATALOG) {
             if let Some(ty) = Type::from_name(name) {
                 let hides = |&it: &Oid| {
-                    self.enum_in(it, name).is_some()
+                    self.type_in(it, name).is_some()
                         || self.class_in(it, name).is_some_and(|oid| self.relation(oid).is_some())
                 };
                 if schema.is_empty() && path.before_builtins().iter().any(hides) {
@@ -194,8 +214,8 @@ impl Catalog {
             }
             _ => {}
         }
-        if let Some(ty) = self.find_enum(path, schema, name)? {
-            return Ok(Some(ty.to_type()));
+        if let Some(definition) = self.find_enum_or_domain(path, schema, name)? {
+            return Ok(self.type_by_oid(definition.oid()));
         }
         let relation = self.find_class(path, schema, name)?.and_then(|oid| self.relation(oid));
         Ok(relation.map(|relation| relation.row_type()))
@@ -234,7 +254,9 @@ impl Catalog {
             }
             _ => bail!(SYNTAX_ERROR, "improper type name: {}", parts.join(".")),
         };
-        Ok((if name.array_bounds.is_empty() { ty } else { ty.array() }, typmod))
+        let ty = if name.array_bounds.is_empty() { ty } else { ty.array() };
+        ty.check_nesting()?;
+        Ok((ty, typmod))
     }
 }
 

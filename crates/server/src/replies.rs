@@ -82,9 +82,11 @@ impl Replies {
                 put_string(body, &column.name);
                 body.extend(column.origin.0.to_be_bytes());
                 body.extend(column.origin.1.to_be_bytes());
-                body.extend(column.ty.oid().to_be_bytes());
+                // A client is told the type beneath a domain, which is one that it can decode.
+                let (ty, typmod) = column.ty.base_with(column.typmod);
+                body.extend(ty.oid().to_be_bytes());
                 body.extend(column.ty.length().to_be_bytes());
-                body.extend(column.typmod.to_be_bytes());
+                body.extend(typmod.to_be_bytes());
                 body.extend([0, formats.is_binary(index).into()]);
             }
         });
@@ -136,6 +138,7 @@ impl Replies {
             (b's', error.schema.as_deref()),
             (b't', error.table.as_deref()),
             (b'c', error.column.as_deref()),
+            (b'd', error.data_type.as_deref()),
             (b'n', error.constraint.as_deref()),
             (b'R', error.routine),
         ];

@@ -52,6 +52,7 @@ pub struct ExecState {
     pub(crate) tables_in_use: TablesInUse,
     pub(crate) paused_queries: crate::routine::PausedQueries,
     pub(crate) action_plans: ActionPlans,
+    pub(crate) domain_tests: crate::exec::domain::DomainTests,
     /// How many triggers are running, one inside another.
     pub(crate) trigger_depth: i32,
     /// The transaction's id, once it has asked for one.

@@ -35,14 +35,27 @@ enum Method {
     Text,
     Items(Box<Cast>),
     Fields(Arc<CompositeType>, Coercion),
+    /// The result is fitted to the modifier of a domain.
+    Fit {
+        cast: Box<Cast>,
+        typmod: i32,
+        explicit: bool,
+    },
 }
 
 impl Cast {
     /// Finds the cast between two types, if there is one that `allowed` permits. `unknown` casts
-    /// implicitly to every type, by parsing.
+    /// implicitly to every type, by parsing. A domain casts as its base type does, and the caller
+    /// tests its constraints.
     pub fn find(from: &Type, to: &Type, allowed: Coercion) -> Option<Cast> {
+        let (from, (to, typmod)) = (from.base(), to.base_with(crate::NO_TYPMOD));
         let (method, needed) = method(from, to, allowed)?;
-        (needed <= allowed).then(|| Cast { from: from.clone(), to: to.clone(), method })
+        let by = |method| Cast { from: from.clone(), to: to.clone(), method };
+        let explicit = allowed == Coercion::Explicit;
+        (needed <= allowed).then(|| match typmod {
+            crate::NO_TYPMOD => by(method),
+            _ => by(Method::Fit { cast: Box::new(by(method)), typmod, explicit }),
+        })
     }
 
     /// Whether values pass unchanged, as from `integer` to `bigint`.
@@ -60,7 +73,7 @@ impl Cast {
                 ty.is_reg()
                     || matches!(ty.category(), DateTime | Timespan | Array | Composite | Enum)
             }),
-            Method::Items(cast) => return cast.volatility(),
+            Method::Items(cast) | Method::Fit { cast, .. } => return cast.volatility(),
             Method::Fields(..) => true,
         };
         if stable { Volatility::Stable } else { Volatility::Immutable }
@@ -78,6 +91,9 @@ impl Cast {
             },
             (Method::Items(cast), Value::Array(array)) => {
                 array.map(|item| cast.apply(context, item.clone())).map(Value::from)
+            }
+            (Method::Fit { cast, typmod, explicit }, _) => {
+                crate::apply_typmod(cast.apply(context, value)?, &self.to, *typmod, *explicit)
             }
             (Method::Fields(fields, allowed), _) => {
                 self.apply_to_fields(context, &value, fields, *allowed)

@@ -65,6 +65,7 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    pub data_type: Option<String>,
     /// The function of PostgreSQL's that raises this error, where drivers act on its name.
     pub routine: Option<&'static str>,
     /// Whether no `EXCEPTION` block may catch it.
@@ -100,6 +101,7 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            data_type: None,
             routine: None,
             escapes_handlers: false,
             reason: None,
@@ -182,9 +184,11 @@ impl ErrorFields {
             table,
             column,
             constraint,
+            data_type,
         } = self;
-        let texts =
-            [detail, hint, context, schema, table, column, constraint].into_iter().flatten();
+        let texts = [detail, hint, context, schema, table, column, constraint, data_type]
+            .into_iter()
+            .flatten();
         size_of::<ErrorFields>() + message.len() + texts.map(String::len).sum::<usize>()
     }
 }

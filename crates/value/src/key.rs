@@ -60,6 +60,7 @@ pub fn encode(out: &mut Vec<u8>, value: &Value, order: Order) {
 /// cannot where equal values differ: `1.0` and `1.00`, `0` and `-0`, `1 day` and `24 hours`.
 pub fn is_exact(ty: &Type) -> bool {
     use Type::*;
+    let ty = ty.base();
     ty.is_integer()
         || matches!(ty, Bool | Oid | Text | Varchar | Name | Char | Bytea | Uuid | Enum(_))
         || matches!(ty, Date | Time | Timestamp | TimestampTz)

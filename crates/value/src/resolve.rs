@@ -137,6 +137,10 @@ fn narrow<'a, T>(
         return candidates;
     }
     candidates.retain(|(_, signature)| accepts(signature, args));
+    // From here on a domain counts as its base type.
+    if args.iter().any(|arg| matches!(arg, Type::Domain(_))) {
+        return narrow(candidates, &bases(args), &bases(exact));
+    }
     keep_most(&mut candidates, args, |arg, param| arg == param);
     keep_most(&mut candidates, args, |arg, param| {
         arg == param || (param.is_preferred() && param.category() == arg.category())
@@ -152,6 +156,10 @@ fn narrow<'a, T>(
         }
     }
     candidates
+}
+
+fn bases(types: &[Type]) -> Vec<Type> {
+    types.iter().map(|ty| ty.base().clone()).collect()
 }
 
 fn keep_most<T>(candidates: &mut Candidates<T>, args: &[Type], good: fn(&Type, &Type) -> bool) {
@@ -211,9 +219,9 @@ impl Bindings {
         for (arg, param) in signature.pairs(args).filter(|(arg, _)| **arg != Type::Unknown) {
             match param {
                 Type::AnyCompatible => compatible.push(arg.clone()),
-                Type::AnyCompatibleArray => compatible.push(arg.element()?.clone()),
+                Type::AnyCompatibleArray => compatible.push(arg.base().element()?.clone()),
                 _ if param.is_polymorphic() => {
-                    let found = if *param == Type::AnyArray { arg.element()? } else { arg };
+                    let found = if *param == Type::AnyArray { arg.base().element()? } else { arg };
                     if *element.get_or_insert(found) != found {
                         return None;
                     }
@@ -223,7 +231,7 @@ impl Bindings {
         }
         let has = |param| signature.params.contains(&param);
         if has(Type::AnyEnum) && !matches!(element, Some(Type::Enum(_)))
-            || has(Type::AnyNonArray) && element.is_some_and(|ty| ty.element().is_some())
+            || has(Type::AnyNonArray) && element.is_some_and(|ty| ty.base().element().is_some())
         {
             return None;
         }
@@ -268,7 +276,13 @@ fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result
 
 /// Returns the type of a `UNION`, `CASE`, `COALESCE`, `VALUES` or `ARRAY`, which `construct` names.
 pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
-    let known = || types.iter().filter(|ty| **ty != Type::Unknown);
+    // A domain is kept only if all have it, since any other value might break its constraints.
+    if let [first @ Type::Domain(_), rest @ ..] = types
+        && rest.iter().all(|ty| ty == first)
+    {
+        return Ok(first.clone());
+    }
+    let known = || types.iter().map(Type::base).filter(|ty| **ty != Type::Unknown);
     let mut chosen = known().next().unwrap_or(&Type::Text);
     if known().all(|ty| ty == chosen) {
         return Ok(chosen.clone());

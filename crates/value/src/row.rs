@@ -206,8 +206,15 @@ pub(crate) fn from_int(value: i64, ty: &Type) -> Result<Value> {
         Type::TimestampTz => Value::TimestampTz(value),
         Type::Float4 => Value::Float4(f32::from_bits(value as u32)),
         Type::Float8 => Value::Float8(f64::from_bits(value as u64)),
+        Type::Domain(domain) => return domain_from_int(value, domain),
         _ => return Err(damaged()),
     })
+}
+
+/// Keeps the recursion out of [`from_int`], so that it can be inlined.
+#[inline(never)]
+fn domain_from_int(value: i64, domain: &crate::DomainType) -> Result<Value> {
+    from_int(value, &domain.under)
 }
 
 pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
@@ -229,6 +236,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
             micros: take_int(input)?,
         }),
         Enum(ty) => ty.by_rank(bytes)?,
+        Domain(domain) => from_bytes(bytes, &domain.under)?,
         AnyEnum => {
             let Column::Bytes(rank) = take(input)? else { return Err(damaged()) };
             Value::Enum(Arc::new(EnumLabel { rank: rank.to_vec(), name: utf8(input)?.into() }))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Text, Value, error};
+use crate::{DomainType, Result, Text, Value, error};
 
 pub type Oid = u32;
 
@@ -40,6 +40,7 @@ macro_rules! types {
             Enum(Arc<EnumType>),
             /// A table's row type, or a record whose fields are known.
             Composite(Arc<CompositeType>),
+            Domain(Arc<DomainType>),
             $($variant,)*
         }
 
@@ -52,6 +53,7 @@ macro_rules! types {
                     $(Type::$variant => $oid,)*
                     Type::Array(element) => element.array_oid(),
                     Type::Enum(ty) => ty.oid,
+                    Type::Domain(ty) => ty.oid,
                     Type::Composite(ty) => ty.oid,
                 }
             }
@@ -62,6 +64,7 @@ macro_rules! types {
                     $(Type::$variant => $array,)*
                     Type::Array(_) => 0,
                     Type::Enum(ty) => ty.array_oid,
+                    Type::Domain(ty) => ty.array_oid,
                     Type::Composite(ty) => ty.array_oid,
                 }
             }
@@ -72,6 +75,7 @@ macro_rules! types {
                     $(Type::$variant => $name.into(),)*
                     Type::Array(element) => format!("_{}", element.name()),
                     Type::Enum(ty) => ty.name.clone(),
+                    Type::Domain(ty) => ty.name.clone(),
                     Type::Composite(ty) => ty.name.clone(),
                 }
             }
@@ -82,6 +86,7 @@ macro_rules! types {
                 match self {
                     $(Type::$variant => $length,)*
                     Type::Enum(_) => 4,
+                    Type::Domain(ty) => ty.under.length(),
                     Type::Array(_) | Type::Composite(_) => -1,
                 }
             }
@@ -91,6 +96,7 @@ macro_rules! types {
                     $(Type::$variant => Category::$category,)*
                     Type::Array(_) => Category::Array,
                     Type::Enum(_) => Category::Enum,
+                    Type::Domain(ty) => ty.under.category(),
                     Type::Composite(_) => Category::Composite,
                 }
             }
@@ -123,6 +129,7 @@ macro_rules! types {
                     $(Type::$variant => f.write_str($shown),)*
                     Type::Array(element) => write!(f, "{element}[]"),
                     Type::Enum(ty) => f.write_str(&ty.name),
+                    Type::Domain(ty) => f.write_str(&ty.name),
                     Type::Composite(ty) => f.write_str(&ty.name),
                 }
             }
@@ -268,6 +275,7 @@ impl Type {
                 false
             }
             Type::Array(element) => element.is_ordered(),
+            Type::Domain(ty) => ty.under.is_ordered(),
             Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),
             _ => true,
         }
@@ -282,6 +290,7 @@ enum StoredType {
     Array(Arc<Type>),
     Enum(Arc<EnumType>),
     Composite(Arc<CompositeType>),
+    Domain(Arc<DomainType>),
 }
 
 impl From<Type> for StoredType {
@@ -289,6 +298,7 @@ impl From<Type> for StoredType {
         match ty {
             Type::Array(element) => Self::Array(element),
             Type::Enum(ty) => Self::Enum(ty),
+            Type::Domain(ty) => Self::Domain(ty),
             Type::Composite(ty) => Self::Composite(ty),
             builtin => Self::Builtin(builtin.oid()),
         }
@@ -303,6 +313,7 @@ impl TryFrom<StoredType> for Type {
             StoredType::Builtin(oid) => Type::from_oid(oid).ok_or("no built-in type has this OID"),
             StoredType::Array(element) => Ok(Type::Array(element)),
             StoredType::Enum(ty) => Ok(Type::Enum(ty)),
+            StoredType::Domain(ty) => Ok(Type::Domain(ty)),
             StoredType::Composite(ty) => Ok(Type::Composite(ty)),
         }
     }

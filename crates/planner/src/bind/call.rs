@@ -399,9 +399,11 @@ impl Binder<'_> {
             Callee::Builtin(function) if function.refused => {
                 return Err(SqlError::unsupported(format!("{name} with these arguments")));
             }
-            Callee::Builtin(function) => {
-                applied(function, args, row_type(&function.columns, returns))
-            }
+            Callee::Builtin(function) => self.with_filled_row_tested(applied(
+                function,
+                args,
+                row_type(&function.columns, returns),
+            ))?,
             Callee::System(function) => {
                 let ty = match returns {
                     ty if function.signature.params == [Type::AnyArray] => {
@@ -424,6 +426,11 @@ impl Binder<'_> {
                 self.routine_call(function, args, &order, returns)?
             }
         })
+    }
+
+    /// The rows of a set are tested as they are made, since no expression may enclose the call.
+    pub(super) fn with_filled_row_tested(&mut self, call: Expr) -> Result<Expr> {
+        if call.fills_rows() && !call.returns_set() { self.tested_as_input(call) } else { Ok(call) }
     }
 
     /// Whether a candidate that stands earlier in the search path takes `count` arguments of the same

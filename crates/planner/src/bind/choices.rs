@@ -122,6 +122,7 @@ fn add_enums(ty: &Type, enums: &mut BTreeSet<Oid>) {
     match ty {
         Type::Enum(_) => enums.extend([ty.oid()]),
         Type::Array(element) => add_enums(element, enums),
+        Type::Domain(domain) => add_enums(&domain.under, enums),
         Type::Composite(row) => row.fields.iter().for_each(|field| add_enums(&field.ty, enums)),
         _ => {}
     }
@@ -155,9 +156,10 @@ impl Binder<'_> {
             }
             None => inputs.get(at).map(|it| &it.ty),
         };
-        // An explicit cast of a row would cut its long strings short.
-        let converts =
-            |from: &Type, to: &Type| from != to && !matches!(to, Type::Record | Type::Composite(_));
+        // An explicit cast to a row or a domain would cut its long strings short.
+        let converts = |from: &Type, to: &Type| {
+            from != to && !matches!(to, Type::Record | Type::Composite(_)) && !to.holds_domain()
+        };
         let conversion = |(at, ty)| parameter(at).filter(|to| converts(ty, to)).cloned();
         let conversions = given.iter().enumerate().map(conversion).collect();
         choices.calls.insert(call.location, RoutineCall { function: function.oid, conversions });

@@ -13,7 +13,7 @@ use crate::expr::{Expr, Kind};
 use crate::moment::OVER_A_DAY;
 
 pub fn involves_time(ty: &Type) -> bool {
-    match ty {
+    match ty.base() {
         Type::Array(element) => involves_time(element),
         Type::Composite(ty) => ty.fields.iter().any(|field| involves_time(&field.ty)),
         ty => ty.category() == Category::DateTime,
@@ -63,6 +63,19 @@ impl Binder<'_> {
                 Expr::new(Kind::Row(target.fields.clone()), args, ty.clone()).at(location)
             }));
         }
+        // A client's parameter takes the domain itself for its type.
+        let is_inferred = expr.ty == Type::Unknown
+            && matches!(expr.kind, Kind::Param(at) if !self.is_parameterized(at));
+        if matches!(ty, Type::Domain(_)) && !is_inferred {
+            return self.try_coerce_to_domain(expr, ty, how);
+        }
+        let from = expr.ty.clone();
+        self.try_cast(expr, ty, how)?.map(|it| self.with_domain_tests(it, &from, ty)).transpose()
+    }
+
+    /// The part of [`Binder::try_coerce`] that converts the value, and tests no domain.
+    fn try_cast(&mut self, expr: Expr, ty: &Type, how: Coercion) -> Result<Option<Expr>> {
+        let location = expr.location;
         let Some(cast) = Cast::find(&expr.ty, ty, how) else { return Ok(None) };
         let retyped = |expr: Expr| expr.with_type(ty.clone());
         match &expr.kind {

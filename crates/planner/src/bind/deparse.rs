@@ -133,6 +133,9 @@ impl Deparser<'_> {
             return self.infix(expr, symbol);
         }
         match &expr.kind {
+            Kind::Column(_) if self.table.oid == ledgerline_catalog::Domain::VALUE_ROW => {
+                Some("VALUE".into())
+            }
             Kind::Column(id) => Some(quote_ident(&self.table.columns.get(id.0)?.name)),
             Kind::Const(value) => Some(self.constant(value, &expr.ty, -1)),
             Kind::And => self.infix(expr, "AND"),
@@ -150,7 +153,8 @@ impl Deparser<'_> {
                     if *all { "ALL" } else { "ANY" }
                 ))
             }
-            Kind::Cast(_) | Kind::Fit { .. } => self.cast(expr),
+            Kind::Domain(_) if expr.args[0].ty == expr.ty => self.bare(&expr.args[0]),
+            Kind::Cast(_) | Kind::Fit { .. } | Kind::Domain(_) => self.cast(expr),
             Kind::Case => {
                 let mut text = "\nCASE".to_owned();
                 for part in expr.args.chunks(2) {

@@ -175,7 +175,10 @@ impl Binder<'_> {
         }
         let params = &mut self.found.params;
         params.resize(params.len().max(at + 1), None);
-        Ok(Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown)))
+        let value =
+            Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown));
+        // A routine's arguments and a foreign key's values have been tested already.
+        if open && self.reader.is_some() { self.tested_as_input(value) } else { Ok(value) }
     }
 
     fn logic(&mut self, logic: &BoolExpr) -> Result<Expr> {
@@ -217,15 +220,16 @@ impl Binder<'_> {
 
     fn cast(&mut self, cast: &TypeCast) -> Result<Expr> {
         let (ty, typmod) = self.env.catalog.resolve_type(&self.path, required(&cast.type_name)?)?;
-        if let Type::Enum(_) | Type::Composite(_) = ty.element().unwrap_or(&ty) {
+        if let Type::Enum(_) | Type::Composite(_) | Type::Domain(_) = ty.element().unwrap_or(&ty) {
             self.note_use(ty.element().unwrap_or(&ty).oid());
         }
         let arg = required(&cast.arg)?;
-        let arg = match (inner(arg)?, &ty) {
+        let (base, base_typmod) = ty.base_with(typmod);
+        let arg = match (inner(arg)?, base) {
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
-                self.array(array, Some((element, typmod)))?
+                self.array(array, Some((element, base_typmod)))?
             }
-            (_, Type::Interval) => self.as_interval(arg, typmod)?,
+            (_, Type::Interval) => self.as_interval(arg, base_typmod)?,
             _ => self.expr(arg)?,
         };
         let from = arg.ty.clone();
@@ -342,7 +346,7 @@ impl Binder<'_> {
             let subscripts: Vec<_> = subscripts.collect();
             steps = &steps[subscripts.len().max(1)..];
             value = match inner(step)? {
-                NodeEnum::AIndices(_) => self.subscript(value, &subscripts)?,
+                NodeEnum::AIndices(_) => self.subscript(value.into_base(), &subscripts)?,
                 NodeEnum::String(name) => {
                     self.note_named_field(&value.ty, &name.sval);
                     field_of(self.for_fields(&value), &name.sval)
@@ -467,7 +471,7 @@ impl Binder<'_> {
     /// Binds a `COLLATE` clause. It changes no order, since text always sorts by its bytes.
     fn collate(&mut self, clause: &CollateClause) -> Result<Expr> {
         let arg = self.operand(&clause.arg)?;
-        let ty = arg.ty.element().unwrap_or(&arg.ty);
+        let ty = arg.ty.innermost();
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", arg.ty);
         }

@@ -381,6 +381,7 @@ impl Binder<'_> {
                 if let Kind::Call(_) = call.kind {
                     // A built-in sees only its arguments.
                     call.args.push(Expr::constant(Value::record(fields, Vec::new()), Type::Record));
+                    *call = self.with_filled_row_tested(call.clone())?;
                 }
                 Ok(())
             }

@@ -6,7 +6,7 @@
 
 use ledgerline_catalog::parse::too_deep;
 use ledgerline_value::stack::with_stack;
-use ledgerline_value::{Result, Type, bail};
+use ledgerline_value::{Result, bail};
 
 use super::Binder;
 use crate::expr::Expr;
@@ -23,11 +23,6 @@ const MAX_EXPRESSION_NODES: usize = 5_000_000;
 const MAX_COLUMNS: usize = 200_000;
 /// PostgreSQL's limit on a select list, with its sort and group keys, and on a row.
 const MAX_WIDTH: usize = 1664;
-/// The limit on the nesting of a type. No value can be nested this deeply, as its text would be too
-/// long.
-const MAX_TYPE_DEPTH: usize = 32;
-/// Row types share their parts, so a short text can name one that takes for ever to walk.
-const MAX_TYPE_FIELDS: usize = 100_000;
 
 pub(super) fn check_depth(depth: usize) -> Result<()> {
     if depth > MAX_DEPTH { Err(too_deep()) } else { Ok(()) }
@@ -39,17 +34,6 @@ pub(super) fn check_width(lists: &str, width: usize) -> Result<()> {
         bail!(TOO_MANY_COLUMNS, "{lists} can have at most {MAX_WIDTH} entries");
     }
     Ok(())
-}
-
-/// Fails if a type is nested too deeply or has too many fields. `fields` counts those that have
-/// been met so far, at any depth.
-fn check_type(ty: &Type, depth: usize, fields: &mut usize) -> Result<()> {
-    let Type::Composite(row) = ty.element().unwrap_or(ty) else { return Ok(()) };
-    *fields += row.fields.len();
-    if depth >= MAX_TYPE_DEPTH || *fields > MAX_TYPE_FIELDS {
-        bail!(PROGRAM_LIMIT_EXCEEDED, "a row type is too large or too deeply nested");
-    }
-    row.fields.iter().try_for_each(|field| check_type(&field.ty, depth + 1, fields))
 }
 
 /// What a statement has used of its bounds.
@@ -84,7 +68,7 @@ impl Binder<'_> {
         self.count_nodes(expr.size().saturating_sub(counted))?;
         // A column's type was checked where the column was made.
         if expr.as_column().is_none() {
-            check_type(&expr.ty, 0, &mut 0)?;
+            expr.ty.check_nesting()?;
         }
         Ok(expr)
     }

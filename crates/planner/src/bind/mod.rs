@@ -2,6 +2,7 @@
 //! chosen, and privileges are checked. Every clause is either bound or refused.
 
 mod aggregate;
+mod assign_part;
 mod before_sort;
 mod call;
 mod choices;
@@ -9,6 +10,7 @@ mod coerce;
 mod column_privileges;
 mod const_errors;
 mod deparse;
+mod domain;
 mod expr;
 mod from;
 mod group;
@@ -48,6 +50,7 @@ use crate::{PlanEnv, Variables};
 pub use choices::{Choices, ColumnSource, Location, Read, RoutineCall};
 pub use coerce::involves_time;
 pub use deparse::{deparse, deparse_stored};
+pub use domain::{bind_domain_tests, input_domain_tests};
 pub use naming::output_name;
 pub use parameterize::{Candidate, Parameterization};
 pub use partitions::bind_partition_check;
@@ -90,7 +93,8 @@ pub struct Binder<'a> {
     /// so belong to that query: the column that stands for each, the query's level, and the call.
     outer_aggregates: Vec<(ColId, usize, Expr)>,
     usage: limits::Usage,
-    default_depth: usize,
+    /// How many defaults of parameters and checks of domains enclose this point.
+    stored_depth: usize,
     volatile_calls: usize,
     /// How many of those are no calls, but tables whose rows are locked.
     locked_tables: usize,
@@ -198,7 +202,7 @@ impl<'a> Binder<'a> {
             nesting: with::Nesting::default(),
             outer_aggregates: Vec::new(),
             usage: limits::Usage::default(),
-            default_depth: 0,
+            stored_depth: 0,
             volatile_calls: 0,
             locked_tables: 0,
             pulled_up: ColumnSet::default(),

@@ -130,6 +130,7 @@ impl Binder<'_> {
     /// by it is not stored. An index may hold an immutable function's results of either kind, so there it
     /// is refused, and in whatever such a function calls or executes.
     fn null_if(&mut self, left: Expr, right: Expr) -> Result<Expr> {
+        let left = left.into_base();
         let unless = |test, left: Expr| {
             left.with_kind(Kind::Case, vec![test, Expr::null(left.ty.clone()), left.clone()])
         };
@@ -316,7 +317,7 @@ impl Binder<'_> {
     }
 
     fn quantified(&mut self, name: &str, left: Expr, array: Expr, all: bool) -> Result<Expr> {
-        let element = match array.ty.element() {
+        let element = match array.ty.base().element() {
             Some(element) => element.clone(),
             None if array.ty == Type::Unknown => Type::Unknown,
             None => bail!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side"),
@@ -363,7 +364,7 @@ impl Binder<'_> {
             match common_type("IN", &types) {
                 Ok(ty)
                     if fixed.len() > 1
-                        && ty.element().is_none()
+                        && ty.base().element().is_none()
                         && ty.oid() != Type::Record.oid() =>
                 {
                     let items =

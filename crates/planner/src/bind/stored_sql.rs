@@ -17,7 +17,7 @@ use crate::PlanEnv;
 use crate::expr::{ColId, Expr};
 use crate::logical::{BoundIndex, Branch, Logical};
 
-const MAX_DEFAULT_DEPTH: usize = 16;
+const MAX_STORED_DEPTH: usize = 16;
 
 /// Returns the search path for stored SQL, which names all but built-in objects with their schemas,
 /// and was allowed to when it was stored.
@@ -57,14 +57,18 @@ impl Binder<'_> {
 
     /// Binds a parameter's default, which may call a function that has defaults, even the same one.
     pub fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
-        if self.default_depth == MAX_DEFAULT_DEPTH {
-            return Err(too_deep());
-        }
-        self.default_depth += 1;
+        self.stored_depth = self.deeper_in_stored_sql()?;
         let bound = self.stored_expr(stored, Vec::new());
-        self.default_depth -= 1;
+        self.stored_depth -= 1;
         // It is nowhere in the statement's text.
         bound.map(|it| it.at(-1))
+    }
+
+    pub(super) fn deeper_in_stored_sql(&self) -> Result<usize> {
+        if self.stored_depth == MAX_STORED_DEPTH {
+            return Err(too_deep());
+        }
+        Ok(self.stored_depth + 1)
     }
 
     pub(super) fn view(
@@ -110,8 +114,8 @@ impl Binder<'_> {
         let mut keys = Vec::new();
         for key in &index.keys {
             let value = match &key.source {
-                KeySource::Column(id) => Expr::column(ids[*id], key.ty.clone()),
-                KeySource::Expression(stored) => self.stored_expr(stored, items())?,
+                KeySource::Column(id) => Expr::column(ids[*id], key.ty.base().clone()),
+                KeySource::Expression(stored) => self.stored_expr(stored, items())?.into_base(),
             };
             keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
         }
@@ -141,15 +145,31 @@ impl Binder<'_> {
         self.coerce(condition, &Type::Bool, Coercion::Assignment)
     }
 
+    /// For a binder that has bound nothing else.
+    pub(super) fn condition_over_row(
+        &mut self,
+        relation: &Relation,
+        stored: &StoredSql,
+    ) -> Result<Expr> {
+        self.forbids_subqueries = Some("a stored expression");
+        let ids = self.row_columns(relation);
+        self.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
+    }
+
     /// Returns what a column gets when a write gives it no value. A generated one is computed
     /// later.
     pub(super) fn default(&mut self, relation: &Relation, id: ColumnId) -> Result<Expr> {
         let column = &relation.columns[id];
-        match column.default.as_ref().filter(|_| !column.generated && !column.dropped) {
+        if column.generated || column.dropped {
+            return Ok(Expr::null(column.ty.clone()));
+        }
+        let domain = self.env.catalog.domains_of(&column.ty).next();
+        match column.default.as_ref().or(domain.and_then(|it| it.default.as_ref())) {
             Some(stored) => {
                 let value = self.stored_expr(stored, Vec::new())?;
                 self.assign(value, column)
             }
+            None if domain.is_some() => self.assign(Expr::null(Type::Unknown), column),
             None => Ok(Expr::null(column.ty.clone())),
         }
     }
@@ -196,9 +216,7 @@ fn over_row<T>(
 
 /// Binds a stored condition over a relation's row, such as a `CHECK`.
 pub fn bind_stored(env: PlanEnv<'_>, relation: &Relation, stored: &StoredSql) -> Result<Expr> {
-    over_row(env, relation, |binder, ids| {
-        binder.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
-    })
+    Binder::new(env, &[], None).condition_over_row(relation, stored)
 }
 
 pub fn bind_generated(
@@ -231,7 +249,9 @@ pub(super) fn bind_partition_key(
     over_row(env, other, |binder, ids| {
         let parts = table.partition_key().into_iter().flat_map(|key| &key.parts);
         let parts = parts.map(|part| match &part.source {
-            KeySource::Column(id) => Ok(Expr::column(ids[columns.get(*id)], part.ty.clone())),
+            KeySource::Column(id) => {
+                Ok(Expr::column(ids[columns.get(*id)], part.ty.base().clone()))
+            }
             KeySource::Expression(stored) => {
                 binder.stored_expr(stored, vec![item_of(other, &table.name, &ids)])
             }

@@ -210,6 +210,7 @@ impl Binder<'_> {
         };
         let refused =
             || SqlError::unsupported(format!("RANGE with this offset for column type {ty}"));
+        let ty = ty.base();
         let (key_type, distance_type) = match ty.category() {
             Category::Numeric if ty.is_integer() => (Type::Int8, Type::Int8),
             Category::Numeric if *ty == Type::Numeric => (Type::Numeric, Type::Numeric),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::{
     Column, ColumnId, Identity, LockMode, Privileges, Relation, RelationKind, TreeId,
 };
-use ledgerline_value::{Reason, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Reason, Result, SqlError, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     InferClause, InsertStmt, Node, OnConflictAction, OnConflictClause, OverridingKind, RangeVar,
@@ -21,7 +21,7 @@ use super::shared_keys::varies;
 use super::write_rules::affected_generated;
 use super::{Binder, ExprContext, Item, each, inner, naming, required, subquery};
 use crate::Command;
-use crate::expr::{ColumnSet, Expr, Kind, implies};
+use crate::expr::{ColumnSet, Expr, implies};
 use crate::logical::{
     Action, Assignments, BoundIndex, ConflictUpdate, Logical, OnConflict, Table, Write,
 };
@@ -350,7 +350,7 @@ impl Binder<'_> {
                     let whole = earlier.map(|at| assignments.remove(at).1);
                     let whole =
                         whole.unwrap_or_else(|| Expr::column(table.columns[id], column.ty.clone()));
-                    self.set_element(whole, column, &target.indirection, value)?
+                    self.assign_part(whole, column, &target.indirection, value)?
                 }
                 _ if earlier.is_some() => {
                     bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
@@ -411,41 +411,6 @@ impl Binder<'_> {
             bail!(SYNTAX_ERROR, "number of columns does not match number of values");
         }
         Ok(values)
-    }
-
-    /// Returns the column's new value after `column[…] = value`.
-    fn set_element(
-        &mut self,
-        whole: Expr,
-        column: &Column,
-        path: &[Node],
-        value: Option<Expr>,
-    ) -> Result<Expr> {
-        let subscripts: Vec<_> = each!(path, AIndices).collect();
-        let (Some(value), true) = (value, subscripts.len() == path.len()) else {
-            return Err(SqlError::unsupported("assigning to a field, or DEFAULT to an element"));
-        };
-        let is_slice = subscripts.iter().any(|indices| indices.is_slice);
-        let (kind, ty) = match (column.ty.element(), &subscripts[..]) {
-            (None, _) if column.ty == Type::Jsonb && !is_slice => (Kind::SetJsonPath, &column.ty),
-            (None, _) => {
-                bail!(DATATYPE_MISMATCH, "cannot subscript type {} in this way", column.ty)
-            }
-            (Some(element), _) if !is_slice => (Kind::SetElement, element),
-            (_, [only]) => (Kind::SetSlice(only.lidx.is_some(), only.uidx.is_some()), &column.ty),
-            _ => return Err(SqlError::unsupported("assigning to a slice of several dimensions")),
-        };
-        let value = self.assign(value, &Column::new(&column.name, ty.clone(), column.typmod))?;
-        // The operands are in the order in which PostgreSQL computes them.
-        let mut args = vec![whole];
-        for node in subscripts.iter().flat_map(|indices| indices.uidx.iter().chain(&indices.lidx)) {
-            args.push(self.in_place(ExprContext::plain("UPDATE"), |binder| match kind {
-                Kind::SetJsonPath => binder.json_subscript(node),
-                _ => binder.array_subscript(node),
-            })?);
-        }
-        args.push(value);
-        Ok(Expr::new(kind, args, column.ty.clone()))
     }
 
     /// Also gives whether its values are computed with the defaults, and not before them.

@@ -239,6 +239,7 @@ impl Expr {
             Kind::Fit { explicit } => {
                 apply_typmod(args[0].clone(), &self.ty, self.typmod, *explicit)?
             }
+            Kind::Domain(rules) => rules.test(&args[0], env).map(|()| args[0].clone())?,
             Kind::Greatest | Kind::Least => {
                 let wanted = match self.kind {
                     Kind::Greatest => Comparison::Gt,

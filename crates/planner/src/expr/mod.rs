@@ -3,6 +3,7 @@
 
 mod alike;
 mod columns;
+mod domain;
 mod eval;
 mod fold;
 mod implication;
@@ -11,6 +12,7 @@ mod simplify;
 use std::sync::Arc;
 
 pub use columns::{ColId, ColumnSet};
+pub use domain::{DomainRule, DomainRules};
 pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
 pub use fold::lower_over_table;
 pub(crate) use fold::{LEAST_SEARCHED_ITEMS, folded};
@@ -92,6 +94,8 @@ pub enum Kind {
     Fit {
         explicit: bool,
     },
+    /// Gives its argument's value, or fails if that breaks a domain's constraint.
+    Domain(Arc<DomainRules>),
     Greatest,
     Least,
     Array,
@@ -174,9 +178,14 @@ impl Expr {
             || matches!(
                 kind,
                 Kind::Routine(_) | Kind::System(_) | Kind::Subquery(_) | Kind::Subplan(_)
-            );
-        let subquery = if let Kind::Subquery(query) = &kind { query.depth } else { 0 };
-        let depth = args.iter().map(Expr::depth).fold(subquery, usize::max) + 1;
+            )
+            || matches!(&kind, Kind::Domain(rules) if rules.waits());
+        let within = match &kind {
+            Kind::Subquery(query) => query.depth,
+            Kind::Domain(rules) => rules.depth(),
+            _ => 0,
+        };
+        let depth = args.iter().map(Expr::depth).fold(within, usize::max) + 1;
         let depth = u16::try_from(depth).unwrap_or(u16::MAX);
         let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
         Expr {
@@ -232,6 +241,17 @@ impl Expr {
     /// Relabels the expression as another type, without converting its value.
     pub(crate) fn with_type(self, ty: Type) -> Expr {
         Expr { ty, typmod: NO_TYPMOD, ..self }
+    }
+
+    /// Relabels a value of a domain as one of its base type.
+    pub(crate) fn into_base(self) -> Expr {
+        let (ty, typmod) = self.ty.base_with(self.typmod);
+        Expr { ty: ty.clone(), typmod, ..self }
+    }
+
+    /// Whether it is a built-in that fills rows from JSON, and so knows nothing of their domains.
+    pub fn fills_rows(&self) -> bool {
+        matches!(self.kind, Kind::Call(it) if it.name.starts_with("json") && it.name.contains("_record"))
     }
 
     /// Returns a reference to a column that holds this expression's value.
@@ -333,6 +353,7 @@ impl Expr {
                 function.volatility
             }
             Kind::Cast(cast) => cast.volatility(),
+            Kind::Domain(rules) => rules.volatility(),
             Kind::System(function) => function.volatility,
             Kind::Routine(function) => function.volatility,
             // One that reads no outer column is run once for the statement.
@@ -384,6 +405,7 @@ impl Expr {
             (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
             (Is(a), Is(b)) => a == b,
             (Among(a), Among(b)) => a == b,
+            (Domain(a), Domain(b)) => a == b,
             (Partition(a), Partition(b)) => a == b,
             (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
             (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,

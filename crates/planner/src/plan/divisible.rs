@@ -152,6 +152,7 @@ fn exprs_of_scan(scan: &Scan) -> Vec<&Expr> {
 fn needs_only_a_snapshot(expr: &Expr) -> bool {
     let needs_session = |expr: &Expr| match &expr.kind {
         Kind::Routine(_) | Kind::System(_) => true,
+        Kind::Domain(rules) => rules.waits(),
         Kind::Subplan(subplan) => !subplan.node.needs_only_a_snapshot(),
         _ => false,
     };

@@ -56,6 +56,7 @@ fn has_effects(expr: &Expr) -> bool {
     expr.waits
         && match &expr.kind {
             Kind::Routine(_) => true,
+            Kind::Domain(rules) if rules.waits() => true,
             Kind::System(function) if function.volatility != Volatility::Immutable => true,
             Kind::Subplan(subplan) if subplan.node.has_effects() => true,
             _ => with_stack(|| expr.args.iter().any(has_effects)),

@@ -354,7 +354,9 @@ impl<'p> Explain<'p> {
                 2 if !function.name.starts_with(char::is_alphabetic) => infix(function.name),
                 _ => call(function.name),
             },
-            Kind::Cast(_) | Kind::Fit { .. } => format!("({})::{}", args[0], expr.ty),
+            Kind::Cast(_) | Kind::Fit { .. } | Kind::Domain(_) => {
+                format!("({})::{}", args[0], expr.ty)
+            }
             Kind::Routine(function) => call(&function.name),
             Kind::System(function) => call(function.name),
             Kind::Subplan(subplan) => {

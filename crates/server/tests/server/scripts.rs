@@ -53,6 +53,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "routine_loops",
         "altering_tables",
         "row_security",
+        "domains",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -111,3 +112,4 @@ scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
+scripts!(domains);

@@ -244,7 +244,7 @@ impl Context {
         if self.catalog.class_in(schema, name).is_some() {
             bail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
         }
-        if self.catalog.enum_in(schema, name).is_some() {
+        if self.catalog.type_in(schema, name).is_some() {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         Ok(())
@@ -258,16 +258,25 @@ impl Context {
             let mut constraints = others.chain(table.table()).flat_map(Table::constraint_names);
             self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
         };
-        let columns = columns.join("_");
-        let mut name = object_name(&table.name, &columns, label);
-        for attempt in 1.. {
-            if !taken(&name) {
-                break;
-            }
-            name = object_name(&table.name, &columns, &format!("{label}{attempt}"));
-        }
-        name
+        free_name(&table.name, &columns.join("_"), label, taken)
     }
+}
+
+/// Joins the parts into a name, with a number if it would be `taken` without.
+pub(super) fn free_name(
+    owner: &str,
+    columns: &str,
+    label: &str,
+    taken: impl Fn(&str) -> bool,
+) -> String {
+    let mut name = object_name(owner, columns, label);
+    for attempt in 1.. {
+        if !taken(&name) {
+            break;
+        }
+        name = object_name(owner, columns, &format!("{label}{attempt}"));
+    }
+    name
 }
 
 fn is_about_existence(error: &SqlError) -> bool {

@@ -87,6 +87,12 @@ pub(super) async fn fill_new_column(
     if default.volatility == Volatility::Volatile {
         return rewrite::rewrite(cx, old, table, &[(id, default)]).await;
     }
+    // A domain may forbid the default, which matters only if some row would take it.
+    if table.columns[id].ty.holds_domain()
+        && !TableReader::new(cx, old)?.next(cx, &mut Rows::default()).await?
+    {
+        return Ok(());
+    }
     match default.eval(cx, &[]).await? {
         Value::Null if table.columns[id].not_null => verify_not_null(cx, table, id).await?,
         Value::Null => {}

@@ -341,8 +341,8 @@ pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relat
     for (column, referenced) in key.columns.iter().zip(&key.parent_columns) {
         let column = &child.columns[*column];
         let referenced = &parent.columns[*referenced];
-        let a = &column.ty;
-        let b = &referenced.ty;
+        let a = column.ty.base();
+        let b = referenced.ty.base();
         if a == b || a.is_integer() && b.is_integer() || is_text(a) && is_text(b) {
             continue;
         }

@@ -2,8 +2,8 @@
 //! cannot fall out of step with them.
 
 use ledgerline_catalog::{
-    Catalog, ColumnId, DatabaseId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
-    Table,
+    Catalog, ColumnId, DatabaseId, Domain, Function, Namer, Object, Oid, Relation, RelationKind,
+    StoredSql, Table,
 };
 use ledgerline_value::Type;
 
@@ -16,6 +16,9 @@ pub(crate) enum Item {
     Subscription(Oid),
     Schema(Oid),
     Enum(Oid),
+    Domain(Oid),
+    /// A domain, and one of its checks.
+    DomainCheck(Oid, Oid),
     Function(Oid),
     Relation(Oid),
     Column(Oid, ColumnId),
@@ -75,7 +78,13 @@ impl Item {
             Item::Publication(oid) => format!("publication {}", catalog.publication(oid)?.name),
             Item::Subscription(oid) => format!("subscription {}", catalog.subscription(oid)?.name),
             Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),
-            Item::Enum(oid) => format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1)),
+            Item::DomainCheck(domain, oid) => {
+                let check = catalog.domain(domain)?.checks.iter().find(|it| it.oid == oid)?;
+                format!("constraint {}", check.name)
+            }
+            Item::Enum(oid) | Item::Domain(oid) => {
+                format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1))
+            }
             Item::Function(oid) => {
                 format!("function {}", namer.function_with_types(catalog.function(oid)?))
             }
@@ -152,6 +161,9 @@ pub(crate) fn edges(catalog: &Catalog) -> Vec<Edge> {
     for ty in catalog.enum_types() {
         graph.add(Item::Enum(ty.oid), Item::Schema(ty.schema), Link::Normal);
     }
+    for domain in catalog.domains() {
+        graph.domain(domain);
+    }
     for function in catalog.functions() {
         graph.function(function);
     }
@@ -175,6 +187,7 @@ impl Graph<'_> {
         let on = match self.catalog.object(oid) {
             Some(Object::Function(_)) => Item::Function(oid),
             Some(Object::Enum(_)) => Item::Enum(oid),
+            Some(Object::Domain(_)) => Item::Domain(oid),
             Some(_) => Item::Relation(oid),
             None => match self.catalog.index(oid) {
                 Some((table, _)) => Item::Index(table.oid, oid),
@@ -199,6 +212,20 @@ impl Graph<'_> {
     fn columns(&mut self, dependent: Item, table: Oid, columns: &[ColumnId], link: Link) {
         for id in columns.iter() {
             self.add(dependent, Item::Column(table, *id), link);
+        }
+    }
+
+    fn domain(&mut self, domain: &Domain) {
+        let item = Item::Domain(domain.oid);
+        self.add(item, Item::Schema(domain.schema), Link::Normal);
+        self.ty(item, &domain.under);
+        if let Some(default) = &domain.default {
+            self.sql(item, default);
+        }
+        for check in &domain.checks {
+            let part = Item::DomainCheck(domain.oid, check.oid);
+            self.add(part, item, Link::Automatic);
+            self.sql(part, &check.expression);
         }
     }
 

@@ -104,6 +104,7 @@ fn owns_schema_of(cx: &Context, item: Item) -> bool {
         Item::Relation(oid) | Item::Index(oid, _) => catalog.relation(oid).map(|r| r.schema),
         Item::Function(oid) => catalog.function(oid).map(|function| function.schema),
         Item::Enum(oid) => catalog.enum_type(oid).map(|ty| ty.schema),
+        Item::Domain(oid) => catalog.domain(oid).map(|domain| domain.schema),
         _ => None,
     };
     let schema = schema.and_then(|schema| catalog.schema(schema));
@@ -261,7 +262,11 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
                 catalog.relation(table).and_then(|table| table.table()?.primary_key.as_ref());
             u8::from(first.is_some_and(|key| key.oid == oid))
         }
-        Item::Default(..) | Item::Check(..) | Item::ForeignKey(..) | Item::Trigger(..) => 0,
+        Item::DomainCheck(..)
+        | Item::Default(..)
+        | Item::Check(..)
+        | Item::ForeignKey(..)
+        | Item::Trigger(..) => 0,
         _ => 2,
     });
     for item in &doomed {
@@ -310,7 +315,10 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             publication::forget_member(cx, oid).await?;
             cx.erase(oid).await
         }
-        Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => cx.erase(oid).await,
+        Item::DomainCheck(domain, check) => super::domain::drop_check(cx, domain, check).await,
+        Item::Domain(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => {
+            cx.erase(oid).await
+        }
         Item::Subscription(oid) => super::subscription::remove_if_slotless(cx, oid).await,
         Item::Relation(oid) => {
             // A statement may name a relation twice.

@@ -96,10 +96,10 @@ fn rank_between(below: &[u8], mut above: Option<&[u8]>) -> Vec<u8> {
 
 pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result<()> {
     let name = Name::from_parts(cx, &strings(&statement.type_name))?;
-    let item = cx.look_up(|cx| target::enum_type(cx, name, ObjectType::ObjectType))?;
+    let item = cx.look_up(|cx| target::enum_or_domain(cx, name, ObjectType::ObjectType))?;
     target::claim(cx, item, LockMode::AccessExclusive).await?;
-    let found = cx.catalog.find_enum(&cx.path, name.schema, name.name)?;
-    let mut ty = EnumType::clone(required(&found)?);
+    let Item::Enum(oid) = item else { bail!(WRONG_OBJECT_TYPE, "{} is not an enum", name.name) };
+    let mut ty = EnumType::clone(required(&cx.catalog.enum_type(oid))?);
     let label = &statement.new_val;
 
     let position = |label: &str| {
@@ -116,7 +116,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         return Ok(());
     }
     if let Some(at) = renamed {
-        let spelt_out = is_spelt_out(cx, item, &statement.old_val);
+        let spelt_out = is_spelt_out(cx, oid, &statement.old_val);
         refuse(
             spelt_out,
             "renaming an enum label that a default, constraint, index, policy or view names",
@@ -131,10 +131,12 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
         cx.exec.new_labels.push((ty.oid, ty.labels[at].rank.clone()));
         // A statement that locks a row reads its newest version, which must not have a label that
         // the statement's plan has never heard of.
-        for (user, _) in dependents(&cx.catalog, item) {
-            if let Item::Column(table, _) = user {
-                cx.lock_object(table, LockMode::Exclusive).await?;
-            }
+        let tables = cx
+            .catalog
+            .user_relations()
+            .filter(|it| it.table().is_some() && it.stores(|ty| ty.oid() == oid));
+        for table in tables.map(|it| it.oid).collect::<Vec<_>>() {
+            cx.lock_object(table, LockMode::Exclusive).await?;
         }
     }
     cx.save(ty).await
@@ -142,10 +144,11 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterEnumStmt) -> Result
 
 /// Stored SQL holds labels in strings, and does not say which strings those are. So this looks for the
 /// label in any string where the type could be in play.
-fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
-    let users = dependents(&cx.catalog, ty);
+fn is_spelt_out(cx: &Context, oid: Oid, label: &str) -> bool {
+    let users = dependents(&cx.catalog, Item::Enum(oid));
     let in_relation = |relation: &Relation| {
-        let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid));
+        let uses_type = users.iter().any(|(user, _)| user.relation() == Some(relation.oid))
+            || relation.stores(|ty| ty.oid() == oid);
         let mut of_policies = relation.policies().iter().flat_map(|policy| policy.conditions());
         relation.definition().is_some_and(|view| may_spell(&view.query.sql, label))
             || of_policies.any(|condition| may_spell(&condition.text.sql, label))
@@ -154,6 +157,11 @@ fn is_spelt_out(cx: &Context, ty: Item, label: &str) -> bool {
     };
     let mut defaults = cx.catalog.functions().flat_map(|f| &f.parameters).flat_map(|p| &p.default);
     cx.catalog.user_relations().any(|relation| in_relation(relation))
+        || cx
+            .catalog
+            .domains()
+            .flat_map(|it| it.expressions())
+            .any(|it| it.uses.contains(&oid) && may_spell(&it.sql, label))
         || defaults.any(|default| may_spell(&default.sql, label))
         || cx.catalog.functions().any(|it| it.bound.is_some() && may_spell(&it.body, label))
 }

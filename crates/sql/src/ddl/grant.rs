@@ -28,7 +28,9 @@ pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()>
                 refuse_system_relation(relation)?
             }
             Object::Schema(schema) => refuse_system_schema(schema)?,
-            Object::Enum(_) => return Err(SqlError::unsupported("a privilege on a type")),
+            Object::Enum(_) | Object::Domain(_) => {
+                return Err(SqlError::unsupported("a privilege on a type"));
+            }
             _ => {}
         }
         let changed = change.apply(cx, &object)?;

@@ -214,6 +214,7 @@ pub(super) fn key(
 }
 
 pub(super) fn check_pattern_class(class: &str, ty: &Type) -> Result<()> {
+    let ty = ty.base();
     let is_padded = *ty == Type::BpChar && class == "bpchar_pattern_ops";
     if !matches!(ty, Type::Text | Type::Varchar) && !is_padded {
         bail!(DATATYPE_MISMATCH, "operator class \"{class}\" does not accept data type {ty}");

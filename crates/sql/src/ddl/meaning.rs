@@ -85,6 +85,7 @@ fn name(object: &Object) -> (Option<Oid>, &str) {
         Object::Relation(it) => (Some(it.schema), &it.name),
         Object::Function(it) => (Some(it.schema), &it.name),
         Object::Enum(it) => (Some(it.schema), &it.name),
+        Object::Domain(it) => (Some(it.schema), &it.name),
     }
 }
 
@@ -94,6 +95,10 @@ fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
     if let Object::Function(function) = object {
         let defaults = function.parameters.iter().filter_map(|it| it.default.as_ref());
         all.extend(defaults.map(|it| (Item::Function(oid), it)));
+    }
+    if let Object::Domain(domain) = object {
+        all.extend(domain.default.iter().map(|it| (Item::Domain(oid), it)));
+        all.extend(domain.checks.iter().map(|it| (Item::DomainCheck(oid, it.oid), &it.expression)));
     }
     let Object::Relation(relation) = object else { return all };
     all.extend(relation.definition().map(|view| (Item::Relation(oid), &view.query)));
@@ -155,6 +160,11 @@ fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choice
         return Ok((plan.choices.ok_or_else(unnoted)?, outputs));
     }
     let row = table.filter(|_| !matches!(item, Item::Trigger(..) | Item::Default(..)));
+    let value_row = match item {
+        Item::DomainCheck(oid, _) => cx.catalog.domain(oid).map(|it| it.value_row()),
+        _ => None,
+    };
+    let row = row.or(value_row.as_ref());
     let node = parse_expression(&stored.sql)?;
     let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
     Ok((scalar.choices.ok_or_else(unnoted)?, Vec::new()))

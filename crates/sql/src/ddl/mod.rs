@@ -16,6 +16,7 @@ mod constraint;
 mod database;
 mod deparse;
 pub(crate) mod dependency;
+mod domain;
 mod drop;
 mod enums;
 pub(crate) mod extension;
@@ -176,6 +177,8 @@ async fn change(
         AlterSeqStmt(it) => Box::pin(sequence::alter(cx, it)),
         CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
         AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
+        CreateDomainStmt(it) => Box::pin(domain::create(cx, it)),
+        AlterDomainStmt(it) => Box::pin(domain::alter(cx, it)),
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
@@ -224,6 +227,7 @@ fn tag(statement: &NodeEnum) -> String {
         RenameStmt(it) => match it.rename_type() {
             ObjectType::ObjectColumn => return of("ALTER", it.relation_type()),
             ObjectType::ObjectTabconstraint => "ALTER TABLE",
+            ObjectType::ObjectDomconstraint => "ALTER DOMAIN",
             kind => return of("ALTER", kind),
         },
         DefineStmt(it) => return of("CREATE", it.kind()),

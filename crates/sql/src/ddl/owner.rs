@@ -67,6 +67,7 @@ pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
         Item::Database(id) => id.0,
         Item::Schema(oid)
         | Item::Enum(oid)
+        | Item::Domain(oid)
         | Item::Function(oid)
         | Item::Relation(oid)
         | Item::Publication(oid)
@@ -83,6 +84,7 @@ pub(super) fn item_of(object: &Object) -> Item {
         Object::Relation(relation) => Item::Relation(relation.oid),
         Object::Function(function) => Item::Function(function.oid),
         Object::Enum(ty) => Item::Enum(ty.oid),
+        Object::Domain(domain) => Item::Domain(domain.oid),
         Object::Publication(publication) => Item::Publication(publication.oid),
         Object::Subscription(subscription) => Item::Subscription(subscription.oid),
         Object::Role(role) => Item::Role(role.oid),

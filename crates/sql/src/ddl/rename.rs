@@ -1,8 +1,8 @@
 //! `ALTER … RENAME`, `ALTER … SET SCHEMA` and `COMMENT ON`.
 
 use ledgerline_catalog::{
-    Database, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role, Schema,
-    Subscription,
+    Database, Domain, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role,
+    Schema, Subscription,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
@@ -15,8 +15,8 @@ use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
 use super::{
-    extension, function, partition, publication, role, schema, stored_sql, subscription, target,
-    view,
+    domain, extension, function, partition, publication, role, schema, stored_sql, subscription,
+    target, view,
 };
 use crate::Context;
 
@@ -46,6 +46,10 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
+        }
+        ObjectDomconstraint => {
+            let name = parts(required(&statement.object)?);
+            cx.look_up(|cx| domain::find_check(cx, &name, old))?
         }
         ObjectDatabase => return super::database::rename(cx, old, new).await,
         ObjectSchema => Item::Schema(cx.find_schema(old)?.oid),
@@ -89,7 +93,8 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             subscription::check_new_name(cx, new)?;
             cx.save(Subscription { name: new.clone(), ..subscription::draft(cx, oid)? }).await?;
         }
-        Item::Relation(_) | Item::Function(_) | Item::Enum(_) => {
+        Item::DomainCheck(oid, check) => domain::rename_check(cx, oid, check, new).await?,
+        Item::Relation(_) | Item::Function(_) | Item::Enum(_) | Item::Domain(_) => {
             relocate(cx, item, None, Some(new)).await?;
         }
         part => {
@@ -247,6 +252,12 @@ async fn relocate(
             super::enums::check_new_name(cx, schema, &name)?;
             cx.save(EnumType { schema, name, ..old }).await
         }
+        Item::Domain(oid) => {
+            let old = domain::draft(cx, oid)?;
+            let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
+            super::enums::check_new_name(cx, schema, &name)?;
+            cx.save(Domain { schema, name, ..old }).await
+        }
         _ => bail!(WRONG_OBJECT_TYPE, "cannot change schema of {}", item.describe(&cx.namer())),
     }
 }
@@ -280,6 +291,10 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
         }
         Item::Schema(oid) => {
             cx.save(Schema { comment, ..Schema::clone(required(&catalog.schema(oid))?) }).await
+        }
+        Item::Domain(oid) => cx.save(Domain { comment, ..domain::draft(cx, oid)? }).await,
+        Item::DomainCheck(oid, check) => {
+            domain::change_check(cx, oid, check, |it| it.comment = comment).await
         }
         Item::Enum(oid) => {
             cx.save(EnumType { comment, ..EnumType::clone(required(&catalog.enum_type(oid))?) })

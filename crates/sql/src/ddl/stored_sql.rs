@@ -55,8 +55,10 @@ pub(super) fn freeze(
     // No name tells which overload was meant, which primary key a `GROUP BY` relies on, or which enum
     // a label is of.
     let unnamed = |oid: Oid| {
-        matches!(cx.catalog.object(oid), Some(Object::Function(_) | Object::Enum(_)))
-            || cx.catalog.index(oid).is_some()
+        matches!(
+            cx.catalog.object(oid),
+            Some(Object::Function(_) | Object::Enum(_) | Object::Domain(_))
+        ) || cx.catalog.index(oid).is_some()
     };
     uses.extend(bound.iter().filter(|oid| unnamed(**oid)));
     uses.sort_unstable();
@@ -189,21 +191,26 @@ pub(super) fn default(cx: &Context, node: &Node, column: &Column) -> Result<Opti
     let stored = expression(cx, node, &scalar, None)?;
     assignable(cx, scalar, column)?;
     let Some(NodeEnum::AConst(constant)) = &node.node else { return Ok(Some(stored)) };
+    let (ty, typmod) = column.ty.base_with(column.typmod);
+    let typed = |literal: &str| {
+        let sql = format!("{literal}::{}", type_for_cast(&cx.namer(), ty));
+        freeze(cx, &sql, Mode::Expression, &[], 1).map(Some)
+    };
     match &constant.val {
+        // It overrides the domain's own default.
+        None if matches!(column.ty, Type::Domain(_)) => typed("NULL"),
         None => Ok(None),
         // A string is read now, as in PostgreSQL, since its meaning may depend on the time zone
         // and the clock.
         Some(a_const::Val::Sval(string)) => {
-            let mut value = wire::parse_literal(&cx.env, &column.ty, column.typmod, &string.sval)?;
+            let mut value = wire::parse_literal(&cx.env, ty, typmod, &string.sval)?;
             // Only an interval is fitted as it is read, which shows once the column's type changes.
-            if column.ty == Type::Interval {
-                value = apply_typmod(value, &column.ty, column.typmod, false)?;
+            if *ty == Type::Interval {
+                value = apply_typmod(value, ty, typmod, false)?;
             }
-            let ty = type_for_cast(&cx.namer(), &column.ty);
             let text = wire::to_text(&cx.env, &value);
             ledgerline_catalog::check_object_bytes(text.len())?;
-            let sql = format!("{}::{ty}", quote_literal(&text));
-            freeze(cx, &sql, Mode::Expression, &[], 1).map(Some)
+            typed(&quote_literal(&text))
         }
         Some(_) => Ok(Some(stored)),
     }
@@ -316,6 +323,13 @@ pub(super) async fn follow_changes(cx: &mut Context, before: &Arc<Catalog>) -> R
         {
             view::follow_changes(view, &from, &to)?;
         }
+        if new != **old {
+            cx.save(new).await?;
+        }
+    }
+    for old in after.domains() {
+        let mut new = ledgerline_catalog::Domain::clone(old);
+        new.expressions_mut().try_for_each(follow)?;
         if new != **old {
             cx.save(new).await?;
         }

@@ -204,7 +204,7 @@ pub(super) fn column_type(
 }
 
 pub(super) fn check_storable(column: &str, ty: &Type) -> Result<()> {
-    let element = ty.element().unwrap_or(ty);
+    let element = ty.innermost();
     refuse(element.category() == Category::Composite, "a column of a composite type")?;
     // Only configurations have oids and names that never change.
     refuse(
@@ -452,8 +452,7 @@ pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column
     let mut columns = Vec::new();
     for (position, output) in outputs.iter().enumerate() {
         let name = names.get(position).copied().unwrap_or(&output.name);
-        let element = output.ty.element().unwrap_or(&output.ty);
-        if !element.is_reg() {
+        if !output.ty.innermost().is_reg() {
             check_storable(name, &output.ty)?;
         }
         push_column(&mut columns, Column::new(name, output.ty.clone(), output.typmod))?;

@@ -49,12 +49,18 @@ pub(super) fn find_or_miss(
             let name = Name::from_parts(cx, &parts)?;
             let item = match cx.find_relation(name) {
                 Ok(it) if relation_kind(&it) == kind => Item::Relation(it.oid),
-                _ => enum_type(cx, name, kind)?,
+                _ => enum_or_domain(cx, name, kind)?,
             };
             let is_array =
                 matches!(&object.node, Some(NodeEnum::TypeName(it)) if !it.array_bounds.is_empty());
             refuse(is_array, "an array type apart from its element").map(|()| item)
         }
+        ObjectDomconstraint => match &object.node {
+            Some(NodeEnum::List(list)) if list.items.len() == 2 => {
+                super::domain::find_check(cx, &self::parts(&list.items[0]), &parts.concat())
+            }
+            _ => Err(SqlError::internal("a constraint without its domain")),
+        },
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
         ObjectPublication => {
             Ok(Item::Publication(cx.catalog.find_publication(&parts.concat())?.oid))
@@ -142,15 +148,16 @@ pub(super) fn no_trigger(table: &Relation, name: &str) -> SqlError {
     error!(UNDEFINED_OBJECT, "trigger \"{name}\" for table \"{}\" does not exist", table.name)
 }
 
-pub(super) fn enum_type(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> {
+pub(super) fn enum_or_domain(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> {
     let Name { schema, name } = name;
-    match cx.catalog.find_enum(&cx.path, schema, name)? {
+    match cx.catalog.find_enum_or_domain(&cx.path, schema, name)? {
+        Some(ledgerline_catalog::Object::Domain(domain)) => Ok(Item::Domain(domain.oid)),
         Some(_) if kind == ObjectType::ObjectDomain => {
             bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
         }
-        Some(ty) => Ok(Item::Enum(ty.oid)),
+        Some(ty) => Ok(Item::Enum(ty.oid())),
         None if cx.catalog.find_type(&cx.path, schema, name)?.is_some() => {
-            bail!(WRONG_OBJECT_TYPE, "{name} is not an enum")
+            bail!(WRONG_OBJECT_TYPE, "{name} is not an enum or a domain")
         }
         None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
     }
@@ -194,6 +201,9 @@ pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Resul
         Item::Publication(oid) => cx.require_owner(&***required(&catalog.publication(oid))?),
         Item::Subscription(oid) => cx.require_owner(&***required(&catalog.subscription(oid))?),
         Item::Enum(oid) => cx.require_owner(&***required(&catalog.enum_type(oid))?),
+        Item::Domain(oid) | Item::DomainCheck(oid, _) => {
+            cx.require_owner(&***required(&catalog.domain(oid))?)
+        }
         part => cx.claim(&cx.draft(*required(&part.relation())?)?, mode).await,
     }
 }

@@ -250,6 +250,9 @@ impl Run<'_> {
             }
             Kind::System(function) => crate::pg_catalog::call(function, self.cx, &args).await,
             Kind::Subplan(subplan) => Box::pin(self.eval_subplan(subplan, &args)).await,
+            Kind::Domain(rules) => {
+                Box::pin(self.test_waiting(rules, &args[0])).await.map(|()| args[0].clone())
+            }
             _ => return expr.apply(&args, &self.cx.env),
         };
         self.cx.env.holdings.admit(value?)

@@ -137,6 +137,13 @@ async fn start(
     let has_null = args.iter().any(Value::is_null);
     match &call.kind {
         Kind::Call(function) if !(function.strict && has_null) => match function.body {
+            Body::Set(body) if call.fills_rows() && call.ty.holds_domain() => {
+                let rows: Vec<_> = pure(|| body(&run.cx.env, &args)?.collect())?;
+                for row in &rows {
+                    Box::pin(run.cx.test_domains(row, Type::Unknown, call.ty.clone())).await?;
+                }
+                Ok(all(rows))
+            }
             Body::Set(body) => pure(|| body(&run.cx.env, &args)).map(Set::of),
             _ => unreachable!("it returns a set"),
         },

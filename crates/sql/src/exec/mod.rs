@@ -19,6 +19,7 @@ mod aggregate;
 mod authorship;
 mod call;
 mod cte;
+pub(crate) mod domain;
 mod evaluate;
 mod expand;
 mod foresight;

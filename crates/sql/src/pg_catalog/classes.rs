@@ -195,6 +195,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
         let columns = relation.columns.iter().enumerate();
         rows.extend(columns.map(|(id, column)| {
             attribute(
+                cx,
                 relation.oid,
                 id,
                 column,
@@ -213,7 +214,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false, None)
+                attribute(cx, index.oid, position, &Column::new(name, ty.clone(), typmod), false, None)
             }));
         }
     }
@@ -221,6 +222,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
 }
 
 fn attribute(
+    cx: &Context,
     relation: Oid,
     id: ColumnId,
     column: &Column,
@@ -253,7 +255,10 @@ fn attribute(
         column.dropped,
         !is_inherited,
         i32::from(is_inherited),
-        column.collation.map_or(collation, Collation::oid),
+        column
+            .collation
+            .or(cx.catalog.domain_collation(&column.ty))
+            .map_or(collation, Collation::oid),
         acl,
         list(option.as_deref()),
     ]

@@ -21,7 +21,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             PG_CONSTRAINT,
             "pg_constraint",
             "oid oid, conname name, connamespace oid, contype char, condeferrable bool, \
-             condeferred bool, convalidated bool, conrelid oid, contypid oid=0, conindid oid, \
+             condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid, \
              conparentid oid, confrelid oid, confupdtype char, confdeltype char, \
              confmatchtype char, conislocal bool, coninhcount int4, connoinherit bool, \
              conkey _int2, confkey _int2, conpfeqop _oid=null, conppeqop _oid=null, \
@@ -156,6 +156,7 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             key.is_some_and(|key| key.initially_deferred),
             validated,
             constraint.table.oid,
+            0,
             index,
             parent.unwrap_or(0),
             key.map_or(0, |key| key.parent),
@@ -185,6 +186,7 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
                     0,
                     0,
                     0,
+                    0,
                     " ",
                     " ",
                     " ",
@@ -199,7 +201,13 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             .concat(),
         )
     });
-    all(&cx.catalog).iter().map(describe).chain(of_triggers).collect()
+    let of_domains = cx.catalog.domain_checks().map(|(domain, it)| {
+        let named = row![it.oid, &*it.name, domain.schema, "c", false, false, it.validated];
+        let links = row![0, domain.oid, 0, 0, 0, " ", " ", " ", true, 0, false];
+        let condition = super::definitions::domain_condition(cx, domain, it, false);
+        [named, links, row![Value::Null, Value::Null, condition]].concat()
+    });
+    all(&cx.catalog).iter().map(describe).chain(of_triggers).chain(of_domains).collect()
 }
 
 fn trigger_rows(cx: &Context) -> Vec<Row> {

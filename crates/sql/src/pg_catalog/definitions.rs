@@ -2,8 +2,8 @@
 
 use ledgerline_catalog::parse::{Mode, parse_expression};
 use ledgerline_catalog::{
-    Advice, ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parallel,
-    Parameter, ParameterMode, ReferentialAction, Relation, Trigger,
+    Advice, Check, ColumnId, Domain, Function, Index, IndexKey, KeySource, Language, Namer, Oid,
+    Parallel, Parameter, ParameterMode, ReferentialAction, Relation, Trigger, mentions,
 };
 use ledgerline_planner::bind::deparse;
 use ledgerline_value::builtin::{quote_ident, quote_literal};
@@ -59,6 +59,21 @@ pub(super) fn expression(cx: &Context, table: Oid, sql: &str, pretty: bool) -> S
     let spelt =
         cx.catalog.relation(table).and_then(|table| deparse(cx.plan_env(), table, sql, pretty));
     spelt.unwrap_or_else(|| as_written(sql, pretty))
+}
+
+pub(super) fn domain_condition(
+    cx: &Context,
+    domain: &Domain,
+    check: &Check,
+    pretty: bool,
+) -> String {
+    let sql = check.expression.shown(&cx.namer());
+    deparse(cx.plan_env(), &domain.value_row(), &sql, pretty).unwrap_or_else(|| {
+        let in_capitals = mentions::rewrite(&sql, Mode::Expression, |it| {
+            Ok((it.kind == mentions::Kind::Column).then(|| "VALUE".into()))
+        });
+        as_written(in_capitals.as_ref().unwrap_or(&sql), pretty)
+    })
 }
 
 /// Unless `pretty`, in parentheses if it has an operator, so that it can stand anywhere.
@@ -187,6 +202,10 @@ fn constraint_with_oid(cx: &Context, oid: Oid, pretty: bool) -> Option<String> {
     let of_table = cx.catalog.table_of_constraint(oid).map(|table| constraints::of(table));
     if let Some(found) = of_table.iter().flatten().find(|it| it.oid == oid) {
         return Some(constraint(cx, found, pretty));
+    }
+    if let Some((domain, check)) = cx.catalog.domain_checks().find(|(_, it)| it.oid == oid) {
+        let condition = domain_condition(cx, domain, check, pretty);
+        return Some(format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID")));
     }
     let mut triggers = constraints::triggers(&cx.catalog).filter_map(|(_, it)| it.constraint);
     let it = triggers.find(|it| it.oid == oid)?;

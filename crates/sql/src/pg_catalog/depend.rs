@@ -30,12 +30,14 @@ fn address(item: Item) -> Address {
         Item::Publication(oid) => (super::publications::PG_PUBLICATION, oid, 0),
         Item::Subscription(oid) => (crate::session::subscriber::PG_SUBSCRIPTION, oid, 0),
         Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
-        Item::Enum(oid) => (PG_TYPE, oid, 0),
+        Item::Enum(oid) | Item::Domain(oid) => (PG_TYPE, oid, 0),
         Item::Function(oid) => (PG_PROC, oid, 0),
         Item::Relation(oid) | Item::Index(_, oid) => (PG_CLASS, oid, 0),
         Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
         Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
-        Item::Check(_, oid) | Item::ForeignKey(_, oid) => (PG_CONSTRAINT, oid, 0),
+        Item::Check(_, oid) | Item::DomainCheck(_, oid) | Item::ForeignKey(_, oid) => {
+            (PG_CONSTRAINT, oid, 0)
+        }
         Item::Policy(_, oid) => (PG_POLICY, oid, 0),
         Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
     }
@@ -84,6 +86,9 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
     // Add those on which PostgreSQL's catalogs rely as well: of array types, row types, views'
     // rules, defaults, the indexes of keys, extensions and triggers.
+    for domain in catalog.domains() {
+        all.push(((PG_TYPE, domain.oid + 1, 0), (PG_TYPE, domain.oid, 0), "i"));
+    }
     for ty in catalog.enum_types() {
         all.push(((PG_TYPE, ty.array_oid, 0), (PG_TYPE, ty.oid, 0), "i"));
     }

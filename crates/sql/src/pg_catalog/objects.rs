@@ -382,6 +382,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
             Object::Schema(it) => (PG_NAMESPACE, &it.comment),
             Object::Function(it) => (PG_PROC, &it.comment),
             Object::Enum(it) => (PG_TYPE, &it.comment),
+            Object::Domain(it) => (PG_TYPE, &it.comment),
             Object::Relation(it) => (PG_CLASS, &it.comment),
         };
         all.push((object.oid(), class, 0, comment.as_deref()));
@@ -394,6 +395,8 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
         all.extend(table.indexes().map(|it| (it.oid, PG_CLASS, 0, it.comment.as_deref())));
     }
     all.extend(constraints::all(catalog).iter().map(|it| (it.oid, PG_CONSTRAINT, 0, it.comment())));
+    let checks = catalog.domain_checks();
+    all.extend(checks.map(|(_, it)| (it.oid, PG_CONSTRAINT, 0, it.comment.as_deref())));
     for extension in &AVAILABLE {
         all.extend(
             extension

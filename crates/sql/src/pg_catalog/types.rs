@@ -28,9 +28,9 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              typdelim char, typrelid oid, typsubscript regproc, typelem oid, typarray oid, \
              typinput regproc, typoutput regproc, typreceive regproc, typsend regproc, \
              typmodin regproc=-, typmodout regproc=-, typanalyze regproc=-, typalign char, \
-             typstorage char, typnotnull bool=f, typbasetype oid=0, typtypmod int4=-1, \
-             typndims int4=0, typcollation oid, typdefaultbin pg_node_tree=null, \
-             typdefault text=null, typacl _aclitem=null",
+             typstorage char, typnotnull bool, typbasetype oid, typtypmod int4, \
+             typndims int4, typcollation oid, typdefaultbin pg_node_tree, \
+             typdefault text, typacl _aclitem=null",
             types,
         ),
         SystemRelation::new(
@@ -73,7 +73,7 @@ pub(super) struct Physical {
 
 impl Physical {
     pub fn of(ty: &Type) -> Physical {
-        let element = ty.element().unwrap_or(ty);
+        let (ty, element) = (ty.base(), ty.innermost());
         Physical {
             by_value: matches!(ty.length(), 1 | 2 | 4 | 8),
             alignment: match (ty.length(), element.length()) {
@@ -101,28 +101,35 @@ impl Physical {
 fn types(cx: &Context) -> Vec<Row> {
     let built_in = Type::BUILTIN.iter().map(|ty| (ty.clone(), PG_CATALOG, BOOTSTRAP_SUPERUSER, 0));
     let enums = cx.catalog.enum_types().map(|ty| (ty.to_type(), ty.schema, ty.owner, 0));
+    let domains = cx.catalog.domains().map(|it| (it.to_type(), it.schema, it.owner, 0));
     let relations = cx.catalog.user_relations().filter(|relation| relation.sequence().is_none());
     let row_types = relations.map(|it| (it.row_type(), it.schema, it.owner, it.oid));
     let mut rows = Vec::new();
-    for (ty, schema, owner, relation) in built_in.chain(enums).chain(row_types) {
-        rows.push(describe(&ty, schema, owner, relation));
+    for (ty, schema, owner, relation) in built_in.chain(enums).chain(domains).chain(row_types) {
+        rows.push(describe(cx, &ty, schema, owner, relation));
         if ty.array_oid() != 0 {
-            rows.push(describe(&ty.array(), schema, owner, 0));
+            rows.push(describe(cx, &ty.array(), schema, owner, 0));
         }
     }
     rows
 }
 
-fn describe(ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
+fn describe(cx: &Context, ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(ty);
+    let domain = cx.catalog.domains_of(ty).next();
+    let default = domain.and_then(|it| Some(it.default.as_ref()?.shown(&cx.namer())));
     let kind = match ty.category() {
+        _ if domain.is_some() => "d",
         Category::Enum => "e",
         Category::Composite => "c",
         Category::Pseudo | Category::Unknown => "p",
         _ => "b",
     };
     let function = |role: &str| {
-        let name = family(ty) + role;
+        let name = match role {
+            "in" | "recv" | "subscript_handler" if domain.is_some() => format!("domain_{role}"),
+            _ => family(ty) + role,
+        };
         support_function_oid(&name).map_or_else(no_function, |oid| Value::Reg(oid, Arc::new(name)))
     };
     row![
@@ -146,7 +153,13 @@ fn describe(ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> Row {
         function("send"),
         alignment,
         storage,
-        collation,
+        domain.is_some_and(|it| it.not_null),
+        domain.map_or(0, |it| it.under.oid()),
+        domain.map_or(-1, |it| it.typmod),
+        i32::from(domain.is_some_and(|it| it.under.element().is_some())),
+        cx.catalog.domain_collation(ty).map_or(collation, Collation::oid),
+        default.as_deref(),
+        default.as_deref().map(|sql| super::definitions::expression(cx, PG_TYPE, sql, false)),
     ]
 }
 
@@ -165,7 +178,7 @@ fn labels(cx: &Context) -> Vec<Row> {
 /// as it installs them, from about here.
 fn default_class(ty: &Type) -> Oid {
     10_000
-        + match ty {
+        + match ty.base() {
             Type::Array(_) => Type::AnyArray.oid(),
             Type::Enum(_) => Type::AnyEnum.oid(),
             Type::Varchar => Type::Text.oid(),

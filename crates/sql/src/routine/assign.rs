@@ -11,6 +11,7 @@ use ledgerline_value::{
     bail, wire,
 };
 
+use super::domains::source_type;
 use super::extra_checks;
 use super::fragment::{Form, Fragment, Slot};
 use super::interpreter::Frame;
@@ -146,7 +147,8 @@ impl<'a> Frame<'a> {
         }
     }
 
-    pub fn assign(
+    /// [`Frame::assign`] without the constraints of domains.
+    pub fn assign_untested(
         &mut self,
         cx: &Context,
         target: &Target,
@@ -250,6 +252,7 @@ impl<'a> Frame<'a> {
             *place = apply_typmod(target.convert(cx, value, from, ty, typmod)?, ty, typmod, false)?;
             return Ok(());
         }
+        let (ty, typmod) = ty.base_with(typmod);
         let subscripts = subscripts.into_iter().map(|it| subscript_for(cx, ty, it));
         let subscripts = subscripts.collect::<Result<Vec<_>>>()?;
         if *ty == Type::Jsonb {
@@ -345,8 +348,14 @@ impl<'a> Frame<'a> {
         if let Some(ty) = whole {
             let record = record_of_row(columns, values.take(columns.len()).collect())?;
             let tag = self.tag_for(targets[0].slot, &record, &Type::Record);
+            let untested = ty
+                .holds_domain()
+                .then(|| (self.values[targets[0].slot].clone(), source_type(&record, &ty)));
             let row = variables[targets[0].slot].take_row(cx, record, &Type::Unknown, &ty)?;
-            self.assign(cx, &targets[0], row, &ty)?;
+            self.assign_untested(cx, &targets[0], row, &ty)?;
+            if let Some((earlier, from)) = untested {
+                self.note_assigned(&targets[0], earlier, from, ty.into_owned());
+            }
             if let Some((slot, ty)) = tag {
                 self.values[slot] = type_tag(ty);
             }

@@ -11,6 +11,7 @@ use ledgerline_value::{
 
 use super::assign::{convert, is_same_row_type};
 use super::compiled::{Routine, in_body};
+use super::domains::{Untested, source_type};
 use super::fragment::{Form, Fragment, Slot, VariantRef};
 use super::iterations::{Callers, Iterating};
 use super::program::{Handler, Iteration, Op, StepIndex};
@@ -64,6 +65,8 @@ pub struct Frame<'a> {
     pub callers: Option<&'a mut Callers>,
     /// Noted at the call, since the function can assign to `tg_level`.
     is_statement_trigger: bool,
+    /// What the running step has converted to domains.
+    pub untested: Vec<Untested>,
 }
 
 /// An open block that has an `EXCEPTION` section.
@@ -118,6 +121,7 @@ impl<'a> Frame<'a> {
             set_bytes: 0,
             callers,
             is_statement_trigger,
+            untested: Vec::new(),
         }
     }
 
@@ -142,10 +146,13 @@ impl<'a> Frame<'a> {
         loop {
             ran.add(at);
             let step = &routine.program.steps[at];
-            let flow = match self.step_now(cx, &step.op) {
+            let mut flow = match self.step_now(cx, &step.op) {
                 Some(flow) => flow,
                 None => self.step(cx, &step.op).await,
             };
+            if !self.untested.is_empty() {
+                flow = Box::pin(self.test_domains(cx)).await.and(flow);
+            }
             at = match flow {
                 Ok(Flow::Next) => at + 1,
                 Ok(Flow::Jump(to)) if to > at => to,
@@ -307,7 +314,9 @@ impl<'a> Frame<'a> {
             Op::ReturnNext(None) => self.return_next(self.outputs(cx)?)?,
             Op::ReturnNext(Some(value)) => {
                 let (value, ty) = self.evaluate(cx, value).await?;
-                self.return_next(self.result(cx, value, &ty)?)?;
+                let item = self.result(cx, value, &ty)?;
+                self.test_domains(cx).await?;
+                self.return_next(item)?;
             }
             Op::ReturnQuery(query) => self.return_query(cx, query).await?,
             Op::ReturnFirst(query) => return self.return_first(cx, query).await.map(Flow::Return),
@@ -403,7 +412,7 @@ impl<'a> Frame<'a> {
     }
 
     /// Converts the value that `RETURN` was given to the routine's result type.
-    pub fn result(&self, cx: &Context, value: Value, from: &Type) -> Result<Value> {
+    pub fn result(&mut self, cx: &Context, value: Value, from: &Type) -> Result<Value> {
         // Unlike an assignment, this converts no field, so as not to round one that is out of place.
         let fits = |record: &Record, shape: &CompositeType| {
             let mut pairs = record.fields.iter().zip(&*shape.fields);
@@ -431,7 +440,9 @@ impl<'a> Frame<'a> {
                 ),
             }
         }
-        convert(cx, value, from, &self.routine.result)
+        let source = self.routine.result.holds_domain().then(|| source_type(&value, from));
+        let value = convert(cx, value, from, &self.routine.result)?;
+        Ok(self.note_result(value, source))
     }
 
     fn outputs(&self, cx: &Context) -> Result<Value> {

@@ -3,6 +3,7 @@
 mod assign;
 pub(crate) mod built_in;
 mod compiled;
+mod domains;
 mod extra_checks;
 mod fragment;
 mod interpreter;

@@ -470,6 +470,7 @@ impl Frame<'_> {
             self.item(cx, columns, row.into_iter().flatten().map(std::mem::take).collect())
         });
         self.set = Some(set);
+        self.test_domains(cx).await?;
         item.map_or(Ok(()), |item| self.return_next(item?))
     }
 
@@ -527,14 +528,24 @@ impl Frame<'_> {
     }
 
     /// Converts one row to a value of the routine's result type.
-    fn item(&self, cx: &Context, columns: &[ResultColumn], mut row: Vec<Value>) -> Result<Value> {
+    fn item(
+        &mut self,
+        cx: &Context,
+        columns: &[ResultColumn],
+        mut row: Vec<Value>,
+    ) -> Result<Value> {
+        let has_domain = self.routine.result.holds_domain();
         match (&self.routine.result, columns) {
             (result, [only]) if self.is_whole(only) => {
-                convert(cx, row.swap_remove(0), &only.ty, result)
+                let value = convert(cx, row.swap_remove(0), &only.ty, result)?;
+                Ok(self.note_result(value, has_domain.then(|| only.ty.clone())))
             }
             (Type::Composite(shape), _) => {
                 let typed = row.into_iter().zip(columns.iter().map(|column| &column.ty));
-                Ok(Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?))
+                let value = Value::record(shape.fields.clone(), reshape(cx, typed, &shape.fields)?);
+                let fields = columns.iter().map(|column| Field::new("", column.ty.clone()));
+                let source = has_domain.then(|| Type::record_of(fields.collect::<Vec<_>>()));
+                Ok(self.note_result(value, source))
             }
             _ => record_of_row(columns, row),
         }

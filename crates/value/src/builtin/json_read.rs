@@ -266,6 +266,10 @@ fn to_record(
 fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32) -> Result<Value> {
     let text = match (node.kind(), ty) {
         ("null", _) => return Ok(Value::Null),
+        (_, Type::Domain(domain)) => {
+            let value = to_type(context, node, &domain.under, domain.typmod)?;
+            return apply_typmod(value, &domain.under, domain.typmod, false);
+        }
         ("object", Type::Composite(_)) => {
             return Err(SqlError::unsupported("a nested record from JSON"));
         }

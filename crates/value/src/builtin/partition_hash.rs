@@ -16,6 +16,7 @@ pub struct PartitionHash(pub u64);
 impl PartitionHash {
     pub fn supports(ty: &Type) -> bool {
         use Type::*;
+        let ty = ty.base();
         ty.is_integer()
             || matches!(ty, Bool | Oid | Float4 | Float8 | Numeric | Bytea | Uuid)
             || matches!(ty, Text | Varchar | Name | BpChar | Date | Time | Timestamp | TimestampTz)

@@ -67,6 +67,10 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
             Array::vector(read_array(context, ty.element().unwrap_or(ty), input)?.items().into())
                 .into()
         }
+        Type::Domain(domain) => {
+            let value = read(context, &domain.under, input)?;
+            crate::apply_typmod(value, &domain.under, domain.typmod, false)?
+        }
         Type::Composite(composite) => {
             if take_i32(input)? as usize != composite.fields.len() {
                 bail!(DATATYPE_MISMATCH, "wrong number of columns in a record of type {ty}");
@@ -153,6 +157,7 @@ fn malformed() -> SqlError {
 
 /// Appends the binary form, without a length; nothing for a null.
 pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
+    let ty = ty.base();
     match value {
         Value::Null => {}
         Value::Int(value) => match ty.length() {

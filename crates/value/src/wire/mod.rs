@@ -51,6 +51,10 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
         Json => json::validate(text).map(|()| Value::Json(text.into()))?,
         Jsonb => self::Jsonb::parse(text)?.into(),
         Enum(ty) => ty.by_name(text)?,
+        Domain(domain) => {
+            let value = parse_field(context, &domain.under, domain.typmod, text)?;
+            crate::apply_typmod(value, &domain.under, domain.typmod, false)?
+        }
         Array(element) => container::parse_array(context, element, crate::NO_TYPMOD, text)?.into(),
         Composite(composite) => container::parse_record(context, composite, text)?,
         Int2Vector | OidVector => {

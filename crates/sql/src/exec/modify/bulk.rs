@@ -30,6 +30,8 @@ pub struct TableWriter {
     pub condition: Option<Arc<Scalar>>,
     target: Target,
     given: Vec<ColumnId>,
+    /// What tests the domains in the given columns, if their values come from outside.
+    domain_tests: Vec<Expr>,
     defaults: Vec<(ColumnId, Expr)>,
     writing: Writing,
     row: Vec<Value>,
@@ -46,6 +48,7 @@ impl TableWriter {
     pub async fn new(cx: &mut Context, table: &Relation, columns: &[ColumnId]) -> Result<Self> {
         let mut writer = TableWriter::compile(cx, table, columns)?;
         writer.in_catalog = true;
+        writer.domain_tests = bind::input_domain_tests(cx.plan_env(), table, columns)?;
         for key in &writer.target.parents {
             let name = LockName::Object(key.parent.into());
             cx.txn.lock(name, LockMode::RowShare, Wait::Block).await.sql()?;
@@ -118,6 +121,7 @@ impl TableWriter {
             can_insert_at_once: can_insert_at_once(&target),
             target,
             given: columns.to_vec(),
+            domain_tests: Vec::new(),
             defaults,
             writing: Writing::default(),
             row: vec![Value::Null; table.columns.len()],
@@ -147,6 +151,9 @@ impl TableWriter {
         let TableWriter { target, row, .. } = self;
         let run = &mut Run::new(cx, &[], &mut self.state);
         place_values(target, &self.given, values, row)?;
+        for test in &self.domain_tests {
+            run.eval(test, row).await?;
+        }
         for (id, default) in &self.defaults {
             row[*id] = run.eval(default, &[]).await?;
         }
@@ -181,13 +188,14 @@ impl TableWriter {
             || !target.before_row.is_empty()
             || target.routes.is_some()
             || target.has_dependents()
+            || self.domain_tests.iter().any(needs_session)
             || computed.chain(target.checks.iter().map(|(_, check)| check)).any(needs_session)
         {
             return Ok(None);
         }
         let TableWriter { target, given, defaults, .. } =
             TableWriter::compile(cx, &target.relation, &self.given)?;
-        Ok(Some(RowEncoder { target, given, defaults }))
+        Ok(Some(RowEncoder { target, given, domain_tests: self.domain_tests.clone(), defaults }))
     }
 
     /// Inserts a row from its [`RowEncoder`].
@@ -266,6 +274,7 @@ fn place_values(
 pub struct RowEncoder {
     target: Target,
     given: Vec<ColumnId>,
+    domain_tests: Vec<Expr>,
     defaults: Vec<(ColumnId, Expr)>,
 }
 
@@ -289,6 +298,9 @@ impl RowEncoder {
         let (target, run) = (&self.target, &Run::new(cx, &[], state));
         row.resize(target.relation.columns.len(), Value::Null);
         place_values(target, &self.given, values, row)?;
+        for test in &self.domain_tests {
+            test.eval(&run.scope(row))?;
+        }
         for (id, default) in &self.defaults {
             row[*id] = default.eval(&run.scope(row))?;
         }

@@ -386,7 +386,8 @@ fn may_keep_old_key(
 fn may_cut_short([child, parent]: [&Relation; 2], key: &ForeignKey) -> bool {
     key.columns.iter().zip(&key.parent_columns).any(|(&to, &from)| {
         let (to, from) = (&child.columns[to], &parent.columns[from]);
-        (&to.ty, to.typmod) != (&from.ty, from.typmod) && (to.typmod >= 0 || to.ty == Type::Name)
+        let (ty, typmod) = to.ty.base_with(to.typmod);
+        (ty, typmod) != from.ty.base_with(from.typmod) && (typmod >= 0 || *ty == Type::Name)
     })
 }
 

@@ -23,6 +23,7 @@ pub struct ReplicatedTable {
     columns: Columns,
     /// For the columns that the source lacks.
     defaults: Vec<(ColumnId, Expr)>,
+    domain_tests: Vec<Expr>,
     insert: Target,
     /// These are compiled at their first use, since a table that is published in turn may refuse them.
     update: Option<Target>,
@@ -73,6 +74,7 @@ impl ReplicatedTable {
             let default = bind::bind_default(cx.plan_env(), table, id)?;
             defaults.push((id, lower_over_table(cx.plan_env(), &default)));
         }
+        let domain_tests = bind::input_domain_tests(cx.plan_env(), table, &sent)?;
         let mut columns = Columns { table: table.clone(), sent, identity, searches: Vec::new() };
         let insert = columns.compile(cx, Command::Insert)?;
         let scan = theirs.is_full.then_some(Search::Scan);
@@ -85,6 +87,7 @@ impl ReplicatedTable {
         Ok(ReplicatedTable {
             columns,
             defaults,
+            domain_tests,
             insert,
             update,
             delete,
@@ -145,6 +148,9 @@ impl ReplicatedTable {
                 }
             }
             columns.parse(run.cx, tuple, new, |_| true)?;
+            for test in &self.domain_tests {
+                run.eval(test, new).await?;
+            }
             to = Some(route(insert, run, new)?);
         }
 

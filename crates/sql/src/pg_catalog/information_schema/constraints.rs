@@ -165,5 +165,5 @@ fn checks(cx: &Context) -> Vec<Row> {
     });
     let implied = not_null_constraints(cx, Privileges::NONE)
         .map(|(name, _, column)| [name, row![format!("{} IS NOT NULL", column.name)]].concat());
-    declared.chain(implied).collect()
+    declared.chain(implied).chain(super::domains::check_clauses(cx)).collect()
 }

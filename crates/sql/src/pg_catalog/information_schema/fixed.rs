@@ -9,10 +9,6 @@ use crate::system_object::{SystemRelation, row};
 
 #[rustfmt::skip]
 const ABSENT: &[(Oid, &str, &str)] = &[
-    (13280, "column_domain_usage", "domain_*, table_*, column_name name"),
-    (13310, "domain_constraints", "constraint_*, domain_*, is_deferrable varchar, \
-        initially_deferred varchar"),
-    (13315, "domain_udt_usage", "udt_*, domain_*"),
     (13503, "column_options", "table_*, column_name name, option_name name, option_value varchar"),
     (13511, "foreign_data_wrapper_options", "foreign_data_wrapper_catalog name, \
         foreign_data_wrapper_name name, option_name name, option_value varchar"),

@@ -2,6 +2,7 @@
 //! the views differ in which rights count.
 
 mod constraints;
+mod domains;
 mod fixed;
 mod grants;
 mod routines;
@@ -28,6 +29,7 @@ const BEYOND_READING: Privileges = Privileges::ALL_ON_TABLE.without(Privileges::
 pub(super) fn relations() -> Vec<SystemRelation> {
     let all = [
         constraints::relations(),
+        domains::relations(),
         fixed::relations(),
         grants::relations(),
         routines::relations(),

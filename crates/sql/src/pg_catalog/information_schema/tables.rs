@@ -47,7 +47,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             &format!(
                 "table_*, column_name name, ordinal_position int4, column_default varchar, \
                  is_nullable varchar, data_type varchar, {LENGTHS}, {PRECISIONS}, \
-                 character_set_*=null, collation_*, domain_*=null, udt_*, scope_*=null, \
+                 character_set_*=null, collation_*, domain_*, udt_*, scope_*=null, \
                  maximum_cardinality int4=null, dtd_identifier name, \
                  is_self_referencing varchar=NO, is_identity varchar, \
                  identity_generation varchar, identity_start varchar, identity_increment varchar, \
@@ -134,13 +134,17 @@ fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
     let sequence = column.identity.and_then(|_| cx.catalog.sequence_of(table.oid, id)?.sequence());
     let bound =
         |pick: fn(&ledgerline_catalog::Sequence) -> i64| sequence.map(|it| pick(it).to_string());
+    let domain = cx.catalog.domains_of(&column.ty).next();
+    let (ty, typmod) = domain.map_or((&column.ty, column.typmod), |it| (&it.under, it.typmod));
+    let not_null = column.not_null || domain.is_some_and(|it| it.not_null);
     [
         table_name(cx, table),
-        row![&*column.name, attnum(id), default, yes(!column.not_null), data_type(&column.ty)],
-        lengths(&column.ty, column.typmod),
-        precisions(namer, &column.ty, column.typmod),
+        row![&*column.name, attnum(id), default, yes(!not_null), data_type(ty)],
+        lengths(ty, typmod),
+        precisions(namer, ty, typmod),
         collation(cx, column),
-        type_name(cx, &column.ty),
+        domain.map_or(vec![ledgerline_value::Value::Null; 3], |it| name(cx, it.schema, &it.name)),
+        type_name(cx, ty),
         row![
             attnum(id).to_string(),
             yes(column.identity.is_some()),

@@ -71,15 +71,6 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             ),
             element_types,
         ),
-        view(
-            13320,
-            "domains",
-            &format!(
-                "domain_*, data_type varchar, {NO_LENGTHS}, collation_*, {NO_PRECISIONS}, \
-                 domain_default varchar, udt_*, {IDENTIFIER}"
-            ),
-            |_| Vec::new(),
-        ),
     ]
 }
 
@@ -92,11 +83,11 @@ pub(in crate::pg_catalog) fn functions() -> Vec<Function> {
         Immutable "_pg_numeric_scale" [(Oid, Int4)] -> Int4 = measure(cx, args, 4);
         Immutable "_pg_datetime_precision" [(Oid, Int4)] -> Int4 = measure(cx, args, 5);
         Immutable "_pg_interval_type" [(Oid, Int4)] -> Text = measure(cx, args, 6);
-        // These look through domains, of which there are none.
+        // These look through one domain.
         Immutable "_pg_truetypid" [(Record, Record)] -> Oid =
-            attribute_field(&args[0], "atttypid", Type::Oid)?;
+            true_field(args, ["atttypid", "typbasetype"], Type::Oid)?;
         Immutable "_pg_truetypmod" [(Record, Record)] -> Int4 =
-            attribute_field(&args[0], "atttypmod", Type::Int4)?;
+            true_field(args, ["atttypmod", "typtypmod"], Type::Int4)?;
         Stable "_pg_index_position" [(Oid, Int2)] -> Int4 =
             index_position(cx, oid(&args[0]), args[1].as_int());
     }
@@ -109,7 +100,17 @@ fn measure(cx: &Context, args: &[Value], position: usize) -> Value {
     [lengths(&ty, typmod), precisions(&cx.namer(), &ty, typmod)].concat().swap_remove(position)
 }
 
-/// Returns a field of a row of `pg_attribute`. Any record can be passed, and a value that is not of
+/// Takes a row of `pg_attribute` and one of `pg_type`. Returns the field of the second if that is a
+/// domain, and otherwise that of the first.
+fn true_field(rows: &[Value], names: [&str; 2], ty: Type) -> Result<Value> {
+    let own = attribute_field(&rows[0], names[0], ty.clone())?;
+    match attribute_field(&rows[1], "typtype", Type::Char)?.as_str() {
+        Some("d") => attribute_field(&rows[1], names[1], ty),
+        _ => Ok(own),
+    }
+}
+
+/// Returns a field of a catalog's row. Any record can be passed, and a value that is not of
 /// the function's declared type would break whatever used it or stored it.
 fn attribute_field(row: &Value, name: &str, ty: Type) -> Result<Value> {
     let Value::Record(record) = row else { return Ok(Value::Null) };
@@ -130,7 +131,7 @@ fn index_position(cx: &Context, index: Oid, column: Option<i64>) -> Option<i64> 
 pub(super) fn data_type(ty: &Type) -> String {
     match ty {
         _ if ty.element().is_some() => "ARRAY".into(),
-        Type::Enum(_) | Type::Composite(_) => "USER-DEFINED".into(),
+        Type::Enum(_) | Type::Composite(_) | Type::Domain(_) => "USER-DEFINED".into(),
         _ => ty.to_string(),
     }
 }
@@ -142,8 +143,9 @@ pub(super) fn type_name(cx: &Context, ty: &Type) -> Row {
 
 /// Names the column's collation, unless it is the database's.
 pub(super) fn collation(cx: &Context, column: &Column) -> Row {
-    let is_name = *column.ty.element().unwrap_or(&column.ty) == Type::Name;
-    match column.collation.or(is_name.then_some(Collation::C)) {
+    let is_name = *column.ty.innermost() == Type::Name;
+    let named = column.collation.or(cx.catalog.domain_collation(&column.ty));
+    match named.or(is_name.then_some(Collation::C)) {
         None | Some(Collation::Default) => vec![Value::Null; 3],
         Some(collation) => name(cx, PG_CATALOG, collation.name()),
     }

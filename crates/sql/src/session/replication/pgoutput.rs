@@ -211,8 +211,10 @@ fn describe(table: &TableDescription, position: u64, out: &mut Messages) {
         let out = out.add(position);
         out.put_u8(b'Y');
         out.put_u32(column.ty.oid());
-        put_name(out, schema);
-        put_name(out, &column.ty.name());
+        // A domain goes by the name of its base type, and `pg_catalog` by none.
+        let is_domain = matches!(column.ty, ledgerline_value::Type::Domain(_));
+        put_name(out, if is_domain { column.base_schema.as_deref().unwrap_or("") } else { schema });
+        put_name(out, &column.ty.base().name());
     }
     let out = out.add(position);
     out.put_u8(b'R');
