@@ -97,11 +97,12 @@ impl Relation {
 }
 
 impl Catalog {
-    /// Whether it is a user's table that is neither temporary nor a materialized view.
+    /// Whether it is a user's table that is not temporary, unlogged or a materialized view.
     pub fn is_publishable(&self, relation: &Relation) -> bool {
         relation.oid >= FIRST_USER_OID
             && relation.table().is_some_and(|table| table.materialized.is_none())
             && !self.is_temporary(relation.schema)
+            && !relation.is_unlogged()
     }
 
     /// A partitioned table stands for its partitions, and has no changes of its own to publish.

@@ -130,6 +130,9 @@ pub struct Table {
     pub partition_of: Option<PartitionOf>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub row_security: crate::RowSecurity,
+    /// Whether it was declared `UNLOGGED`. It is as durable as any table, but no slot sees its changes.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unlogged: bool,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -226,6 +229,9 @@ pub struct Sequence {
     /// The lap in which its oid was drawn. It tells the sequence from a dropped one that `currval` remembers.
     #[serde(default, skip_serializing_if = "super::encoding::is_default")]
     pub lap: u32,
+    /// Whether it was declared `UNLOGGED`, which only the catalogs show.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub unlogged: bool,
 }
 
 impl Column {
@@ -300,6 +306,10 @@ impl Relation {
             RelationKind::Table(table) => table.materialized.as_mut().map(|it| &mut it.view),
             _ => None,
         }
+    }
+
+    pub fn is_unlogged(&self) -> bool {
+        self.table().is_some_and(|it| it.unlogged) || self.sequence().is_some_and(|it| it.unlogged)
     }
 
     pub fn require_populated(&self) -> Result<()> {
@@ -378,6 +388,7 @@ impl Table {
             partition_key: None,
             partition_of: None,
             row_security: Default::default(),
+            unlogged: false,
         }
     }
 

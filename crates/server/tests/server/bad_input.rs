@@ -185,14 +185,6 @@ async fn searches_of_long_lists_finish() {
 }
 
 #[tokio::test]
-async fn an_unlogged_table_is_refused_and_not_made_as_an_ordinary_one() {
-    let node = Node::writer();
-    let mut raw = node.raw().await;
-    assert_eq!(raw.query("CREATE UNLOGGED TABLE scratch (n int)").await, "ERROR 0A000, ready I");
-    assert_eq!(raw.query("TABLE scratch").await, "ERROR 42P01, ready I");
-}
-
-#[tokio::test]
 async fn a_statement_that_holds_many_large_values_fails_alone() {
     let node = Node::writer();
     let mut raw = node.raw().await;

@@ -113,3 +113,4 @@ scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
 scripts!(domains);
+scripts!(unlogged);

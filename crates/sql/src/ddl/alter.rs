@@ -188,6 +188,9 @@ async fn apply(
         let role = cx.specified_role(required(&command.newowner)?)?;
         return owner::change(cx, Item::Relation(oid), role).await;
     }
+    if matches!(command.subtype(), AtSetLogged | AtSetUnLogged) {
+        return super::unlogged::set(cx, table, command.subtype() == AtSetUnLogged).await;
+    }
     refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
     refuse(table.kind == RelationKind::Composite, "changing the fields of a type")?;
     if let RelationKind::View(definition) = &mut table.kind {
@@ -267,7 +270,7 @@ async fn apply(
             table_mut(&mut table)?.row_security.forced = kind == AtForceRowSecurity;
         }
         // Every table is so already.
-        AtSetLogged | AtDropOids | AtDropCluster => {}
+        AtDropOids | AtDropCluster => {}
         other => {
             let form = super::spell(other.as_str_name().trim_start_matches("AT_"));
             return Err(SqlError::unsupported(format_args!("ALTER TABLE … {form}")));

@@ -247,6 +247,7 @@ async fn add_foreign_key(
             "a foreign key cannot join a temporary and a permanent table"
         );
     }
+    super::unlogged::check_foreign_key(table, &parent)?;
     // Find the columns on both sides, and the parent's index that covers them.
     let role = "referenced in foreign key constraint";
     let columns = column_ids(table, &constraint.fk_attrs, role)?;

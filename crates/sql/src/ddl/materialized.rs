@@ -21,6 +21,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTableAsStmt) -> R
     let into = required(&statement.into)?;
     table::refuse_placement(&into.table_space_name, &into.access_method)?;
     let target = required(&into.rel)?;
+    refuse(target.relpersistence == "u", "an unlogged materialized view")?;
     let lenient = statement.if_not_exists;
     let new = table::new_table(cx, target, lenient, &into.options, into.on_commit()).await?;
     let Some(mut relation) = new else { return Ok(None) };

@@ -48,6 +48,7 @@ mod table;
 mod target;
 pub(crate) mod temporary;
 mod trigger;
+mod unlogged;
 pub(crate) mod upgrade;
 mod vacuum_full;
 mod view;

@@ -20,14 +20,14 @@ use crate::sequence::position;
 
 pub(super) async fn create(cx: &mut Context, statement: &CreateSeqStmt) -> Result<()> {
     let target = required(&statement.sequence)?;
-    refuse(target.relpersistence == "u", "an unlogged sequence")?;
     let name = Name::of(cx, target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     if !cx.should_create(statement.if_not_exists, |cx| cx.require_free(schema, name.name))? {
         return Ok(());
     }
     let options = options(&statement.options)?;
-    let (sequence, _) = configure(cx, None, Type::Int8, &options)?;
+    let (mut sequence, _) = configure(cx, None, Type::Int8, &options)?;
+    sequence.unlogged = super::unlogged::is_declared(cx, target, schema)?;
     let mut relation = new_sequence(cx, schema, name.name, sequence)?;
     set_owning_column(cx, &mut relation, &options)?;
     cx.save(relation).await
@@ -95,6 +95,7 @@ fn configure(
         counter: rand::random(),
         first: restart.flatten().unwrap_or(start),
         lap: old.map_or(0, |old| old.lap),
+        unlogged: old.is_some_and(|old| old.unlogged),
     };
     check(&sequence)?;
     Ok((sequence, restart.is_some()))
@@ -214,7 +215,10 @@ pub(super) async fn attach(
     if !ty.is_integer() {
         bail!(INVALID_PARAMETER_VALUE, "identity column type must be smallint, integer, or bigint");
     }
-    let options = options(list)?;
+    let mut options = options(list)?;
+    // A dump names the sequence's persistence where that is not its table's.
+    let named = options.extract_if(.., |it| matches!(&*it.defname, "logged" | "unlogged")).last();
+    let unlogged = named.map_or(table.is_unlogged(), |it| it.defname == "unlogged");
     if options.iter().any(|option| option.defname == "as") {
         bail!(SYNTAX_ERROR, "conflicting or redundant options");
     }
@@ -223,7 +227,7 @@ pub(super) async fn attach(
         Some(option) => Some(Name::from_parts(cx, &parts(required(&option.arg)?))?.name),
         None => None,
     };
-    bind(cx, table, column, identity, name, sequence).await
+    bind(cx, table, column, identity, name, Sequence { unlogged, ..sequence }).await
 }
 
 /// Gives `column` a sequence of its own, with the options of the sequence of the column `model`.
@@ -236,7 +240,12 @@ pub(super) async fn attach_like(
 ) -> Result<()> {
     let model = cx.catalog.sequence_of(model.0, model.1).and_then(|model| model.sequence());
     let model = *required(&model)?;
-    let sequence = Sequence { counter: rand::random(), first: model.start, ..model.clone() };
+    let sequence = Sequence {
+        counter: rand::random(),
+        first: model.start,
+        unlogged: table.is_unlogged(),
+        ..model.clone()
+    };
     bind(cx, table, column, identity, None, sequence).await
 }
 

@@ -50,7 +50,6 @@ pub(super) async fn new_table(
     storage: &[Node],
     on_commit: OnCommitAction,
 ) -> Result<Option<Relation>> {
-    refuse(target.relpersistence == "u", "an unlogged table")?;
     let name = Name::of(cx, target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     let on_commit = match on_commit {
@@ -66,7 +65,9 @@ pub(super) async fn new_table(
         return Ok(None);
     }
     let options = storage_options(storage)?;
-    let table = Table { options, on_commit, ..Table::new(cx.txn.create_tree().await.sql()?) };
+    let unlogged = super::unlogged::is_declared(cx, target, schema)?;
+    let table =
+        Table { options, on_commit, unlogged, ..Table::new(cx.txn.create_tree().await.sql()?) };
     new_relation(cx, schema, name.name, Vec::new(), RelationKind::Table(table)).map(Some)
 }
 

@@ -22,7 +22,9 @@ use crate::statement::{compile_bound, compile_view};
 
 pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()> {
     let target = required(&statement.view)?;
-    refuse(target.relpersistence == "u", "an unlogged view")?;
+    if target.relpersistence == "u" {
+        bail!(SYNTAX_ERROR, "views cannot be unlogged because they do not have storage");
+    }
     refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
     let name = Name::of(cx, target)?;
 

@@ -113,7 +113,13 @@ fn classes(cx: &Context) -> Vec<Row> {
     for relation in cx.catalog.relations() {
         let table = relation.table();
         let kind = relkind(relation);
-        let persistence = if cx.catalog.is_temporary(relation.schema) { "t" } else { "p" };
+        let persistence = if cx.catalog.is_temporary(relation.schema) {
+            "t"
+        } else if relation.is_unlogged() {
+            "u"
+        } else {
+            "p"
+        };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
         let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
         let partitions = || cx.catalog.partitions(relation.oid);
