@@ -35,6 +35,8 @@ enum Method {
     Text,
     Items(Box<Cast>),
     Fields(Arc<CompositeType>, Coercion),
+    /// For each field of a row type, where an earlier version has it, and how its value changes.
+    Columns(Arc<CompositeType>, Vec<Option<(usize, Cast)>>),
     /// The result is fitted to the modifier of a domain.
     Fit {
         cast: Box<Cast>,
@@ -58,6 +60,25 @@ impl Cast {
         })
     }
 
+    /// Makes the cast between two versions of one type, in which row types have gained or lost fields.
+    /// A new field is null.
+    pub fn between_versions(from: &Type, to: &Type) -> Cast {
+        let method = match (from, to) {
+            (Type::Array(from), Type::Array(to)) => {
+                Method::Items(Box::new(Cast::between_versions(from, to)))
+            }
+            (Type::Composite(old), Type::Composite(new)) => {
+                let sources = new.fields.iter().map(|field| {
+                    let at = old.fields.iter().position(|it| it.column == field.column)?;
+                    Some((at, Cast::between_versions(&old.fields[at].ty, &field.ty)))
+                });
+                Method::Columns(new.clone(), sources.collect())
+            }
+            _ => Method::Identity,
+        };
+        Cast { from: from.clone(), to: to.clone(), method }
+    }
+
     /// Whether values pass unchanged, as from `integer` to `bigint`.
     pub fn is_identity(&self) -> bool {
         self.method == Method::Identity
@@ -66,7 +87,7 @@ impl Cast {
     pub fn volatility(&self) -> Volatility {
         let either = |test: fn(&Type) -> bool| test(&self.from) || test(&self.to);
         let stable = match &self.method {
-            Method::Identity => false,
+            Method::Identity | Method::Columns(..) => false,
             Method::Direct => self.to.is_reg() || either(|ty| *ty == Type::TimestampTz),
             Method::Text => either(|ty| {
                 use Category::*;
@@ -94,6 +115,13 @@ impl Cast {
             }
             (Method::Fit { cast, typmod, explicit }, _) => {
                 crate::apply_typmod(cast.apply(context, value)?, &self.to, *typmod, *explicit)
+            }
+            (Method::Columns(row, sources), Value::Record(record)) => {
+                let values = sources.iter().map(|source| match source {
+                    Some((at, cast)) => cast.apply(context, record.values[*at].clone()),
+                    None => Ok(Value::Null),
+                });
+                Ok(Value::record(row.fields.clone(), values.collect::<Result<_>>()?))
             }
             (Method::Fields(fields, allowed), _) => {
                 self.apply_to_fields(context, &value, fields, *allowed)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Oid, Result, SqlError, Type, bail};
+use crate::{Oid, Result, SqlError, Type, Value, bail};
 
 /// No value can be nested this deeply, as its text would be too long.
 const MAX_DEPTH: usize = 32;
@@ -64,6 +64,24 @@ impl Type {
             && self.any_part(&mut |part| matches!(part, Type::Domain(_)))
     }
 
+    /// Whether each record in the value has the fields that this type gives it. A stored record has
+    /// only its values, so it could not be read back otherwise.
+    pub fn has_fields_of(&self, value: &Value) -> bool {
+        match (self.base(), value) {
+            (Type::Array(element), Value::Array(array)) => {
+                array.items().iter().all(|item| element.has_fields_of(item))
+            }
+            (Type::Composite(row), Value::Record(record)) => {
+                let mut fields = row.fields.iter().zip(&*record.fields).zip(&record.values);
+                row.fields.len() == record.values.len()
+                    && fields.all(|((own, given), value)| {
+                        own.ty.oid() == given.ty.oid() && own.ty.has_fields_of(value)
+                    })
+            }
+            _ => true,
+        }
+    }
+
     /// Fails if it is nested too deeply, has too many fields, or would put arrays in an array.
     pub fn check_nesting(&self) -> Result<()> {
         self.check_nesting_at(0, &mut 0)
@@ -86,5 +104,25 @@ impl Type {
             }
             _ => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Field;
+
+    #[test]
+    fn a_record_with_other_fields_is_found_inside_an_array() {
+        let fields =
+            |types: &[Type]| types.iter().map(|ty| Field::new("f", ty.clone())).collect::<Vec<_>>();
+        let column = Type::record_of(fields(&[Type::Int4])).array();
+        let takes = |types: &[Type]| {
+            let record = Value::record(fields(types).into(), vec![Value::Null; types.len()]);
+            column.has_fields_of(&Value::array([Value::Null, record]))
+        };
+        assert!(takes(&[Type::Int4]));
+        assert!(!takes(&[Type::Text]));
+        assert!(!takes(&[Type::Int4, Type::Int4]));
     }
 }

@@ -74,9 +74,8 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
         Value::Reg(oid, name) => put_named(out, i64::from(*oid), name),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode)),
         Value::Record(record) => put_nested(out, |out| {
-            put_bytes(out, &postcard::to_stdvec(&record.fields).expect("types serialise"));
             for value in &record.values {
-                encode_untyped(out, value);
+                encode(out, value);
             }
         }),
         _ => encode(out, value),
@@ -183,6 +182,12 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
             out.extend_from_slice(label.name.as_bytes());
         }),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode_untyped)),
+        Value::Record(record) => put_nested(out, |out| {
+            put_bytes(out, &postcard::to_stdvec(&record.fields).expect("types serialise"));
+            for value in &record.values {
+                encode_untyped(out, value);
+            }
+        }),
         _ => encode(out, value),
     }
 }
@@ -242,7 +247,11 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
             Value::Enum(Arc::new(EnumLabel { rank: rank.to_vec(), name: utf8(input)?.into() }))
         }
         AnyArray => take_array(input, decode_untyped)?,
-        Record | Composite(_) => {
+        Composite(row) => {
+            let values = row.fields.iter().map(|field| decode(input, &field.ty));
+            Value::record(row.fields.clone(), values.collect::<Result<_>>()?)
+        }
+        Record => {
             let Column::Bytes(fields) = take(input)? else { return Err(damaged()) };
             let fields: Arc<[_]> = postcard::from_bytes(fields).map_err(|_| damaged())?;
             let values = fields.iter().map(|_| decode_untyped(input)).collect::<Result<_>>()?;

@@ -30,6 +30,8 @@ pub struct Layout {
     missing: Vec<Value>,
     /// Once it is renumbered, the id that each column has in the partition itself.
     own_ids: Vec<ColumnId>,
+    /// Whether any column holds values of a composite type.
+    has_records: bool,
 }
 
 impl Layout {
@@ -61,6 +63,7 @@ impl Layout {
             missing,
             own_ids: Vec::new(),
             key,
+            has_records: columns.iter().any(|it| matches!(it.ty.innermost(), Type::Composite(_))),
         })
     }
 
@@ -104,6 +107,9 @@ impl Layout {
     #[inline]
     pub fn encode_value(&self, row: &[Value], out: &mut Vec<u8>) -> Result<()> {
         out.clear();
+        if self.has_records {
+            self.check_records(row)?;
+        }
         let value = |id: &ColumnId| row.get(*id).unwrap_or(&Value::Null);
         let stored = self.from_value.iter().rposition(|(id, _)| !value(id).is_null());
         for (id, _) in &self.from_value[..stored.map_or(0, |last| last + 1).max(self.missing.len())]
@@ -112,6 +118,21 @@ impl Layout {
             if out.len() > MAX_VALUE_BYTES {
                 let (what, limit) = ("the size of a row", MAX_VALUE_BYTES);
                 return Err(crate::engine_error(Error::TooLarge { what, limit }));
+            }
+        }
+        Ok(())
+    }
+
+    /// A routine's variable may have kept a record while its type gained or lost a field.
+    #[inline(never)]
+    fn check_records(&self, row: &[Value]) -> Result<()> {
+        for (id, ty) in &self.from_value {
+            if let (Some(ty), Some(value)) = (ty, row.get(*id))
+                && !ty.has_fields_of(value)
+            {
+                return Err(SqlError::unsupported(format_args!(
+                    "storing a value that was made before type {ty} was altered"
+                )));
             }
         }
         Ok(())

@@ -372,7 +372,7 @@ impl Binder<'_> {
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"))
     }
 
-    fn subscript(&mut self, value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
+    pub(super) fn subscript(&mut self, value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
         let is_slice = subscripts.iter().any(|indices| indices.is_slice);
         if value.ty == Type::Jsonb && !is_slice {
             let mut path = Vec::new();

@@ -162,7 +162,7 @@ pub(super) fn field_of(record: &Expr, name: &str) -> Option<Expr> {
     Some(field_at(record, at, &ty.fields[at]))
 }
 
-fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
+pub(super) fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
     let value = || Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone());
     match record.kind {
         Kind::Row(_) => record.args[at].clone(),

@@ -75,14 +75,13 @@ fn generated_detail(column: &Column) -> String {
     format!("Column \"{}\" is {what}.", column.name)
 }
 
-/// The columns that an insert's values are for, in their order.
+/// The columns that an insert's values are for, in their order. One that is given in parts repeats.
 fn given_columns(relation: &Relation, named: &[Node]) -> Result<Vec<ColumnId>> {
-    let mut columns = Vec::new();
+    let (mut columns, mut whole) = (Vec::new(), Vec::new());
     for target in each!(named, ResTarget) {
         let id = column_named(relation, target)?;
-        if !target.indirection.is_empty() {
-            return Err(SqlError::unsupported("inserting into part of a column"));
-        } else if columns.contains(&id) {
+        let is_whole = target.indirection.is_empty();
+        if whole.contains(&id) || is_whole && columns.contains(&id) {
             return Err(error!(
                 DUPLICATE_COLUMN,
                 "column \"{}\" specified more than once", target.name
@@ -90,6 +89,7 @@ fn given_columns(relation: &Relation, named: &[Node]) -> Result<Vec<ColumnId>> {
             .at(target.location));
         }
         columns.push(id);
+        whole.extend(is_whole.then_some(id));
     }
     if named.is_empty() {
         columns.extend(relation.live_columns().map(|(id, _)| id));
@@ -424,7 +424,9 @@ impl Binder<'_> {
         }
         let mut order = Vec::new();
         if given.len() > 1 {
-            order.extend(columns.iter().take(given[0].len()));
+            for &id in columns.iter().take(given[0].len()) {
+                order.extend((!order.contains(&id)).then_some(id));
+            }
             order.retain(|&id| !takes_only_default(&relation.columns[id], overriding));
         } else if is_made_first {
             // The other values cannot see a sequence. All are converted later, in the table's order.
@@ -470,8 +472,13 @@ impl Binder<'_> {
         let mut rows = Vec::new();
         for values in given {
             let mut row = vec![None; relation.columns.len()];
-            for (&id, value) in columns.iter().zip(values) {
+            let mut paths = each!(named, ResTarget).map(|target| &target.indirection);
+            for (&id, mut value) in columns.iter().zip(values) {
                 let column = &relation.columns[id];
+                if let Some(path) = paths.next().filter(|path| !path.is_empty()) {
+                    let whole = row[id].take().unwrap_or_else(|| Expr::null(column.ty.clone()));
+                    value = Some(self.assign_part(whole, column, path, value)?);
+                }
                 let Some(value) = value else { continue };
                 row[id] = self.inserted_value(value, column, overriding)?;
             }

@@ -54,6 +54,7 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "altering_tables",
         "row_security",
         "domains",
+        "composite_columns",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -114,3 +115,4 @@ scripts!(null_guards);
 scripts!(partitions);
 scripts!(domains);
 scripts!(unlogged);
+scripts!(composite_columns);

@@ -60,12 +60,17 @@ impl Context {
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
+        let reshaping = super::composite::Reshaping::prepare(self, &object)?;
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object, is_exempt).await;
         self.resolve_path();
         saved?;
-        Ok(self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?)
+        self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?;
+        match reshaping {
+            Some(reshaping) => reshaping.finish(self).await,
+            None => Ok(()),
+        }
     }
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {

@@ -192,7 +192,9 @@ async fn apply(
         return super::unlogged::set(cx, table, command.subtype() == AtSetUnLogged).await;
     }
     refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
-    refuse(table.kind == RelationKind::Composite, "changing the fields of a type")?;
+    if table.kind == RelationKind::Composite {
+        return super::composite::alter(cx, table, command).await;
+    }
     if let RelationKind::View(definition) = &mut table.kind {
         match command.subtype() {
             AtSetRelOptions => view::set_options(definition, list_of(command))?,

@@ -11,6 +11,7 @@ mod attempt;
 pub(crate) mod bound_body;
 pub(crate) mod captured;
 mod column;
+mod composite;
 mod concurrently;
 mod constraint;
 mod database;
@@ -228,6 +229,7 @@ fn tag(statement: &NodeEnum) -> String {
         RenameStmt(it) => match it.rename_type() {
             ObjectType::ObjectColumn => return of("ALTER", it.relation_type()),
             ObjectType::ObjectTabconstraint => "ALTER TABLE",
+            ObjectType::ObjectAttribute => "ALTER TYPE",
             ObjectType::ObjectDomconstraint => "ALTER DOMAIN",
             kind => return of("ALTER", kind),
         },

@@ -39,10 +39,10 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     let kind = statement.rename_type();
     let old = &statement.subname;
     let new = &statement.newname;
-    refuse(kind == ObjectAttribute, "changing the fields of a type")?;
+
     // Find what is to be renamed.
     let item = match kind {
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
+        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?

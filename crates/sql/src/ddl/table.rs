@@ -173,11 +173,15 @@ pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt)
         ..new_relation(cx, schema, name, Vec::new(), RelationKind::Composite)?
     };
     for definition in each!(statement.coldeflist, ColumnDef) {
-        // Unlike a column, a field cannot be a serial.
-        cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
-        declare_column(cx, &mut ty, definition)?;
+        declare_field(cx, &mut ty, definition)?;
     }
     cx.save(ty).await
+}
+
+pub(super) fn declare_field(cx: &Context, ty: &mut Relation, definition: &ColumnDef) -> Result<()> {
+    // Unlike a column, a field cannot be a serial.
+    cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
+    declare_column(cx, ty, definition).map(drop)
 }
 
 /// Returns the type of a column, and whether it was spelt as a serial.
@@ -206,10 +210,10 @@ pub(super) fn column_type(
 
 pub(super) fn check_storable(column: &str, ty: &Type) -> Result<()> {
     let element = ty.innermost();
-    refuse(element.category() == Category::Composite, "a column of a composite type")?;
+    refuse(element.oid() == Type::Record.oid(), "a column of an unnamed row type")?;
     // Only configurations have oids and names that never change.
     refuse(
-        element.is_reg() && *element != Type::RegConfig,
+        ty.any_part(&mut |part| part.is_reg() && *part != Type::RegConfig),
         "a column of an object identifier type",
     )?;
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {

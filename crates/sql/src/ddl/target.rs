@@ -114,7 +114,7 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
 /// Finds a table's column, constraint, policy or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
-        ObjectType::ObjectColumn => column(table, name),
+        ObjectType::ObjectColumn | ObjectType::ObjectAttribute => column(table, name),
         ObjectType::ObjectPolicy => {
             Ok(Item::Policy(table.oid, super::policy::find(table, name)?.oid))
         }

@@ -171,18 +171,20 @@ async fn call_routine(
     let result = routine::call_set(run.cx, function, args, &mut returned).await;
     (run.cx.exec.pinned, run.cx.exec.is_unfenced) = (caller, was_unfenced);
     result?;
-    let ty = call.ty.clone();
+    let (ty, is_declared) = (call.ty.clone(), matches!(function.returns, Type::Composite(_)));
     let mut rows = std::mem::take(&mut returned.rows);
-    let items = (0..rows.len()).map(move |at| item(&ty, rows.take_row(at).collect()));
+    let items = (0..rows.len()).map(move |at| item(&ty, is_declared, rows.take_row(at).collect()));
     let paused = returned.is_paused().then(|| Box::new(returned));
     Ok(Set { paused, ..Set::of(Box::new(items)) })
 }
 
 /// Makes one value of a row from a user's function, which gives a composite result as separate
-/// columns.
-fn item(ty: &Type, mut columns: Vec<Value>) -> Result<Value> {
+/// columns. Unless its row type `is_declared`, it may give a whole record as one.
+fn item(ty: &Type, is_declared: bool, mut columns: Vec<Value>) -> Result<Value> {
     match (ty, &columns[..]) {
-        (Type::Composite(_) | Type::Record, [Value::Record(_)]) => Ok(columns.remove(0)),
+        (Type::Composite(_) | Type::Record, [Value::Record(_)]) if !is_declared => {
+            Ok(columns.remove(0))
+        }
         (Type::Composite(ty), _) if ty.fields.len() == columns.len() => {
             Ok(Value::record(ty.fields.clone(), columns))
         }

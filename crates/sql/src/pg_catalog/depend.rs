@@ -99,6 +99,11 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         let is_type = relation.kind == RelationKind::Composite;
         all.push(if is_type { (class, row_type, "i") } else { (row_type, class, "i") });
         all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
+        for (id, column) in relation.live_columns() {
+            if let ledgerline_value::Type::Composite(_) = column.ty.innermost() {
+                all.push((address(Item::Column(oid, id)), (PG_TYPE, column.ty.oid(), 0), "n"));
+            }
+        }
         all.extend(relation.definition().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
         let defaults =
             relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());

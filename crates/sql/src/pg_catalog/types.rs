@@ -81,7 +81,7 @@ impl Physical {
                 (1, _) => "c",
                 (2, _) => "s",
                 (_, 8) => "d",
-                _ if *element == Type::Interval => "d",
+                _ if matches!(element, Type::Interval | Type::Composite(_)) => "d",
                 _ => "i",
             },
             storage: match ty {
@@ -181,6 +181,7 @@ fn default_class(ty: &Type) -> Oid {
         + match ty.base() {
             Type::Array(_) => Type::AnyArray.oid(),
             Type::Enum(_) => Type::AnyEnum.oid(),
+            Type::Composite(_) => Type::Record.oid(),
             Type::Varchar => Type::Text.oid(),
             ty => ty.oid(),
         }
@@ -213,7 +214,7 @@ fn operator_classes(_: &Context) -> Vec<Row> {
         row![gin_class_oid(class), IndexMethod::Gin.oid(), class.name(), ty.oid(), is_default]
     });
     let indexable = |ty: &&Type| match ty.category() {
-        Category::Pseudo => matches!(ty, Type::AnyArray | Type::AnyEnum),
+        Category::Pseudo => matches!(ty, Type::AnyArray | Type::AnyEnum | Type::Record),
         _ => ty.is_ordered() && !matches!(ty, Type::Varchar | Type::Unknown),
     };
     let defaults = Type::BUILTIN.iter().filter(indexable).map(|ty| {

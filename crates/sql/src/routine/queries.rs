@@ -524,7 +524,10 @@ impl Frame<'_> {
     /// always a record of its outputs.
     fn is_whole(&self, column: &ResultColumn) -> bool {
         use super::program::is_row;
-        !self.routine.is_procedure && (!is_row(&self.routine.result) || is_row(&column.ty))
+        let is_only_field = matches!(&self.routine.result, Type::Composite(row) if row.fields.iter().map(|it| it.ty.oid()).eq([column.ty.oid()]));
+        !self.routine.is_procedure
+            && !is_only_field
+            && (!is_row(&self.routine.result) || is_row(&column.ty))
     }
 
     /// Converts one row to a value of the routine's result type.

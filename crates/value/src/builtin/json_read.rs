@@ -270,8 +270,9 @@ fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32) -> Result<Valu
             let value = to_type(context, node, &domain.under, domain.typmod)?;
             return apply_typmod(value, &domain.under, domain.typmod, false);
         }
-        ("object", Type::Composite(_)) => {
-            return Err(SqlError::unsupported("a nested record from JSON"));
+        ("object", Type::Composite(row)) => {
+            let shape = Value::record(row.fields.clone(), Vec::new());
+            return to_record(context, node, Some(&shape), &Value::Null);
         }
         ("array", Type::Array(element)) => {
             let items = node.members("array")?.into_iter().map(|(_, item)| match item.kind() {
