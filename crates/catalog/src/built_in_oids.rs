@@ -56,7 +56,7 @@ pub fn family(ty: &Type) -> String {
         }
         _ if matches!(
             ty.category(),
-            Category::DateTime | Category::Timespan | Category::Pseudo
+            Category::BitString | Category::DateTime | Category::Timespan | Category::Pseudo
         ) =>
         {
             ty.name() + "_"

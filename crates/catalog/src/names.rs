@@ -100,7 +100,11 @@ impl Namer {
     /// Writes a type where it cannot have a modifier, as in a function's signature. There `bpchar`
     /// is called `character`, which elsewhere would be read back as `character(1)`.
     pub fn bare_type(&self, ty: &Type) -> String {
-        if *ty.element().unwrap_or(ty) == Type::BpChar { ty.to_string() } else { self.ty(ty, -1) }
+        if matches!(ty.element().unwrap_or(ty), Type::BpChar | Type::Bit) {
+            ty.to_string()
+        } else {
+            self.ty(ty, -1)
+        }
     }
 
     /// Writes the name of a function, a relation or a type.

@@ -169,7 +169,8 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
     }
     Some(match (from, to) {
         _ if from == to => (Identity, Implicit),
-        (Xid8, Xid) => (Direct, Explicit),
+        (Xid8, Xid) | (Bit, Int4 | Int8) => (Direct, Explicit),
+        (Bit, VarBit) | (VarBit, Bit) => (Identity, Implicit),
         (Unknown | Text | Varchar | Name | Char | PgNodeTree, Text) => (Identity, Implicit),
         (Unknown | Text, Varchar) | (Composite(_), Record) | (_, Any) => (Identity, Implicit),
         (Name | Char, Varchar) => (Identity, Assignment),
@@ -238,6 +239,7 @@ fn convert(context: &Context, value: &Value, from: &Type, to: &Type) -> Result<V
         }
         (Value::Inet(address), _) => wire::parse_text(context, to, &format!("{address:#}"))?,
         (Value::BpChar(text), _) => wire::parse_text(context, to, unpadded(text))?,
+        (Value::Text(bits), _) if *from == Type::Bit => crate::bits::to_int(bits, to)?,
         (Value::Text(text), _) => Value::Int(i64::from(wire::char_byte(text) as i8)),
         (Value::Date(days), Type::Timestamp) => Value::Timestamp(datetime::midnight(*days)?),
         (Value::Date(days), _) => Value::TimestampTz(zone.to_utc(datetime::midnight(*days)?)?),

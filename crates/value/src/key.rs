@@ -63,7 +63,7 @@ pub fn is_exact(ty: &Type) -> bool {
     let ty = ty.base();
     ty.is_integer()
         || matches!(ty, Bool | Oid | Text | Varchar | Name | Char | Bytea | Uuid | Enum(_))
-        || matches!(ty, Date | Time | Timestamp | TimestampTz)
+        || matches!(ty, Date | Time | Timestamp | TimestampTz | Bit | VarBit)
 }
 
 /// Takes one column of an exact type off the front.

@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod array;
+mod bits;
 pub mod builtin;
 mod cast;
 mod context;

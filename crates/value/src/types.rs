@@ -24,6 +24,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -192,6 +193,8 @@ types! {
     TsVector 3614 3643 "tsvector" "tsvector" -1 User,
     TsQuery 3615 3645 "tsquery" "tsquery" -1 User,
     RegConfig 3734 3735 "regconfig" "regconfig" 4 Numeric,
+    Bit 1560 1561 "bit" "bit" -1 BitString,
+    VarBit 1562 1563 "varbit" "bit varying" -1 BitString,
 }
 
 impl Type {
@@ -226,7 +229,7 @@ impl Type {
 
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet)
+        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet | VarBit)
     }
 
     pub fn is_integer(&self) -> bool {

@@ -8,6 +8,7 @@ pub const NO_TYPMOD: i32 = -1;
 /// What PostgreSQL adds to a length or a precision.
 const HEADER: i32 = 4;
 const MAX_LENGTH: i32 = 10_485_760;
+const MAX_BITS: i32 = 8 * MAX_LENGTH;
 const MAX_PRECISION: i32 = 1000;
 const MAX_SECOND_DIGITS: i32 = 6;
 /// In an interval's modifier, this value means that no precision was given.
@@ -27,6 +28,11 @@ impl Type {
                     "length for type {self} must be from 1 to {MAX_LENGTH}"
                 )
             }
+            (Bit | VarBit, &[length @ 1..=MAX_BITS]) => length,
+            (Bit | VarBit, _) => bail!(
+                INVALID_PARAMETER_VALUE,
+                "length for type {self} must be from 1 to {MAX_BITS}"
+            ),
             (Numeric, &[precision]) => self.typmod(&[precision, 0])?,
             (Numeric, &[precision @ 1..=MAX_PRECISION, scale @ -1000..=MAX_PRECISION]) => {
                 (precision << 16 | scale & 0x7ff) + HEADER
@@ -50,6 +56,9 @@ impl Type {
         match self {
             Type::Array(element) => format!("{}[]", element.with_typmod(typmod)),
             Type::BpChar if typmod < 0 => self.name(),
+            // Without its quotes it would be read back as `bit(1)`.
+            Type::Bit if typmod < 0 => "\"bit\"".into(),
+            Type::Bit | Type::VarBit if typmod >= 0 => format!("{self}({typmod})"),
             Type::Varchar | Type::BpChar if typmod > HEADER => {
                 format!("{self}({})", typmod - HEADER)
             }
@@ -95,6 +104,9 @@ fn fit(value: Value, ty: &Type, typmod: i32, explicit: bool) -> Result<Value> {
         Ok(end)
     };
     Ok(match &value {
+        Value::Text(bits) if matches!(ty, Type::Bit | Type::VarBit) => {
+            crate::bits::fit(bits, ty, typmod as usize, explicit)?
+        }
         Value::Text(text) if text.len() > length => Value::text(&text[..cut(text)?]),
         Value::BpChar(text) => match length.checked_sub(text.chars().count()) {
             Some(0) => value,

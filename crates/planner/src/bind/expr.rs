@@ -159,7 +159,9 @@ impl Binder<'_> {
                     Type::Numeric,
                 ),
             },
-            Some(a_const::Val::Bsval(_)) => return Err(SqlError::unsupported("type bit")),
+            Some(a_const::Val::Bsval(bits)) => {
+                Expr::constant(wire::parse_text(self.env.eval, &Type::Bit, &bits.bsval)?, Type::Bit)
+            }
         })
     }
 
@@ -231,6 +233,13 @@ impl Binder<'_> {
             }
             (_, Type::Interval) => self.as_interval(arg, base_typmod)?,
             _ => self.expr(arg)?,
+        };
+        let arg = match (arg.ty.base(), base) {
+            (Type::Int4 | Type::Int8, Type::Bit) => {
+                let args = vec![arg, Expr::constant(base_typmod, Type::Int4)];
+                self.plain_call("pg_catalog", "bit", args, &[])?.with_typmod(base_typmod)
+            }
+            _ => arg,
         };
         let from = arg.ty.clone();
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {

@@ -116,3 +116,4 @@ scripts!(partitions);
 scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);
+scripts!(bit_strings);

@@ -155,6 +155,15 @@ impl Fold {
             (Fold::BitAnd, Int(a), Int(b)) => Int(a & b),
             (Fold::BitOr, Int(a), Int(b)) => Int(a | b),
             (Fold::BitXor, Int(a), Int(b)) => Int(a ^ b),
+            (Fold::BitAnd, Value::Text(a), Value::Text(b)) => {
+                crate::bits::combine(a, b, |a, b| a & b)?
+            }
+            (Fold::BitOr, Value::Text(a), Value::Text(b)) => {
+                crate::bits::combine(a, b, |a, b| a | b)?
+            }
+            (Fold::BitXor, Value::Text(a), Value::Text(b)) => {
+                crate::bits::combine(a, b, |a, b| a ^ b)?
+            }
             (_, Numeric(a), Numeric(b)) => Numeric(a.add(b)?),
             (_, Float4(a), Float4(b)) => Float4(narrow_float(f64::from(*a) + f64::from(*b))?),
             (_, Float8(a), Float8(b)) => Float8(add_floats(*a, *b)?),
@@ -177,6 +186,8 @@ pub(crate) fn register(r: &mut Registry) {
     add("sum(int8) numeric", Kind::Integers(Total::Numeric));
     for ty in ["int2", "int4", "int8"] {
         add(&format!("avg({ty}) numeric"), Kind::Integers(Total::Mean));
+    }
+    for ty in ["int2", "int4", "int8", "bit"] {
         for (name, fold) in
             [("bit_and", Fold::BitAnd), ("bit_or", Fold::BitOr), ("bit_xor", Fold::BitXor)]
         {

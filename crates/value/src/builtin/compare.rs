@@ -14,6 +14,8 @@ const FAMILIES: [&[&str]; 25] = [
     &["char"],
     &["bpchar"],
     &["bytea"],
+    &["bit"],
+    &["varbit"],
     &["uuid"],
     &["inet"],
     &["pg_lsn"],

@@ -5,6 +5,7 @@
 
 mod args;
 mod array;
+mod bits;
 mod bytes;
 mod compare;
 mod crypto;
@@ -190,6 +191,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time_scan::register,
         number_format::register,
         lsn::register,
+        bits::register,
         xid_snapshot::register,
         network::register,
         json_read::register,

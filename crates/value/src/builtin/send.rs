@@ -11,6 +11,8 @@ pub(super) fn register(r: &mut Registry) {
     r.scalar("int8send(int8) bytea", |_, a| send(&Type::Int8, &a[0]));
     r.scalar("oidsend(oid) bytea", |_, a| send(&Type::Oid, &a[0]));
     r.scalar("xidsend(xid) bytea", |_, a| send(&Type::Xid, &a[0]));
+    r.scalar("bit_send(bit) bytea", |_, a| send(&Type::Bit, &a[0]));
+    r.scalar("varbit_send(varbit) bytea", |_, a| send(&Type::VarBit, &a[0]));
     r.scalar("charsend(char) bytea", |_, a| send(&Type::Char, &a[0]));
     r.scalar("int2vectorsend(int2vector) bytea", |_, a| send(&Type::Int2Vector, &a[0]));
     r.scalar("oidvectorsend(oidvector) bytea", |_, a| send(&Type::OidVector, &a[0]));

@@ -41,6 +41,9 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Numeric => read_numeric(input)?.into(),
         Type::Bytea => Value::Bytea(std::mem::take(input).into()),
         Type::PgLsn => Value::Lsn(crate::PgLsn(u64::from_be_bytes(take(input)?))),
+        Type::Bit | Type::VarBit => {
+            crate::bits::from_bytes(take_i32(input)?, std::mem::take(input))?
+        }
         Type::Uuid => Value::Uuid(take(input)?),
         Type::Inet => match crate::Inet::from_bytes(std::mem::take(input)) {
             Some(address) => Value::Inet(address),
@@ -166,6 +169,10 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
             _ => out.extend((*value as i32).to_be_bytes()),
         },
         Value::Bool(value) => out.push(u8::from(*value)),
+        Value::Text(bits) if matches!(ty, Type::Bit | Type::VarBit) => {
+            out.extend((bits.len() as i32).to_be_bytes());
+            out.extend(crate::bits::to_bytes(bits));
+        }
         Value::Text(text) if *ty == Type::Char => out.push(char_byte(text)),
         Value::Text(text) if matches!(ty, Type::PgSnapshot | Type::TxidSnapshot) => {
             crate::XidSnapshot::parse(text).ok_or_else(|| value.mistyped())?.write_binary(out);

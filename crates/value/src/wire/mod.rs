@@ -44,6 +44,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
             None => parse_bytea_escapes(text)?.into(),
         }),
         Uuid => Value::Uuid(scalar::parse_uuid(text).ok_or_else(|| bad_syntax(ty, text))?),
+        Bit | VarBit => crate::bits::parse(text)?,
         PgLsn => Value::Lsn(crate::PgLsn::parse(text)?),
         Inet => Value::Inet(crate::Inet::parse(text)?),
         Date | Time | Timestamp | TimestampTz => datetime::parse(context, ty, text)?,

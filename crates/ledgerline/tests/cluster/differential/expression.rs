@@ -15,9 +15,10 @@ const OF_THE_CLOCK: [&str; 3] = ["now", "transaction_timestamp", "statement_time
 /// Cube roots differ in the last digit from one C library to the next.
 const INEXACT: [&str; 2] = ["cbrt", "||/"];
 /// Their arguments are kept small: either they are sizes, or PostgreSQL 15 overflows in silence.
-const SIZED: [&str; 11] = [
+const SIZED: [&str; 12] = [
     "width_bucket",
     "date_bin",
+    "bit",
     "repeat",
     "lpad",
     "rpad",

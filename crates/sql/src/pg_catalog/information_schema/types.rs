@@ -158,6 +158,9 @@ fn modifier(typmod: i32) -> Option<i32> {
 
 /// Returns a type's greatest length, in characters and in bytes.
 pub(super) fn lengths(ty: &Type, typmod: i32) -> Row {
+    if matches!(ty, Type::Bit | Type::VarBit) {
+        return row![(typmod >= 0).then_some(typmod), Value::Null];
+    }
     let is_text = matches!(ty, Type::Text | Type::Varchar | Type::BpChar);
     let length = modifier(typmod).filter(|_| is_text && *ty != Type::Text);
     row![length, is_text.then(|| length.map_or(1 << 30, |characters| characters.saturating_mul(4)))]

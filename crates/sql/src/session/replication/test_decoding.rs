@@ -62,6 +62,7 @@ impl TestDecoding {
         use Type::{Float4, Float8, Int2, Int4, Int8, Numeric, Oid};
         match (value, ty) {
             (Value::Null, _) => "null".into(),
+            (Value::Text(bits), Type::Bit | Type::VarBit) => format!("B'{bits}'"),
             (Value::Bool(truth), _) => truth.to_string(),
             (_, Int2 | Int4 | Int8 | Oid | Float4 | Float8 | Numeric) => {
                 wire::to_text(&self.env, value)

@@ -1,0 +1,44 @@
+select b'101', x'1F', b'', '101'::bit(3), 'x0f'::varbit, '101'::bit, '101'::bit(5), '101'::varbit(2), pg_typeof(b'1'), pg_typeof(b'1' || b'0');
+select b'101';
+select b'110';
+select b'102';
+select x'1g';
+select '1'::bit(0);
+select b'1100' & b'1010', b'1100' | b'1010', b'1100' # b'1010', ~ b'1100', b'10' || '011';
+select b'1' & b'10';
+select n, b'10011' << n, b'10011' >> n from unnest(array[0, 2, -2, 9, 2147483647]) n;
+select length(b'101'), bit_length(b'101'), octet_length(b'101010101'), bit_count(b'1011'), position(b'01' in b'1101'), position(b'' in b''), position(b'' in b'1');
+select substring(b'110010' from 2 for 3), substring(b'110010' from 5), substring(b'11' from -1 for 3), overlay(b'000000' placing b'11' from 2), overlay(b'0000' placing b'1' from 2 for 3);
+select get_bit(b'0100', 1), set_bit(b'0100', 3, 1);
+select get_bit(b'0100', 4);
+select set_bit(b'0100', 0, 2);
+select 44::bit(10), 44::bit(3), (-44)::bit(40), 5::bit, (1::bigint << 40)::bit(42), b'1110'::int, x'ffffffff'::int, x'ffffffff'::bigint, b'101'::text, '101'::text::varbit;
+select ('x' || substr(md5('a'), 1, 16))::bit(64)::bigint, ('x' || substr(md5('a'), 1, 8))::bit(32)::int;
+select x'1ffffffff'::int;
+select 1::varbit;
+select b'1' = 1;
+select bit_send(b'101'), varbit_send(x'ff1'), to_jsonb(b'01'), array[b'1', b'01'];
+create table flags (fixed bit(4) primary key default b'0001', free varbit(6) default '1', many bit(2)[], one bit, check (fixed <> 15::bit(4)));
+create index on flags (free);
+insert into flags default values;
+insert into flags values ('0010', '', '{01,10}', '1'), (x'8', '10', null, null), (b'0011', '0', null, null), ('0100', '00', null, null), ('0101', '011', null, null);
+insert into flags values ('1');
+insert into flags values ('1111');
+insert into flags values ('1110', '1111111');
+insert into flags values ('1110', '1', '{1}');
+insert into flags values (3);
+copy flags (fixed, free) from stdin;
+xA	b11
+\.
+select * from flags order by free;
+select fixed from flags where free > '0' and free < b'10' order by 1;
+select free from flags where fixed = '0011';
+select bit_and(fixed), bit_or(fixed), bit_xor(fixed) from flags;
+select bit_or(free) from flags;
+create function has(mask bit(8), at int) returns bool language sql immutable as 'select get_bit(mask, at) = 1';
+select has(b'00000100', 5), has(4::bit(8), 4), 'has'::regproc::regprocedure;
+create domain mask as bit(3) check (value <> b'000');
+select 5::mask, '11'::mask;
+select 8::mask;
+\d flags
+select column_name, data_type, character_maximum_length, udt_name from information_schema.columns where table_name = 'flags' order by ordinal_position;
