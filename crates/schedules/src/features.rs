@@ -63,6 +63,8 @@ pub const FEATURES: &[Feature] = &[
     feature(rename, 0.06, 2, Place::Anywhere),
     feature(sequence, 0.05, 4, Place::Anywhere),
     feature(enumeration, 0.05, 4, Place::Anywhere),
+    feature(domain, 0.05, 5, Place::Anywhere),
+    feature(composite_type, 0.05, 5, Place::Anywhere),
     feature(view, 0.1, 5, Place::Anywhere),
     feature(temporary_table, 0.15, 5, Place::Anywhere),
     feature(trigger, 0.12, 3, Place::Anywhere),
@@ -484,6 +486,38 @@ fn enumeration(draw: &mut Draw) -> Action {
         _ => format!("alter table {table} add if not exists x e default 'one'"),
     };
     draw.action(sql, Effect::Defines)
+}
+
+fn domain(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let sql = match (draw.remember("dom"), draw.below(8)) {
+        (false, _) => "create domain dom as bit(2) default '01'".to_owned(),
+        (_, 0) => format!("alter domain dom set default '{}'", draw.one_of(&["01", "10"])),
+        (_, 1) => "alter domain dom add constraint low check (value < '10')".to_owned(),
+        (_, 2) => "alter domain dom drop constraint if exists low".to_owned(),
+        (_, 3) => "drop domain dom cascade".to_owned(),
+        (_, 4) => return draw.action(format!("select * from {table}"), Effect::Shows),
+        _ => {
+            let sql = format!("alter table {table} add if not exists x dom");
+            return draw.action(sql, Effect::Rewrites);
+        }
+    };
+    draw.action(sql, Effect::Defines)
+}
+
+fn composite_type(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let (sql, effect) = match (draw.remember("pair"), draw.below(6)) {
+        (false, _) => ("create type pair as (a int, b int)".to_owned(), Effect::Defines),
+        (_, 0) => ("alter type pair add attribute a int".to_owned(), Effect::Rewrites),
+        (_, 1) => ("alter type pair drop attribute a".to_owned(), Effect::Rewrites),
+        (_, 2) => (format!("select * from {table}"), Effect::Shows),
+        _ => {
+            let add = format!("alter table {table} add y pair default '(1,2)'");
+            (format!("{add}; alter table {table} alter y drop default"), Effect::Defines)
+        }
+    };
+    draw.action(sql, effect)
 }
 
 fn view(draw: &mut Draw) -> Action {

@@ -98,7 +98,13 @@ fn allowance(
     // notice a new function, sequence or owner, or a dropped type. With a plan that it has kept, it may
     // not notice a revoked right, and it takes its snapshot before it waits for the table's rewrite.
     let keeps_plan = sql.contains("execute ") || sql.contains(" from update_");
+    // It takes no lock on a domain, and so adds a constraint to one that was dropped during its wait.
+    let lost_domain = request.waited()
+        && sql.contains("alter domain ")
+        && we_say("42704")
+        && meanwhile(|it| it.sql.starts_with("drop domain "));
     let met_old_catalog = they_say("XX000")
+        || lost_domain
         || request.waited() && has_ddl(request) && (they_say("23505") || they_say("42710"))
         || (they_say("42883") || they_say("22023")) && meanwhile(Action::is_ddl)
         || they_say("42501") && has_ddl(request) && is_new_owner

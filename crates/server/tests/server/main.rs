@@ -55,6 +55,7 @@ mod subscriptions;
 mod temporary;
 mod transaction_ids;
 mod unlike_types;
+mod user_types;
 mod verify;
 mod volatile_calls;
 mod writing_calls;
