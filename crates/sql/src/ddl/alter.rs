@@ -193,7 +193,7 @@ async fn apply(
     }
     refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
     if table.kind == RelationKind::Composite {
-        return super::composite::alter(cx, table, command).await;
+        return Box::pin(super::composite::alter(cx, table, command)).await;
     }
     if let RelationKind::View(definition) = &mut table.kind {
         match command.subtype() {
