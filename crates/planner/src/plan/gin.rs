@@ -99,6 +99,7 @@ impl Planner<'_> {
             .filter(|direction| *direction == Direction::Forward)
             .or(need.order.is_empty().then_some(Direction::Forward));
         Some(Access {
+            guards: Vec::new(),
             index: Some(index),
             rest: need.filters.clone(),
             direction,

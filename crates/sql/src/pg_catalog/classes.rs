@@ -220,7 +220,14 @@ fn attributes(cx: &Context) -> Vec<Row> {
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(cx, index.oid, position, &Column::new(name, ty.clone(), typmod), false, None)
+                attribute(
+                    cx,
+                    index.oid,
+                    position,
+                    &Column::new(name, ty.clone(), typmod),
+                    false,
+                    None,
+                )
             }));
         }
     }

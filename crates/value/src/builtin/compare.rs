@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// The families of comparable types. Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 25] = [
+const FAMILIES: [&[&str]; 27] = [
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
