@@ -179,11 +179,11 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
         texts.push(&view.query);
         named.extend(view.sources.iter().chain(&view.row_sources).map(|source| source.relation));
     }
+    texts.extend(relation.triggers().iter().flat_map(|trigger| &trigger.when));
+    named.extend(relation.triggers().iter().map(|trigger| trigger.function));
     if let Some(table) = relation.table() {
         texts.extend(table.all_indexes().flat_map(|index| index.expressions()));
         texts.extend(table.checks.iter().map(|check| &check.expression));
-        texts.extend(table.triggers.iter().flat_map(|trigger| &trigger.when));
-        named.extend(table.triggers.iter().map(|trigger| trigger.function));
         named.extend(table.foreign_keys.iter().map(|key| key.parent));
         named.extend(table.partition_of.iter().map(|it| it.parent));
         texts.extend(table.partition_key.iter().flat_map(|key| key.expressions()));

@@ -152,6 +152,9 @@ pub struct Trigger {
     pub function: Oid,
     pub arguments: Vec<String>,
     pub before: bool,
+    /// Whether it is an `INSTEAD OF` trigger, which is not `before`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instead: bool,
     pub for_each_row: bool,
     pub on_insert: bool,
     pub on_update: bool,
@@ -176,6 +179,17 @@ pub struct TriggerConstraint {
     pub oid: Oid,
     pub deferrable: bool,
     pub initially_deferred: bool,
+}
+
+impl Trigger {
+    /// Returns the keywords for when it fires.
+    pub fn timing(&self) -> &'static str {
+        match (self.instead, self.before) {
+            (true, _) => "INSTEAD OF",
+            (_, true) => "BEFORE",
+            _ => "AFTER",
+        }
+    }
 }
 
 impl IndexKey {

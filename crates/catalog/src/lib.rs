@@ -30,6 +30,7 @@ mod publication;
 mod relation;
 pub mod row_format;
 mod row_security;
+mod rule;
 mod size;
 mod slot;
 mod snapshot;
@@ -63,10 +64,11 @@ pub use password::ScramVerifier;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use publication::{Actions, Captured, Publication, ReplicaIdentity};
 pub use relation::{
-    Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
-    StoredSql, Table, View, ViewSource,
+    CheckOption, Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind,
+    Sequence, StoredSql, Table, View, ViewSource,
 };
 pub use row_security::{Policy, PolicyCommand, PolicyCondition, RowSecurity};
+pub use rule::{Rule, RuleEvent};
 pub use size::check_object_bytes;
 pub use slot::{OutputPlugin, Slot, SlotState};
 pub use snapshot::{Catalog, SearchPath};

@@ -109,6 +109,9 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
         Object::Domain(it) => oids.extend(it.checks.iter().map(|it| it.oid).chain([it.oid + 1])),
         Object::Relation(relation) => {
             oids.extend(relation.oid + 1..relation.oid + Relation::OIDS);
+            for trigger in relation.triggers() {
+                oids.extend(trigger.constraint.iter().map(|it| it.oid).chain([trigger.oid]));
+            }
             let Some(table) = relation.table() else { return };
             for index in table.all_indexes() {
                 oids.extend(index.constraint.into_iter().chain([index.oid]));
@@ -116,9 +119,7 @@ fn add_oids(object: &Object, oids: &mut Vec<Oid>) {
             oids.extend(table.checks.iter().map(|check| check.oid));
             oids.extend(table.foreign_keys.iter().map(|key| key.oid));
             oids.extend(relation.policies().iter().map(|policy| policy.oid));
-            for trigger in &table.triggers {
-                oids.extend(trigger.constraint.iter().map(|it| it.oid).chain([trigger.oid]));
-            }
+            oids.extend(table.rules.iter().map(|rule| rule.oid));
         }
         Object::Publication(publication) => oids.extend(publication.members.values()),
         Object::Schema(_) | Object::Function(_) | Object::Role(_) | Object::Subscription(_) => {}

@@ -133,6 +133,8 @@ pub struct Table {
     /// Whether it was declared `UNLOGGED`. It is as durable as any table, but no slot sees its changes.
     #[serde(default, skip_serializing_if = "is_default")]
     pub unlogged: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub rules: Vec<crate::Rule>,
 }
 
 /// A materialized view is a table that only its query may fill.
@@ -164,13 +166,34 @@ pub struct View {
     /// The relations whose columns it reads as fields of their row types, as from a function's result.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub row_sources: Vec<ViewSource>,
-    /// The view's options. Each is `name=value`, as `pg_class.reloptions` shows it, and each value
-    /// is a boolean.
+    /// The view's options. Each is `name=value`, as `pg_class.reloptions` shows it.
     #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
     pub options: Vec<String>,
+    /// The view's triggers, in name order. Those for each row are its `INSTEAD OF` triggers.
+    #[serde(default, skip_serializing_if = "crate::encoding::is_default")]
+    pub triggers: Vec<Trigger>,
+}
+
+/// Whose conditions a row that is written through a view must pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CheckOption {
+    Local,
+    /// Those of the views beneath it too.
+    Cascaded,
+}
+
+impl CheckOption {
+    pub fn parse(value: &str) -> Option<CheckOption> {
+        match value.to_ascii_lowercase().as_str() {
+            "local" => Some(CheckOption::Local),
+            "cascaded" => Some(CheckOption::Cascaded),
+            _ => None,
+        }
+    }
 }
 
 impl View {
+    pub const CHECK_OPTION: &str = "check_option";
     pub const SECURITY_BARRIER: &str = "security_barrier";
     pub const SECURITY_INVOKER: &str = "security_invoker";
 
@@ -184,9 +207,16 @@ impl View {
         self.is_on(View::SECURITY_INVOKER)
     }
 
+    pub fn check_option(&self) -> Option<CheckOption> {
+        self.option(View::CHECK_OPTION).and_then(CheckOption::parse)
+    }
+
     fn is_on(&self, name: &str) -> bool {
-        let mut options = self.options.iter().filter_map(|option| option.split_once('='));
-        options.any(|(known, value)| known == name && View::parse_flag(value) == Some(true))
+        self.option(name).and_then(View::parse_flag) == Some(true)
+    }
+
+    fn option(&self, name: &str) -> Option<&str> {
+        self.options.iter().find_map(|option| option.strip_prefix(name)?.strip_prefix('='))
     }
 
     /// Reads an option's value in any of PostgreSQL's spellings of a boolean.
@@ -291,6 +321,28 @@ impl Relation {
         }
     }
 
+    /// Returns the triggers of a table or a view.
+    pub fn triggers(&self) -> &[Trigger] {
+        match &self.kind {
+            RelationKind::Table(table) => &table.triggers,
+            RelationKind::View(view) => &view.triggers,
+            _ => &[],
+        }
+    }
+
+    pub fn triggers_mut(&mut self) -> Option<&mut Vec<Trigger>> {
+        match &mut self.kind {
+            RelationKind::Table(table) => Some(&mut table.triggers),
+            RelationKind::View(view) => Some(&mut view.triggers),
+            _ => None,
+        }
+    }
+
+    /// Whether it is of a kind that `INSERT`, `UPDATE` and `DELETE` may name.
+    pub fn takes_writes(&self) -> bool {
+        self.view().is_some() || self.table().is_some() && self.materialized().is_none()
+    }
+
     pub fn materialized(&self) -> Option<&Materialized> {
         self.table()?.materialized.as_ref()
     }
@@ -343,19 +395,25 @@ impl Relation {
     /// Returns every expression on its columns, indexes, constraints and triggers.
     pub fn expressions_mut(&mut self) -> Vec<&mut StoredSql> {
         let mut all: Vec<_> = self.columns.iter_mut().filter_map(|c| c.default.as_mut()).collect();
-        if let RelationKind::Table(table) = &mut self.kind {
-            all.extend(table.checks.iter_mut().map(|check| &mut check.expression));
-            all.extend(table.triggers.iter_mut().filter_map(|trigger| trigger.when.as_mut()));
-            let mut keys: Vec<_> =
-                table.partition_key.iter_mut().flat_map(|it| &mut it.parts).collect();
-            for index in table.primary_key.iter_mut().chain(&mut table.indexes) {
-                all.extend(&mut index.predicate);
-                keys.extend(&mut index.keys);
+        match &mut self.kind {
+            RelationKind::Table(table) => {
+                all.extend(table.checks.iter_mut().map(|check| &mut check.expression));
+                all.extend(table.triggers.iter_mut().filter_map(|trigger| trigger.when.as_mut()));
+                let mut keys: Vec<_> =
+                    table.partition_key.iter_mut().flat_map(|it| &mut it.parts).collect();
+                for index in table.primary_key.iter_mut().chain(&mut table.indexes) {
+                    all.extend(&mut index.predicate);
+                    keys.extend(&mut index.keys);
+                }
+                all.extend(keys.into_iter().filter_map(|key| match &mut key.source {
+                    KeySource::Expression(expression) => Some(expression),
+                    KeySource::Column(_) => None,
+                }));
             }
-            all.extend(keys.into_iter().filter_map(|key| match &mut key.source {
-                KeySource::Expression(expression) => Some(expression),
-                KeySource::Column(_) => None,
-            }));
+            RelationKind::View(view) => {
+                all.extend(view.triggers.iter_mut().filter_map(|trigger| trigger.when.as_mut()))
+            }
+            _ => {}
         }
         all
     }
@@ -389,6 +447,7 @@ impl Table {
             partition_of: None,
             row_security: Default::default(),
             unlogged: false,
+            rules: Vec::new(),
         }
     }
 

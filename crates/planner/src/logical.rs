@@ -613,6 +613,14 @@ pub struct Write {
     pub returning: Option<Vec<Expr>>,
     /// The column for `xmax`, which is set if `returning` reads it.
     pub xmax: Option<ColId>,
+    pub view_checks: Vec<ViewCheck>,
+}
+
+/// A view's condition over the written row, which `CHECK OPTION` demands to be true.
+#[derive(Clone)]
+pub struct ViewCheck {
+    pub view: String,
+    pub condition: Expr,
 }
 
 #[derive(Clone)]

@@ -27,6 +27,8 @@ pub struct Target {
     pub relation: Arc<Relation>,
     pub layout: Layout,
     pub event: Command,
+    /// False for a view, whose `INSTEAD OF` triggers are in `before_row`, and where a rule does nothing instead.
+    pub stores_rows: bool,
     /// The generated columns that this write computes. An update leaves the others as they were stored.
     pub generated: Vec<(ColumnId, Expr)>,
     pub not_null: Vec<ColumnId>,

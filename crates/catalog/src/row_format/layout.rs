@@ -41,6 +41,11 @@ impl Layout {
         Layout::new(table.tree, key, &relation.columns)
     }
 
+    /// For rows that are never stored, of which only the width matters. No tree has its id.
+    pub fn unstored(relation: &Relation) -> Result<Layout> {
+        Layout::new(TreeId(!0), Vec::new(), &relation.columns)
+    }
+
     pub(crate) fn new(tree: TreeId, key: Vec<ColumnId>, columns: &[Column]) -> Result<Layout> {
         let exact = |id: ColumnId| key::is_exact(&columns[id].ty);
         let from_key = key.iter().map(|&id| exact(id).then(|| (id, columns[id].ty.clone())));

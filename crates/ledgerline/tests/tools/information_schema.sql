@@ -32,7 +32,7 @@ RESET ROLE;
 CREATE VIEW others AS SELECT mood FROM kept;
 
 -- Prints a view's rows about users' objects, less what differs between any two servers: oids, and what
--- docs/sql.md lists of the text of views, of writing through them, and of the extensions' functions.
+-- docs/sql.md lists of the text of views, and of the extensions' functions.
 CREATE FUNCTION audit.shown(view name) RETURNS SETOF text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY EXECUTE format($query$
@@ -41,9 +41,7 @@ BEGIN
         WHERE line ~ '"(public|audit)"|"role_name":' AND line !~ '"(specific|object|routine)_schema": "crypto"'
         ORDER BY 1
     $query$, view) USING CASE view
-        WHEN 'views' THEN '{view_definition,is_updatable,is_insertable_into}'
-        WHEN 'tables' THEN '{is_insertable_into}'
-        WHEN 'columns' THEN '{is_updatable}'
+        WHEN 'views' THEN '{view_definition}'
         ELSE '{}'
     END::text[];
 END $$;

@@ -47,8 +47,8 @@ impl Binder<'_> {
         if skips_rows {
             self.require(&table.relation, Privileges::SELECT, [])?;
         }
-        let reads_rows =
-            self.require_readable(&table.relation, &table.columns, &read)? || skips_rows;
+        self.require_readable(&table.relation, &table.columns, &read)?;
+        let reads_rows = self.level().reads_written || skips_rows;
 
         let mut targets = Vec::new();
         for (event, privilege) in [

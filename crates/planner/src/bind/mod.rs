@@ -33,6 +33,7 @@ mod window;
 mod with;
 mod write;
 mod write_rules;
+mod write_view;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -59,6 +60,7 @@ pub use select::Query;
 pub use stored_sql::{
     bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition,
 };
+pub use write_view::{is_simple_view, updatable_columns};
 
 pub use group::is_subquery;
 pub(crate) use shared_keys::varies;

@@ -83,10 +83,10 @@ impl Binder<'_> {
     ) -> Result<()> {
         loop {
             match source {
-                Logical::Filter { input, .. } | Logical::Join { left: input, .. } => source = input,
+                Logical::Filter { input, .. } | Logical::Join { left: input, .. } | Logical::Barrier { input } => source = input,
                 Logical::Scan(table) => {
                     let commands = [event].into_iter().chain(reads_rows.then_some(Command::Select));
-                    *source = self.allowed_rows(&table.clone(), commands)?;
+                    *source = self.as_writer(|binder| binder.allowed_rows(table, commands))?;
                     return Ok(());
                 }
                 _ => bail!(INTERNAL_ERROR, "a write does not start from its table"),
@@ -106,6 +106,18 @@ impl Binder<'_> {
         if !table.has_row_security || event == Command::Merge {
             return Ok(());
         }
+        let checks = self.as_writer(|binder| binder.write_checks(table, event, origin, reads_rows))?;
+        target.policies = Some(Arc::new(checks));
+        Ok(())
+    }
+
+    fn write_checks(
+        &mut self,
+        table: &Arc<Table>,
+        event: Command,
+        origin: Origin,
+        reads_rows: bool,
+    ) -> Result<PolicyChecks> {
         let mut checks = PolicyChecks { table: table.relation.name.clone(), ..Default::default() };
         if origin == Origin::Conflict {
             checks.conflicting_row = self.policy_checks(table, Command::Select, Clause::Using)?;
@@ -119,8 +131,7 @@ impl Binder<'_> {
                 checks.new_row.extend(self.policy_checks(table, Command::Select, Clause::Using)?);
             }
         }
-        target.policies = Some(Arc::new(checks));
-        Ok(())
+        Ok(checks)
     }
 
     fn policies<'t>(&self, table: &'t Table, command: Command) -> Vec<&'t Policy> {

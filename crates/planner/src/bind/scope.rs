@@ -58,6 +58,10 @@ pub(super) struct Level {
     /// Whether PostgreSQL would keep this `SELECT` apart from a statement that reads it: its select list
     /// is volatile, or it has a clause other than `FROM` and `WHERE`.
     pub is_staged: bool,
+    /// Set if it is a write that goes through views to another relation.
+    pub written: Option<std::sync::Arc<super::write_view::WrittenViews>>,
+    /// Whether it is a write that reads a column of the relation that it writes.
+    pub reads_written: bool,
     /// Columns with lower ids belong to enclosing queries.
     first_id: usize,
 }
@@ -220,6 +224,8 @@ impl Binder<'_> {
             whole_rows: Vec::new(),
             keeps_casts: false,
             is_staged: false,
+            written: None,
+            reads_written: false,
             first_id: self.found.names.len(),
         });
         let result = self.descend(bind);

@@ -2,8 +2,8 @@
 
 use ledgerline_catalog::parse::{parse, parse_expression, too_deep};
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Relation, SearchPath, StoredSql,
-    View,
+    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Oid, Relation, SearchPath,
+    StoredSql, View,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{Coercion, Result, SqlError, Type};
@@ -71,16 +71,29 @@ impl Binder<'_> {
         Ok(self.stored_depth + 1)
     }
 
+    /// Returns whose privileges count for what a view reads or writes.
+    pub(super) fn reader_within(&self, relation: &Relation, view: &View) -> Option<Oid> {
+        let role = if view.is_security_invoker() { self.env.path.role } else { relation.owner };
+        self.reader.and(Some(role))
+    }
+
+    /// Binds some of a view's query, with the privileges of `reader`.
+    pub(super) fn within_view<T>(
+        &mut self,
+        view: &View,
+        reader: Option<Oid>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.as_reader(reader, |binder| binder.apart(&view.query, bind))
+    }
+
     pub(super) fn view(
         &mut self,
         relation: &Relation,
         view: &View,
         lock: Option<LockRequest>,
     ) -> Result<Branch> {
-        let reader = self.reader;
-        let role = if view.is_security_invoker() { self.env.path.role } else { relation.owner };
-        self.reader = reader.and(Some(role));
-        let branch = self.apart(&view.query, |binder| {
+        let mut branch = self.within_view(view, self.reader_within(relation, view), |binder| {
             let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
             let (mut query, is_staged) =
                 binder.staged_select_node(&Node { node: Some(node) }, lock)?;
@@ -94,9 +107,7 @@ impl Binder<'_> {
                 *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
             }
             Ok(binder.pulled_up_branch(query, is_staged)?.0)
-        });
-        self.reader = reader;
-        let mut branch = branch?;
+        })?;
         if view.is_security_barrier() {
             branch.query = Logical::Barrier { input: Box::new(branch.query) };
         }
@@ -174,8 +185,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Numbers a table's columns by their places in its row. Must come before any other column.
-    fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
+    /// Gives ids to a relation's columns. Before any other column has one, they are their places in its row.
+    pub(super) fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
         relation.columns.iter().map(|column| self.new_column(&column.name)).collect()
     }
 

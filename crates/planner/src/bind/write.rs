@@ -12,14 +12,14 @@ use pg_query::protobuf::{
     ResTarget, ReturningClause, SubLinkType,
 };
 
-use super::from::{aliased, item_of};
 use super::limits::check_width;
 use super::pulled_up::Moved;
 use super::row_security::Origin;
 use super::select::has_effects;
 use super::shared_keys::varies;
-use super::write_rules::affected_generated;
-use super::{Binder, ExprContext, Item, each, inner, naming, required, subquery};
+use super::write_rules::{affected_generated, is_ruled_out};
+use super::write_view::Base;
+use super::{Binder, ExprContext, each, inner, naming, required, subquery};
 use crate::Command;
 use crate::expr::{ColumnSet, Expr, implies};
 use crate::logical::{
@@ -75,26 +75,16 @@ fn generated_detail(column: &Column) -> String {
     format!("Column \"{}\" is {what}.", column.name)
 }
 
-/// The columns that an insert's values are for, in their order. One that is given in parts repeats.
-fn given_columns(relation: &Relation, named: &[Node]) -> Result<Vec<ColumnId>> {
-    let (mut columns, mut whole) = (Vec::new(), Vec::new());
-    for target in each!(named, ResTarget) {
-        let id = column_named(relation, target)?;
-        let is_whole = target.indirection.is_empty();
-        if whole.contains(&id) || is_whole && columns.contains(&id) {
-            return Err(error!(
-                DUPLICATE_COLUMN,
-                "column \"{}\" specified more than once", target.name
-            )
-            .at(target.location));
-        }
-        columns.push(id);
-        whole.extend(is_whole.then_some(id));
+/// Fails for a column that takes no value but its own default.
+pub(super) fn require_assignable(column: &Column) -> Result<()> {
+    if column.generated || column.identity == Some(Identity::Always) {
+        return Err(error!(
+            GENERATED_ALWAYS,
+            "column \"{}\" can only be updated to DEFAULT", column.name
+        )
+        .with_detail(generated_detail(column)));
     }
-    if named.is_empty() {
-        columns.extend(relation.live_columns().map(|(id, _)| id));
-    }
-    Ok(columns)
+    Ok(())
 }
 
 /// The lists of a `VALUES` that has no other clause.
@@ -141,7 +131,8 @@ impl Binder<'_> {
         self.in_level(|binder| match statement {
             NodeEnum::InsertStmt(insert) => {
                 binder.with(insert.with_clause.as_ref())?;
-                let table = binder.written_table(required(&insert.relation)?, Command::Insert)?;
+                let table =
+                    binder.written_table(required(&insert.relation)?, Command::Insert)?.table;
                 let (action, is_merged) = binder.insert(insert, &table)?;
                 let mut bound = binder.finish_write(
                     table,
@@ -161,24 +152,26 @@ impl Binder<'_> {
             }
             NodeEnum::UpdateStmt(update) => {
                 binder.with(update.with_clause.as_ref())?;
-                let table = binder.written_table(required(&update.relation)?, Command::Update)?;
+                let Base { table, rows } =
+                    binder.written_table(required(&update.relation)?, Command::Update)?;
                 let (source, recheck) =
-                    binder.victims(&table, &update.from_clause, &update.where_clause)?;
+                    binder.victims(&table, rows, &update.from_clause, &update.where_clause)?;
                 let assignments = Some(binder.assignments(&table, &update.target_list)?);
                 let action = Action::Change { source, recheck, assignments };
                 binder.finish_write(table, Command::Update, action, &update.returning_clause)
             }
             NodeEnum::DeleteStmt(delete) => {
                 binder.with(delete.with_clause.as_ref())?;
-                let table = binder.written_table(required(&delete.relation)?, Command::Delete)?;
+                let Base { table, rows } =
+                    binder.written_table(required(&delete.relation)?, Command::Delete)?;
                 let (source, recheck) =
-                    binder.victims(&table, &delete.using_clause, &delete.where_clause)?;
+                    binder.victims(&table, rows, &delete.using_clause, &delete.where_clause)?;
                 let action = Action::Change { source, recheck, assignments: None };
                 binder.finish_write(table, Command::Delete, action, &delete.returning_clause)
             }
             NodeEnum::MergeStmt(merge) => {
                 binder.with(merge.with_clause.as_ref())?;
-                let table = binder.written_table(required(&merge.relation)?, Command::Merge)?;
+                let table = binder.written_table(required(&merge.relation)?, Command::Merge)?.table;
                 let action = binder.merge(merge, &table)?;
                 binder.finish_write(table, Command::Merge, action, &None)
             }
@@ -186,8 +179,8 @@ impl Binder<'_> {
         })
     }
 
-    /// Looks up the table that a statement writes, and makes it the level's first item.
-    fn written_table(&mut self, name: &RangeVar, command: Command) -> Result<Arc<Table>> {
+    /// Looks up the relation that a statement writes, and makes it the level's first item.
+    fn written_table(&mut self, name: &RangeVar, command: Command) -> Result<Base> {
         let relation = self.relation(name).map_err(|error| error.at(name.location))?;
         let (word, privilege) = match command {
             Command::Insert => ("INSERT", Privileges::INSERT),
@@ -196,25 +189,99 @@ impl Binder<'_> {
             _ => ("DELETE", Privileges::DELETE),
         };
         match relation.kind {
-            RelationKind::Table(_) if relation.materialized().is_none() => {
-                self.require(&relation, privilege, [])?
+            RelationKind::View(_) if command == Command::Merge => {
+                return Err(SqlError::unsupported("MERGE on a view"));
             }
-            RelationKind::Table(_) | RelationKind::Sequence(_) | RelationKind::Composite => {
-                bail!(WRONG_OBJECT_TYPE, "cannot change {} \"{}\"", relation.noun(), relation.name)
-            }
-            RelationKind::View(_) => {
-                return Err(SqlError::unsupported(format!("{word} on a view")));
+            _ if command == Command::Merge && relation.rules().iter().any(|rule| rule.enabled) => {
+                return Err(SqlError::unsupported("MERGE on a table that has rules"));
             }
             RelationKind::System => {
                 return Err(SqlError::unsupported(format!("{word} on a system table")));
             }
+            _ if relation.takes_writes() => self.require(&relation, privilege, [])?,
+            _ => {
+                bail!(WRONG_OBJECT_TYPE, "cannot change {} \"{}\"", relation.noun(), relation.name)
+            }
         }
         self.found.modifies = Some(word);
-        let alias = name.alias.as_ref().map_or(&name.relname, |alias| &alias.aliasname);
-        let table = self.table(&relation, alias, LockMode::RowExclusive, name.inh)?;
-        let item = aliased(self.relation_item(&relation, &table.columns), name.alias.as_ref())?;
-        self.level().items.push(Item { table: Some(table.clone()), ..item });
-        Ok(table)
+        let base = self.open_written(&relation, name, command)?;
+        self.require_on_written(&base.table.relation, privilege, [])?;
+        Ok(base)
+    }
+
+    /// Returns the column of `base` that a name in `SET` or in an insert's list means.
+    fn written_column(
+        &mut self,
+        base: &Relation,
+        target: &ResTarget,
+        command: Command,
+    ) -> Result<ColumnId> {
+        match &self.level().written {
+            Some(views) => views.origin(column_named(views.named(), target)?, command),
+            None => column_named(base, target),
+        }
+    }
+
+    /// The columns that an insert's `width` values are for, in their order. One that is given in parts repeats.
+    fn given_columns(
+        &mut self,
+        relation: &Relation,
+        named: &[Node],
+        width: usize,
+    ) -> Result<Vec<ColumnId>> {
+        let mut columns = Vec::new();
+        for target in each!(named, ResTarget) {
+            let id = self.written_column(relation, target, Command::Insert)?;
+            let mut earlier = each!(named, ResTarget).take(columns.len());
+            let overlaps = |it: &ResTarget| {
+                it.name == target.name
+                    && (it.indirection.is_empty() || target.indirection.is_empty())
+            };
+            if columns.contains(&id) && earlier.any(|it| overlaps(it)) {
+                return Err(error!(
+                    DUPLICATE_COLUMN,
+                    "column \"{}\" specified more than once", target.name
+                )
+                .at(target.location));
+            }
+            columns.push(id);
+        }
+        let unnamed = if named.is_empty() { width } else { 0 };
+        let Some(views) = &self.level().written else {
+            columns.extend(relation.live_columns().map(|(id, _)| id).take(unnamed));
+            return Ok(columns);
+        };
+        for (id, _) in views.named().live_columns().take(unnamed) {
+            columns.push(views.origin(id, Command::Insert)?);
+        }
+        // A view may show one column twice.
+        let mut targets = each!(named, ResTarget);
+        for id in &columns {
+            let is_whole = targets.next().is_none_or(|it| it.indirection.is_empty());
+            if is_whole && columns.iter().filter(|it| *it == id).count() > 1 {
+                let name = &relation.columns[*id].name;
+                bail!(SYNTAX_ERROR, "multiple assignments to same column \"{name}\"");
+            }
+        }
+        Ok(columns)
+    }
+
+    /// Refuses what cannot be left undone when a rule does nothing instead of a write.
+    fn allow_doing_nothing(&self, table: &Relation, returns: bool) -> Result<()> {
+        let name = &table.name;
+        let is_key_action = self.reader.is_none() && self.found.references.is_none();
+        if is_key_action {
+            let what = format!("a foreign key's action that a rule of \"{name}\" would skip");
+            Err(SqlError::unsupported(what))
+        } else if returns {
+            Err(SqlError::unsupported(format!("RETURNING where a rule of \"{name}\" does nothing")))
+        } else if self.levels.len() > 1 || !self.found.writes.is_empty() {
+            Err(SqlError::unsupported(
+                "a DO INSTEAD NOTHING rule in a statement that writes in WITH",
+            ))
+        } else {
+            Ok(())
+        }
     }
 
     /// As in PostgreSQL 15, an update that `is_clause` of an upsert or a `MERGE` counts as assigning
@@ -229,6 +296,9 @@ impl Binder<'_> {
         let mut assigned: Vec<_> = assignments.into_iter().flatten().map(|(id, _)| *id).collect();
         let generated = table.relation.live_columns().filter(|(_, it)| is_clause && it.generated);
         assigned.extend(generated.map(|(id, _)| id));
+        if table.relation.view().is_some() || is_ruled_out(&table.relation, event) {
+            return Target::unstored(self.env, &table.relation, event, &assigned);
+        }
         let target = Target::with_partitions(self.env, &table.relation, event, &assigned)?;
         for key in &target.parents {
             self.note_lock(key.parent, LockMode::RowShare);
@@ -255,7 +325,8 @@ impl Binder<'_> {
             if !clause.options.is_empty() {
                 return Err(SqlError::unsupported("RETURNING WITH"));
             }
-            xmax = (event == Command::Insert).then(|| self.new_column("xmax"));
+            let is_table = self.level().items[0].table.is_some();
+            xmax = (event == Command::Insert && is_table).then(|| self.new_column("xmax"));
             self.level().items[0].xmax = xmax;
             let outputs = self.outputs(ExprContext::plain("RETURNING"), &clause.exprs)?;
             if outputs.is_empty() {
@@ -268,19 +339,21 @@ impl Binder<'_> {
             returned.as_ref().map(|outputs| outputs.iter().map(|(_, expr)| expr.clone()).collect());
         let mut read = ColumnSet::read_by(returning.iter().flatten());
         let mut assigned = None;
-        if let Action::Change { recheck, assignments, .. } = &action {
-            assigned = assignments.as_ref();
-            read = read.and_read_by(
-                recheck.iter().chain(assignments.iter().flatten().map(|(_, value)| value)),
-            );
+        if let Action::Change { assignments: Some(assignments), .. } = &action {
+            assigned = Some(assignments);
+            read = read.and_read_by(assignments.iter().map(|(_, value)| value));
         }
         let xmax = xmax.filter(|id| read.contains(*id));
         if xmax.is_some() {
             self.require(&table.relation, Privileges::SELECT, [])?;
         }
-        let reads_rows = self.require_readable(&table.relation, &table.columns, &read)?
+        self.require_readable(&table.relation, &table.columns, &read)?;
+        let reads_rows = self.level().reads_written
             || xmax.is_some()
             || matches!(&action, Action::Insert { on_conflict: Some(it), .. } if !it.takes_any);
+        if reads_rows {
+            self.require_readable_views()?;
+        }
         let mut target = self.write_target(&table, event, assigned, false)?;
         self.add_policy_checks(&table, &mut target, Origin::Statement, reads_rows)?;
         if let Action::Change { source, .. } = &mut action
@@ -291,19 +364,36 @@ impl Binder<'_> {
         if let Action::Change { assignments: Some(assignments), .. } = &mut action {
             keep_generated_values(&table, &mut target, assignments);
         }
-        Ok((Write { table, target, action, returning, xmax }, returned))
+        if let Action::Change { source, .. } = &mut action
+            && is_ruled_out(&table.relation, event)
+        {
+            self.allow_doing_nothing(&table.relation, returning.is_some())?;
+            *source = Logical::Values { rows: Vec::new(), columns: source.made().iter().collect() };
+        }
+        let views = self.level().written.as_ref().filter(|_| event != Command::Delete);
+        let view_checks = views.map(|it| it.checks()).unwrap_or_default();
+        Ok((Write { table, target, action, returning, xmax, view_checks }, returned))
     }
 
     fn victims(
         &mut self,
         table: &Arc<Table>,
+        rows: Logical,
         from: &[Node],
         condition: &Option<Box<Node>>,
     ) -> Result<(Logical, Vec<Expr>)> {
-        let joined = self.from(Logical::Scan(table.clone()), from)?;
+        let own = rows.made();
+        let views = self.level().written.clone();
+        let (rows, of_views) = match &views {
+            Some(views) => views.beneath_barriers(rows),
+            None => (rows, Vec::new()),
+        };
+        let joined = self.from(rows, from)?;
         // The check for SELECT on the table does not look into these items, so none may read it.
         let mut rest = &joined;
-        while let Logical::Join { left, right, .. } = rest {
+        while let Logical::Join { left, right, .. } = rest
+            && !right.made().intersects(&own)
+        {
             let read = right.free();
             if table.columns.iter().any(|id| read.contains(*id)) {
                 bail!(
@@ -315,7 +405,12 @@ impl Binder<'_> {
             rest = left;
         }
         let terms = self.condition(ExprContext::parameterizing("WHERE"), condition.as_deref())?;
-        Ok((subquery::filtered(joined, &terms), terms))
+        self.require_readable(&table.relation, &table.columns, &ColumnSet::read_by(&terms))?;
+        let source = subquery::filtered(joined, &[&of_views[..], &terms].concat());
+        let Some(views) = views else { return Ok((source, terms)) };
+        let recheck = views.recheck(terms);
+        self.count_nodes(recheck.iter().map(Expr::size).sum())?;
+        Ok((source, recheck))
     }
 
     pub(super) fn assignments(&mut self, table: &Table, list: &[Node]) -> Result<Assignments> {
@@ -325,7 +420,7 @@ impl Binder<'_> {
         let mut assignments = Assignments::new();
         let mut row = Vec::new();
         for target in each!(list, ResTarget) {
-            let id = column_named(relation, target)?;
+            let id = self.written_column(relation, target, Command::Update)?;
             let column = &relation.columns[id];
             let node = required(&target.val)?;
             let value = match inner(node)? {
@@ -338,14 +433,10 @@ impl Binder<'_> {
                 _ => self.value_or_default(ExprContext::parameterizing("UPDATE"), node)?,
             };
             let earlier = assignments.iter().position(|(other, _)| *other == id);
+            if value.is_some() {
+                require_assignable(column)?;
+            }
             let value = match value {
-                Some(_) if column.generated || column.identity == Some(Identity::Always) => {
-                    return Err(error!(
-                        GENERATED_ALWAYS,
-                        "column \"{}\" can only be updated to DEFAULT", column.name
-                    )
-                    .with_detail(generated_detail(column)));
-                }
                 value if !target.indirection.is_empty() => {
                     let whole = earlier.map(|at| assignments.remove(at).1);
                     let whole =
@@ -356,13 +447,13 @@ impl Binder<'_> {
                     bail!(SYNTAX_ERROR, "multiple assignments to same column \"{}\"", column.name)
                 }
                 Some(value) => self.assign(value, column)?,
-                None => self.default(relation, id)?,
+                None => self.written_default(relation, id, Command::Update)?,
             };
             assignments.push((id, value));
         }
         // PostgreSQL computes them in the table's order, which `currval` after `nextval` can tell.
         assignments.sort_by_key(|(id, _)| *id);
-        self.require(relation, Privileges::UPDATE, assignments.iter().map(|(id, _)| *id))?;
+        self.require_on_written(relation, Privileges::UPDATE, assignments.iter().map(|(id, _)| *id))?;
         Ok(assignments)
     }
 
@@ -418,7 +509,7 @@ impl Binder<'_> {
         let (relation, overriding) = (&table.relation, insert.r#override());
         let Inserted { mut source, mut given, is_made_first } =
             self.seeing(&mut Vec::new(), |binder| binder.inserted(&insert.select_stmt))?;
-        let columns = given_columns(relation, &insert.cols)?;
+        let columns = self.given_columns(relation, &insert.cols, given[0].len())?;
         if is_made_first && overriding == OverridingKind::OverridingUserValue {
             refuse_discarded_calls(relation, &columns, &given)?;
         }
@@ -455,7 +546,7 @@ impl Binder<'_> {
         given: Vec<Vec<Option<Expr>>>,
         overriding: OverridingKind,
     ) -> Result<Vec<Vec<Expr>>> {
-        let columns = given_columns(relation, named)?;
+        let columns = self.given_columns(relation, named, given[0].len())?;
         // Check that the rows are all as wide, and that they fit the list.
         let width = given[0].len();
         if given.iter().any(|row| row.len() != width) {
@@ -465,7 +556,7 @@ impl Binder<'_> {
         } else if width < named.len() {
             bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
         }
-        self.require(relation, Privileges::INSERT, columns[..width].iter().copied())?;
+        self.require_on_written(relation, Privileges::INSERT, columns[..width].iter().copied())?;
         // Put each value in its column, and fill the rest with defaults, each of which is bound
         // once.
         let mut defaults = vec![None; relation.columns.len()];
@@ -486,7 +577,9 @@ impl Binder<'_> {
                 row.into_iter().enumerate().map(|(id, value)| match (value, &mut defaults[id]) {
                     (Some(value), _) => Ok(value),
                     (None, Some(default)) => self.copy(default),
-                    (None, unbound) => Ok(unbound.insert(self.default(relation, id)?).clone()),
+                    (None, unbound) => Ok(unbound
+                        .insert(self.written_default(relation, id, Command::Insert)?)
+                        .clone()),
                 });
             rows.push(filled.collect::<Result<Vec<Expr>>>()?);
         }
@@ -538,10 +631,13 @@ impl Binder<'_> {
     }
 
     fn on_conflict(&mut self, clause: &OnConflictClause, table: &Arc<Table>) -> Result<OnConflict> {
+        if is_ruled_out(&table.relation, Command::Update) {
+            return Err(SqlError::unsupported("ON CONFLICT on a table that has an UPDATE rule"));
+        }
         let updates = clause.action() == OnConflictAction::OnconflictUpdate;
         let arbiters = match &clause.infer {
             Some(infer) => {
-                self.require(&table.relation, Privileges::SELECT, [])?;
+                self.require_on_written(&table.relation, Privileges::SELECT, [])?;
                 self.arbiters(infer, table)?
             }
             None if updates => {
@@ -562,7 +658,8 @@ impl Binder<'_> {
         let relation = &table.relation;
         let excluded: Vec<_> =
             relation.columns.iter().map(|column| self.new_column(&column.name)).collect();
-        self.level().items.push(item_of(relation, "excluded", &excluded));
+        let proposed = self.excluded_item(table, &excluded)?;
+        self.level().items.push(proposed);
         let assignments = self.assignments(table, &clause.target_list)?;
         let condition = Expr::all_of(
             self.condition(ExprContext::parameterizing("WHERE"), clause.where_clause.as_deref())?,
@@ -591,7 +688,7 @@ impl Binder<'_> {
                 self.note_use(index.oid);
             }
             let keys = index.iter().flat_map(|index| &index.keys);
-            self.require(relation, Privileges::SELECT, keys.filter_map(|key| key.column()))?;
+            self.require_on_written(relation, Privileges::SELECT, keys.filter_map(|key| key.column()))?;
             return index.map(|index| vec![index.tree]).ok_or_else(|| {
                 error!(
                     UNDEFINED_OBJECT,
@@ -602,11 +699,13 @@ impl Binder<'_> {
         // Otherwise, bind the conflict target's keys and its `WHERE`.
         let mut keys = Vec::new();
         for element in each!(infer.index_elems, IndexElem) {
-            keys.push(match (&element.expr, relation.column_id(&element.name)) {
+            let column = self.level().items[0].columns.iter().find(|it| it.0 == element.name);
+            keys.push(match (&element.expr, column.map(|it| it.1.clone())) {
                 (Some(expr), _) => self.expr_in(ExprContext::plain("index expressions"), expr)?,
-                (None, Some(id)) => {
+                (None, Some(column)) => {
                     self.refuse_variable(&element.name)?;
-                    Expr::column(table.columns[id], relation.columns[id].ty.clone())
+                    self.refuse_forbidden([&column])?;
+                    column
                 }
                 (None, None) => {
                     bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name)
@@ -630,7 +729,7 @@ impl Binder<'_> {
         };
         let arbiters: Vec<_> = table.indexes.iter().filter(fits).map(|index| index.tree).collect();
         // A dump makes a routine before the indexes that its body will find when it runs.
-        if arbiters.is_empty() && self.found.references.is_none() {
+        if arbiters.is_empty() && self.found.references.is_none() && self.found.denial.is_none() {
             let error = error!(
                 INVALID_COLUMN_REFERENCE,
                 "there is no unique or exclusion constraint matching the ON CONFLICT specification"

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_catalog::row_format::Layout;
 use ledgerline_catalog::{
     Actions, Catalog, ColumnId, ColumnMap, ForeignKey, Index, Relation, ReplicaIdentity, RowLock,
-    StoredSql, Trigger,
+    RuleEvent, StoredSql, Trigger,
 };
 use ledgerline_value::{Result, Volatility, error};
 
@@ -26,6 +26,42 @@ impl Target {
         Target::with_layout(env, relation, Layout::of(relation)?, event, assigned)
     }
 
+    /// Compiles a write that stores nothing. It fires the triggers of a view, and none of a table's.
+    pub(super) fn unstored(
+        env: PlanEnv<'_>,
+        relation: &Arc<Relation>,
+        event: Command,
+        assigned: &[ColumnId],
+    ) -> Result<Target> {
+        let triggers = relation.view().map_or(&[][..], |view| &view.triggers);
+        let [before_row, after_row, per_statement] =
+            trigger_rules(env, relation, triggers, event, assigned)?;
+        Ok(Target {
+            relation: relation.clone(),
+            layout: Layout::unstored(relation)?,
+            event,
+            stores_rows: false,
+            generated: Vec::new(),
+            not_null: Vec::new(),
+            checks: Vec::new(),
+            indexes: Vec::new(),
+            parents: Vec::new(),
+            children: Vec::new(),
+            before_row,
+            after_row,
+            has_statement_triggers: !per_statement.is_empty(),
+            per_statement,
+            moves_rows: false,
+            assigns_key: false,
+            lock: RowLock::NoKeyUpdate,
+            capture: None,
+            policies: None,
+            routes: None,
+            leaf: None,
+            moves: None,
+        })
+    }
+
     pub(super) fn with_layout(
         env: PlanEnv<'_>,
         relation: &Arc<Relation>,
@@ -40,28 +76,8 @@ impl Target {
 
         let assigned = &[assigned, &affected_generated(relation, assigned)].concat()[..];
         // Triggers come first, because a `BEFORE` trigger may change any column.
-        let mut before_row = Vec::new();
-        let mut after_row = Vec::new();
-        let mut per_statement = Vec::new();
-        for trigger in table.triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
-            let condition = (trigger.when.as_ref())
-                .map(|when| bind_trigger_condition(env, relation, when))
-                .transpose()?;
-            let list = match (trigger.for_each_row, trigger.before) {
-                (true, true) => &mut before_row,
-                (true, false) => &mut after_row,
-                (false, _) => &mut per_statement,
-            };
-            let condition = condition.map(|condition| lower_over_table(env, &condition));
-            list.push(Arc::new(TriggerRule {
-                trigger: trigger.clone(),
-                relation: relation.clone(),
-                row_type: relation.row_type(),
-                event,
-                condition,
-                columns: None,
-            }));
-        }
+        let [before_row, after_row, per_statement] =
+            trigger_rules(env, relation, &table.triggers, event, assigned)?;
 
         let touches = |id: ColumnId| {
             event != Command::Update || !before_row.is_empty() || assigned.contains(&id)
@@ -141,6 +157,7 @@ impl Target {
             relation: relation.clone(),
             layout,
             event,
+            stores_rows: true,
             generated,
             not_null,
             checks,
@@ -162,6 +179,51 @@ impl Target {
             moves: None,
         })
     }
+}
+
+/// Compiles the triggers that fire: those before each row, those after it, and those for the statement.
+fn trigger_rules(
+    env: PlanEnv<'_>,
+    relation: &Arc<Relation>,
+    triggers: &[Trigger],
+    event: Command,
+    assigned: &[ColumnId],
+) -> Result<[Vec<Arc<TriggerRule>>; 3]> {
+    let mut before_row = Vec::new();
+    let mut after_row = Vec::new();
+    let mut per_statement = Vec::new();
+    for trigger in triggers.iter().filter(|trigger| fires(trigger, event, assigned)) {
+        let condition = (trigger.when.as_ref())
+            .map(|when| bind_trigger_condition(env, relation, when))
+            .transpose()?;
+        let list = match (trigger.for_each_row, trigger.before || trigger.instead) {
+            (true, true) => &mut before_row,
+            (true, false) => &mut after_row,
+            (false, _) => &mut per_statement,
+        };
+        let condition = condition.map(|condition| lower_over_table(env, &condition));
+        list.push(Arc::new(TriggerRule {
+            trigger: trigger.clone(),
+            relation: relation.clone(),
+            row_type: relation.row_type(),
+            event,
+            condition,
+            columns: None,
+        }));
+    }
+    Ok([before_row, after_row, per_statement])
+}
+
+pub(super) fn has_instead_trigger(view: &Relation, event: Command) -> bool {
+    view.triggers().iter().any(|it| it.instead && is_for(it, event))
+}
+
+/// Whether a rule says to do nothing instead of this kind of write.
+pub(super) fn is_ruled_out(table: &Relation, event: Command) -> bool {
+    table.rules().iter().any(|rule| match rule.event {
+        RuleEvent::Update => rule.enabled && event == Command::Update,
+        RuleEvent::Delete => rule.enabled && event == Command::Delete,
+    })
 }
 
 /// Also refuses a write that is published, and whose rows a subscriber could not find.

@@ -7,6 +7,7 @@ mod domain;
 mod eval;
 mod fold;
 mod implication;
+mod leakproof;
 mod simplify;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
 pub use fold::lower_over_table;
 pub(crate) use fold::{LEAST_SEARCHED_ITEMS, folded};
 pub(crate) use implication::{implies, rejects_null};
+pub(crate) use leakproof::is_leakproof;
 use ledgerline_value::key::Order;
 use ledgerline_value::{
     Accumulator, Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,

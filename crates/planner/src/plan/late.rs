@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use ledgerline_value::{Comparison, Type};
 
-use super::barrier::is_leakproof;
 use super::recheck::presence;
 use super::{MAX_COPIED_NODES, Planner};
+use crate::expr::is_leakproof;
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::{JoinKind, Logical, Subquery, SubqueryTest};
 use ledgerline_value::stack::with_stack;

@@ -9,7 +9,6 @@
 
 mod access;
 mod alternatives;
-mod barrier;
 mod call_order;
 mod cost;
 mod divisible;
@@ -465,7 +464,7 @@ impl<'c> Planner<'c> {
             }
             Logical::Barrier { input } => {
                 self.shuns_statistics = true;
-                let mut above = need.hold_back(barrier::is_leakproof);
+                let mut above = need.hold_back(crate::expr::is_leakproof);
                 let node = match self.plan_secured_range(query, &need, &mut above)? {
                     Some(node) => node,
                     None => self.plan(input, need)?,

@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use ledgerline_value::Result;
 
-use super::barrier::is_leakproof;
 use super::{Need, PlanNode, Planner};
-use crate::expr::{ColId, Expr, Kind};
+use crate::expr::{ColId, Expr, Kind, is_leakproof};
 use crate::logical::{Logical, Table};
 use crate::write_rules::{PolicyChecks, Target};
 
@@ -29,7 +28,7 @@ impl Logical {
     /// Returns the policies' conditions on the table from which a write's source starts.
     pub(super) fn policies_of_victims(&self) -> &[Expr] {
         let mut first = self;
-        while let Logical::Filter { input, .. } | Logical::Join { left: input, .. } = first {
+        while let Logical::Filter { input, .. } | Logical::Join { left: input, .. } | Logical::Barrier { input } = first && first.as_table().is_none() {
             first = input;
         }
         first.as_table().map_or(&[], |(_, policies)| policies)

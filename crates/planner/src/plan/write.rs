@@ -7,7 +7,8 @@ use ledgerline_value::{Result, Volatility};
 use super::{Increments, KeyRange, KeyTerm, Need, Op, PlanNode, Planner, late, passed_on};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
-    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, Write,
+    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, ViewCheck,
+    Write,
 };
 use crate::write_rules::Target;
 use ledgerline_catalog::{FIRST_USER_OID, Relation};
@@ -21,6 +22,7 @@ pub struct WritePlan {
     pub returning: Option<Vec<Expr>>,
     /// Whether `returning` reads `xmax`, which then follows the table's columns.
     pub returns_xmax: bool,
+    pub view_checks: Vec<ViewCheck>,
 }
 
 impl WritePlan {
@@ -31,7 +33,7 @@ impl WritePlan {
         let named = [&self.target].into_iter().chain(self.other_targets());
         named.flat_map(|it| it.leaves().iter().chain([it])).any(|target| {
             target.moves.is_some()
-                || target.relation.table().is_some_and(|table| !table.triggers.is_empty())
+                || !target.relation.triggers().is_empty()
                 || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
         })
     }
@@ -39,6 +41,12 @@ impl WritePlan {
     pub fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
+    }
+
+    /// Whether anything is computed from a row once that has been written.
+    #[inline]
+    pub fn reads_written_rows(&self) -> bool {
+        self.returning.is_some() || !self.view_checks.is_empty()
     }
 
     /// Whether it writes at most one row.
@@ -142,7 +150,7 @@ pub enum Victims {
 }
 
 /// The rows to change, as a query finds them. Each row of `source` is a row's key, its `tested`
-/// columns, and the other tables' columns.
+/// columns, and the other tables' columns. Unless [`Target::stores_rows`], it has no key.
 pub struct Found {
     pub source: PlanNode,
     /// The table's columns that the conditions read.
@@ -199,7 +207,7 @@ impl Planner<'_> {
     }
 
     pub(crate) fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
-        let Write { table, mut target, action, mut returning, xmax } = write;
+        let Write { table, mut target, action, mut returning, xmax, mut view_checks } = write;
         self.lower_policy_checks(&table, &mut target)?;
         // The row that expressions will be evaluated over. Other tables may add their columns to it.
         let mut layout = table.columns.clone();
@@ -239,10 +247,11 @@ impl Planner<'_> {
                 }))
             }
             Action::Change { source, mut recheck, mut assignments } => {
-                let policies = source.policies_of_victims();
+                let policies = if target.stores_rows { source.policies_of_victims() } else { &[] };
                 // A whole primary key leads straight to the row. Otherwise a query finds the rows, and
                 // must also give whatever the assignments and `RETURNING` read.
-                let victims = match self.by_key(&table, &source)? {
+                let key = if target.stores_rows { self.by_key(&table, &source)? } else { None };
+                let victims = match key {
                     Some((key, rest)) => {
                         recheck = rest;
                         Victims::One(key)
@@ -254,13 +263,12 @@ impl Planner<'_> {
                         }
                         let values = assignments.iter().flatten().map(|(_, value)| value);
                         let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
-                        Victims::Found(self.find_victims(
-                            &table,
-                            &source,
-                            &[policies, &recheck].concat(),
-                            &later,
-                            &mut layout,
-                        )?)
+                        Victims::Found(if target.stores_rows {
+                            self.find_victims(&table, &source, &[policies, &recheck].concat(), &later, &mut layout)?
+                        } else {
+                            recheck.clear();
+                            self.find_whole_rows(&source, &later, &mut layout)?
+                        })
                     }
                 };
                 if let Some(assignments) = &mut assignments {
@@ -277,8 +285,8 @@ impl Planner<'_> {
                     leaf_increments: Vec::new(),
                     is_alone,
                 };
-                // An increment does not learn its row's new value, so it cannot serve `RETURNING`.
-                if returning.is_none() {
+                // An increment does not learn its row's new value, so it cannot serve `RETURNING` or a check.
+                if returning.is_none() && view_checks.is_empty() && target.stores_rows {
                     change.increments = Increments::of(&target, &change);
                     let leaves = target.leaves().iter();
                     change.leaf_increments =
@@ -290,9 +298,12 @@ impl Planner<'_> {
                 WriteAction::Merge(Box::new(self.plan_merge(&table, *merge, &mut layout)?))
             }
         };
+        for check in &mut view_checks {
+            check.condition = self.lower(&check.condition, &table.columns)?;
+        }
         layout.extend(xmax);
         let returning = returning.map(|exprs| self.lower_once(&exprs, &layout)).transpose()?;
-        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some() })
+        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some(), view_checks })
     }
 
     fn plan_merge(
@@ -370,6 +381,20 @@ impl Planner<'_> {
             && access.range.exact
             && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));
         Ok(if one { Some((self.lower_range(access.range)?, access.rest)) } else { None })
+    }
+
+    /// [`Planner::find_victims`] for rows that cannot be fetched by a key.
+    fn find_whole_rows(
+        &mut self,
+        source: &Logical,
+        later: &ColumnSet,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Found> {
+        let tested = (0..layout.len()).collect();
+        layout.extend(later.without(&layout.iter().copied().collect()).iter());
+        let node = self.plan(source, Need::columns(layout.iter().copied().collect()))?;
+        let source = self.project(node, layout.iter().copied().map(passed_on).collect())?;
+        Ok(Found { source, tested, follows_calls: false })
     }
 
     /// Adds to `layout` the other tables' columns that the condition or `later` reads.

@@ -117,3 +117,4 @@ scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);
 scripts!(bit_strings);
+scripts!(writable_views instead_of_triggers append_only_rules);

@@ -55,6 +55,9 @@ fn resolve(
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
     let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
     cx.refuse_foreign_temporary(table.schema)?;
+    if copy.is_from && table.triggers().iter().any(|it| it.instead && it.on_insert) {
+        return Err(SqlError::unsupported("COPY to a view").with_hint("Use INSERT."));
+    }
     if table.definition().is_some()
         || table.sequence().is_some()
         || (copy.is_from && table.table().is_none())

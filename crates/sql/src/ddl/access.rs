@@ -350,3 +350,9 @@ pub(super) fn column_of(relation: &Relation, name: &str) -> Result<ColumnId> {
         )
     })
 }
+
+pub(super) fn triggers_mut(
+    relation: &mut Relation,
+) -> Result<&mut Vec<ledgerline_catalog::Trigger>> {
+    relation.triggers_mut().ok_or_else(|| SqlError::internal("only tables and views have triggers"))
+}

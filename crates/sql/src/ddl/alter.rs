@@ -48,7 +48,9 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterTableStmt) -> Resul
         let changes_owner = |c: &&AlterTableCmd| c.subtype() == AlterTableType::AtChangeOwner;
         return refuse(!commands.iter().all(changes_owner), "this form of ALTER INDEX");
     };
-    let mode = commands.iter().map(|command| lock_mode(command)).max();
+    // A view's options decide what may be written through it, so a change waits for its writers.
+    let is_view = cx.draft(oid)?.view().is_some();
+    let mode = commands.iter().map(|command| lock_mode(command)).max().filter(|_| !is_view);
     cx.claim(&cx.draft(oid)?, mode.unwrap_or(LockMode::AccessExclusive)).await?;
     cx.require_idle(&cx.draft(oid)?, "ALTER TABLE")?;
     commands.sort_by_key(|command| pass(command));
@@ -191,16 +193,17 @@ async fn apply(
     if matches!(command.subtype(), AtSetLogged | AtSetUnLogged) {
         return super::unlogged::set(cx, table, command.subtype() == AtSetUnLogged).await;
     }
-    refuse(table.view().is_some() && command.subtype() == AtColumnDefault, "a default on a view")?;
     if table.kind == RelationKind::Composite {
         return Box::pin(super::composite::alter(cx, table, command)).await;
     }
     if let RelationKind::View(definition) = &mut table.kind {
         match command.subtype() {
             AtSetRelOptions => view::set_options(definition, list_of(command))?,
+            AtColumnDefault => column::set_default(cx, &mut table, name, command.def.as_deref())?,
             AtResetRelOptions => view::reset_options(definition, list_of(command)),
             _ => bail!(WRONG_OBJECT_TYPE, "\"{}\" is not a table", table.name),
         }
+        view::confirm_check_option(cx, &table)?;
         return cx.save(table).await;
     }
     if !matches!(command.subtype(), AtSetStatistics | AtSetRelOptions | AtResetRelOptions) {
@@ -241,6 +244,10 @@ async fn apply(
         AtValidateConstraint => constraint::validate(cx, &mut table, name).await?,
         AtReplicaIdentity => super::publication::set_replica_identity(cx, &mut table, command)?,
         AtAlterConstraint => set_timing(&mut table, command)?,
+        AtEnableRule | AtDisableRule => {
+            let at = super::rule::position(&table, name)?;
+            table_mut(&mut table)?.rules[at].enabled = command.subtype() == AtEnableRule;
+        }
         AtEnableTrig | AtDisableTrig => {
             let missing = target::no_trigger(&table, name);
             let triggers = &mut table_mut(&mut table)?.triggers;

@@ -29,6 +29,7 @@ pub(crate) enum Item {
     ForeignKey(Oid, Oid),
     Trigger(Oid, Oid),
     Policy(Oid, Oid),
+    Rule(Oid, Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +55,7 @@ impl Item {
     pub fn relation(self) -> Option<Oid> {
         use Item::*;
         match self {
-            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) => Some(oid),
+            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) | Rule(oid, _) => Some(oid),
             Index(oid, _) | Check(oid, _) | ForeignKey(oid, _) | Trigger(oid, _) => Some(oid),
             _ => None,
         }
@@ -112,10 +113,14 @@ impl Item {
                 let policy = relation?.policies().iter().find(|it| it.oid == oid)?;
                 format!("policy {} on {}", policy.name, whole?)
             }
+            Item::Rule(_, oid) => {
+                let rule = relation?.rules().iter().find(|it| it.oid == oid)?;
+                format!("rule {} on {}", rule.name, whole?)
+            }
             Item::Trigger(_, oid) => {
                 format!(
                     "trigger {} on {}",
-                    table?.triggers.iter().find(|t| t.oid == oid)?.name,
+                    relation?.triggers().iter().find(|t| t.oid == oid)?.name,
                     whole?
                 )
             }
@@ -291,7 +296,21 @@ impl Graph<'_> {
                 self.columns(item, source.relation, &source.read, Link::Normal);
             }
         }
-        // Each column, index, constraint and trigger of a table has dependencies of its own.
+        for trigger in relation.triggers() {
+            let item = Item::Trigger(oid, trigger.oid);
+            self.object(item, trigger.function);
+            self.columns(item, oid, &trigger.update_columns, Link::Normal);
+            if let Some(when) = &trigger.when {
+                self.sql(item, when);
+                self.columns(item, oid, &when.columns, Link::Normal);
+            }
+        }
+        for (id, column) in relation.live_columns().filter(|_| relation.view().is_some()) {
+            if let Some(default) = &column.default {
+                self.sql(Item::Default(oid, id), default);
+            }
+        }
+        // Each column, index and constraint of a table has dependencies of its own.
         let Some(table) = relation.table() else { return };
         self.partitioning(relation, table);
         for (id, column) in relation.live_columns() {
@@ -328,15 +347,6 @@ impl Graph<'_> {
                 for &(relation, id) in &condition.reads {
                     self.add(item, Item::Column(relation, id), Link::Normal);
                 }
-            }
-        }
-        for trigger in &table.triggers {
-            let item = Item::Trigger(oid, trigger.oid);
-            self.object(item, trigger.function);
-            self.columns(item, oid, &trigger.update_columns, Link::Normal);
-            if let Some(when) = &trigger.when {
-                self.sql(item, when);
-                self.columns(item, oid, &when.columns, Link::Normal);
             }
         }
     }

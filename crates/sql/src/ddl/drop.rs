@@ -9,7 +9,7 @@ use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
+use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of, triggers_mut};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
 use super::{
@@ -32,7 +32,7 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
             cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
-            && !matches!(kind, ObjectType::ObjectTrigger | ObjectType::ObjectPolicy)
+            && !matches!(kind, ObjectType::ObjectTrigger | ObjectType::ObjectPolicy | ObjectType::ObjectRule)
         {
             let noun = target::keywords(kind).to_lowercase();
             let name = parts(object).pop();
@@ -356,8 +356,9 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
         }
         Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
         Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),
-        Item::Trigger(_, oid) => table_mut(relation)?.triggers.retain(|trigger| trigger.oid != oid),
         Item::Policy(_, oid) => _ = super::policy::remove(relation, oid)?,
+        Item::Trigger(_, oid) => triggers_mut(relation)?.retain(|trigger| trigger.oid != oid),
+        Item::Rule(_, oid) => table_mut(relation)?.rules.retain(|rule| rule.oid != oid),
         Item::Index(_, oid) => {
             let old = relation.clone();
             let table = table_mut(relation)?;

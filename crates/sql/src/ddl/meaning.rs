@@ -106,6 +106,9 @@ fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
         let item = if column.generated { Item::Column(oid, id) } else { Item::Default(oid, id) };
         all.extend(column.default.as_ref().map(|it| (item, it)));
     }
+    for trigger in relation.triggers() {
+        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
+    }
     let Some(table) = relation.table() else { return all };
     all.extend(table.checks.iter().map(|it| (Item::Check(oid, it.oid), &it.expression)));
     for index in table.all_indexes() {
@@ -113,9 +116,6 @@ fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
     }
     for policy in relation.policies() {
         all.extend(policy.conditions().map(|it| (Item::Policy(oid, policy.oid), &it.text)));
-    }
-    for trigger in &table.triggers {
-        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
     }
     all
 }

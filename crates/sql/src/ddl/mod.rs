@@ -40,6 +40,7 @@ mod rename;
 mod retype;
 mod rewrite;
 mod role;
+mod rule;
 mod schema;
 mod sequence;
 mod stored_sql;
@@ -186,6 +187,7 @@ async fn change(
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
         CreatePolicyStmt(it) => Box::pin(policy::create(cx, it)),
         AlterPolicyStmt(it) => Box::pin(policy::alter(cx, it)),
+        RuleStmt(it) => Box::pin(rule::create(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
         DropStmt(it) => Box::pin(drop::drop(cx, it)),
         TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),

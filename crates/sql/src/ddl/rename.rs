@@ -10,7 +10,7 @@ use pg_query::protobuf::{
     AlterObjectSchemaStmt, CommentStmt, Node, ObjectType, RangeVar, RenameStmt,
 };
 
-use super::access::{table_mut, table_of};
+use super::access::{table_mut, table_of, triggers_mut};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
@@ -42,7 +42,7 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
 
     // Find what is to be renamed.
     let item = match kind {
-        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
+        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy | ObjectRule => {
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
@@ -135,9 +135,8 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         return super::policy::rename(relation, oid, new);
     }
     let (noun, taken) = match part {
-        Item::Trigger(..) => {
-            ("trigger", table_of(relation)?.triggers.iter().any(|t| t.name == new))
-        }
+        Item::Trigger(..) => ("trigger", relation.triggers().iter().any(|t| t.name == new)),
+        Item::Rule(..) => ("rule", relation.rules().iter().any(|it| it.name == new)),
         Item::Index(..) => ("constraint", cx.require_free(schema, new).map(|()| false)?),
         _ => ("constraint", table_of(relation)?.constraint_names().any(|name| name == new)),
     };
@@ -145,9 +144,10 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         bail!(DUPLICATE_OBJECT, "{noun} \"{new}\" for relation \"{table_name}\" already exists");
     }
     *name_and_comment(relation, part, true)?.0 = new.to_owned();
-    let table = table_mut(relation)?;
-    table.checks.sort_by(|a, b| a.name.cmp(&b.name));
-    table.triggers.sort_by(|a, b| a.name.cmp(&b.name));
+    if let Some(table) = relation.table_mut() {
+        table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+    }
+    triggers_mut(relation)?.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(())
 }
 
@@ -179,9 +179,12 @@ fn name_and_comment(
             let mut policies = table_mut(relation)?.row_security.policies.iter_mut();
             policies.find(|it| it.oid == oid).map(|it| (&mut it.name, &mut it.comment))
         }
+        Item::Rule(_, oid) => {
+            let rule = table_mut(relation)?.rules.iter_mut().find(|rule| rule.oid == oid);
+            rule.map(|rule| (&mut rule.name, &mut rule.comment))
+        }
         Item::Trigger(_, oid) => {
-            let trigger =
-                table_mut(relation)?.triggers.iter_mut().find(|trigger| trigger.oid == oid);
+            let trigger = triggers_mut(relation)?.iter_mut().find(|trigger| trigger.oid == oid);
             trigger.map(|trigger| (&mut trigger.name, &mut trigger.comment))
         }
         _ => None,

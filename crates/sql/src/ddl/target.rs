@@ -37,7 +37,7 @@ pub(super) fn find_or_miss(
         ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
             class(cx, Name::from_parts(cx, &parts)?, kind)
         }
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy => {
+        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy | ObjectRule => {
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
@@ -71,7 +71,7 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectRule
+        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable
         | ObjectStatisticExt
             if is_lenient =>
         {
@@ -111,7 +111,7 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     }
 }
 
-/// Finds a table's column, constraint, policy or trigger by its name.
+/// Finds a table's column, constraint, policy, rule or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
         ObjectType::ObjectColumn | ObjectType::ObjectAttribute => column(table, name),
@@ -119,9 +119,11 @@ pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<I
             Ok(Item::Policy(table.oid, super::policy::find(table, name)?.oid))
         }
         ObjectType::ObjectTabconstraint => constraint(table, name),
+        ObjectType::ObjectRule => {
+            Ok(Item::Rule(table.oid, table.rules()[super::rule::position(table, name)?].oid))
+        }
         _ => {
-            let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
-            let trigger = triggers.find(|trigger| trigger.name == name);
+            let trigger = table.triggers().iter().find(|trigger| trigger.name == name);
             Ok(Item::Trigger(table.oid, trigger.ok_or_else(|| no_trigger(table, name))?.oid))
         }
     }

@@ -6,11 +6,11 @@ use ledgerline_catalog::parse::Mode;
 use ledgerline_catalog::{Oid, Privileges, Relation, StoredSql, Trigger, TriggerConstraint};
 use ledgerline_engine::LockMode;
 use ledgerline_planner::{Variable, Variables};
-use ledgerline_value::{NO_TYPMOD, Result, Type, bail};
+use ledgerline_value::{NO_TYPMOD, Result, Type, bail, error};
 use pg_query::TriggerType;
 use pg_query::protobuf::{CreateTrigStmt, Node};
 
-use super::access::{column_of, plain_table_of, refuse_system_relation, table_mut};
+use super::access::{column_of, plain_table_of, refuse_system_relation, triggers_mut};
 use super::stored_sql;
 use super::syntax::{Name, refuse, required, strings};
 use crate::Context;
@@ -21,7 +21,6 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     refuse(statement.constrrel.is_some(), "FROM in a constraint trigger")?;
     refuse(statement.isconstraint && statement.replace, "CREATE OR REPLACE CONSTRAINT TRIGGER")?;
     refuse(!statement.transition_rels.is_empty(), "REFERENCING")?;
-    refuse(has(statement.timing, TriggerType::Instead), "an INSTEAD OF trigger")?;
     let on_truncate = has(statement.events, TriggerType::Truncate);
     refuse(on_truncate && statement.row, "TRUNCATE FOR EACH ROW")?;
     refuse(on_truncate && statement.when_clause.is_some(), "WHEN in a TRUNCATE trigger")?;
@@ -29,8 +28,8 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let mut table =
         Relation::clone(&*cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?)?);
     refuse_system_relation(&table)?;
-    refuse(table.view().is_some(), "a trigger on a view")?;
-    plain_table_of(&table)?;
+    let instead = has(statement.timing, TriggerType::Instead);
+    check_kind(&table, statement, instead, on_truncate)?;
     cx.catalog.require(cx.path.role, &table, Privileges::TRIGGER)?;
     cx.lock_object(table.oid, LockMode::ShareRowExclusive).await?;
 
@@ -52,6 +51,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
         function,
         arguments: strings(&statement.args).into_iter().map(str::to_owned).collect(),
         before: has(statement.timing, TriggerType::Before),
+        instead,
         for_each_row: statement.row,
         on_insert: has(statement.events, TriggerType::Insert),
         on_update: has(statement.events, TriggerType::Update),
@@ -68,7 +68,7 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
 
     // Keep the table's triggers in name order. A replacement keeps the old oid and comment.
     let table_name = table.name.clone();
-    let triggers = &mut table_mut(&mut table)?.triggers;
+    let triggers = triggers_mut(&mut table)?;
     match triggers.binary_search_by(|other| other.name.cmp(&trigger.name)) {
         Err(at) => triggers.insert(at, trigger),
         Ok(at)
@@ -88,6 +88,34 @@ pub(super) async fn create(cx: &mut Context, statement: &CreateTrigStmt) -> Resu
     let oid = table.oid;
     cx.save(table).await?;
     super::partition::pass_down(cx, oid).await
+}
+
+/// Checks that the relation can have this kind of trigger.
+fn check_kind(
+    relation: &Relation,
+    statement: &CreateTrigStmt,
+    instead: bool,
+    on_truncate: bool,
+) -> Result<()> {
+    let is_view = relation.view().is_some();
+    if !is_view {
+        plain_table_of(relation)?;
+    }
+    let misplaced = [
+        (!is_view && instead, "Tables cannot have INSTEAD OF triggers."),
+        (
+            is_view && !instead && statement.row,
+            "Views cannot have row-level BEFORE or AFTER triggers.",
+        ),
+        (is_view && on_truncate, "Views cannot have TRUNCATE triggers."),
+    ];
+    if let Some((_, detail)) = misplaced.into_iter().find(|it| it.0) {
+        let error = error!(WRONG_OBJECT_TYPE, "\"{}\" is a {}", relation.name, relation.noun());
+        return Err(error.with_detail(detail));
+    }
+    refuse(instead && !statement.row, "INSTEAD OF without FOR EACH ROW")?;
+    refuse(instead && statement.when_clause.is_some(), "WHEN in an INSTEAD OF trigger")?;
+    refuse(instead && !statement.columns.is_empty(), "a column list in an INSTEAD OF trigger")
 }
 
 /// Returns the function that a new trigger names, which the current role must be allowed to call.

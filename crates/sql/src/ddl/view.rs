@@ -3,15 +3,17 @@
 use ledgerline_catalog::mentions::{self, Kind, Mention};
 use ledgerline_catalog::parse::{Mode, parse};
 use ledgerline_catalog::{
-    Catalog, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View, ViewSource,
+    Catalog, CheckOption, Column, Namer, Oid, Relation, RelationKind, TEMPORARY_PREFIX, View,
+    ViewSource,
 };
 use ledgerline_engine::LockMode;
-use ledgerline_planner::bind::{Binder, References};
+use ledgerline_planner::bind::{Binder, References, is_simple_view};
 use ledgerline_value::builtin::quote_ident;
 use ledgerline_value::{Result, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{Node, SelectStmt, ViewCheckOption, ViewStmt};
 
+use super::access::triggers_mut;
 use super::deparse::deparse;
 use super::pin::{alias_namesakes, confirm_same, pin};
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
@@ -25,12 +27,20 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
     if target.relpersistence == "u" {
         bail!(SYNTAX_ERROR, "views cannot be unlogged because they do not have storage");
     }
-    refuse(statement.with_check_option() != ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
     let name = Name::of(cx, target)?;
 
     let (mut view, columns) =
         define(cx, required(&required(&statement.query)?.node)?, &strings(&statement.aliases))?;
     set_options(&mut view, &statement.options)?;
+    let scope = match statement.with_check_option() {
+        ViewCheckOption::LocalCheckOption => Some("local"),
+        ViewCheckOption::CascadedCheckOption => Some("cascaded"),
+        _ => None,
+    };
+    if scope.is_some() && view.check_option().is_some() {
+        bail!(INVALID_PARAMETER_VALUE, "parameter \"check_option\" specified more than once");
+    }
+    view.options.extend(scope.map(|scope| format!("{}={scope}", View::CHECK_OPTION)));
     let temporary = target.relpersistence == "t" || reads_temporary(&view);
     let schema = cx.relation_schema(name.schema, temporary).await?;
     let kind = RelationKind::View(view);
@@ -39,9 +49,20 @@ pub(super) async fn create(cx: &mut Context, statement: &ViewStmt) -> Result<()>
         None => {
             cx.look_up(|cx| cx.require_free(schema, name.name))?;
             let view = new_relation(cx, schema, name.name, columns, kind)?;
+            confirm_check_option(cx, &view)?;
             cx.save(view).await
         }
     }
+}
+
+pub(super) fn confirm_check_option(cx: &Context, view: &Relation) -> Result<()> {
+    if view.view().and_then(View::check_option).is_some() && !is_simple_view(cx.plan_env(), view) {
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "WITH CHECK OPTION is supported only on automatically updatable views"
+        );
+    }
+    Ok(())
 }
 
 /// Applies the options of `WITH (…)`, or `ALTER VIEW … SET (…)`.
@@ -50,10 +71,14 @@ pub(super) fn set_options(view: &mut View, list: &[Node]) -> Result<()> {
     for option in options(list)? {
         let name = &option.defname;
         let value = text_option(option).unwrap_or("true".into());
-        refuse(name == "check_option", "WITH CHECK OPTION")?;
-        let is_known = [View::SECURITY_BARRIER, View::SECURITY_INVOKER].contains(&name.as_str());
+        let is_known = [View::CHECK_OPTION, View::SECURITY_BARRIER, View::SECURITY_INVOKER]
+            .contains(&name.as_str());
         if !is_known || !option.defnamespace.is_empty() {
             bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
+        } else if name == View::CHECK_OPTION {
+            if CheckOption::parse(&value).is_none() {
+                bail!(INVALID_PARAMETER_VALUE, "invalid value for enum option \"{name}\": {value}");
+            }
         } else if View::parse_flag(&value).is_none() {
             bail!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {value}");
         }
@@ -111,7 +136,8 @@ pub(super) fn define(
     let sources = sources(&cx.catalog, &query.sql, required(&plan.references)?)?;
     let row_sources = view_rows::sources(&cx.catalog, required(&plan.references)?);
     let original = query.sql.clone();
-    Ok((View { query, original, sources, row_sources, options: Vec::new() }, columns))
+    let (options, triggers) = Default::default();
+    Ok((View { query, original, sources, row_sources, options, triggers }, columns))
 }
 
 fn modifies_data(select: &SelectStmt) -> bool {
@@ -156,9 +182,12 @@ async fn replace(
         }
         new.comment = old.comment.clone();
         new.grants = old.grants.clone();
+        new.default = old.default.clone();
     }
-    let new = Relation { columns, kind, ..Relation::clone(&old) };
+    let mut new = Relation { columns, kind, ..Relation::clone(&old) };
+    *triggers_mut(&mut new)? = old.triggers().to_vec();
     refuse(reads_view(&cx.catalog, &new, oid), "a view that refers to itself")?;
+    confirm_check_option(cx, &new)?;
     let before = cx.catalog.clone();
     cx.save(new).await?;
     stored_sql::follow_changes(cx, &before).await

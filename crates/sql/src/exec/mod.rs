@@ -50,6 +50,7 @@ mod unfenced;
 mod window;
 mod write;
 mod write_parts;
+mod write_view;
 
 use std::sync::Arc;
 use std::time::Instant;

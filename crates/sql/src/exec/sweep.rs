@@ -26,7 +26,7 @@ pub(super) enum Swept {
 
 /// Whether this is an insert that writes only its rows, and never waits but for them.
 pub(super) fn can_sweep_inserts(plan: &WritePlan, insert: &Insert) -> bool {
-    plan.returning.is_none()
+    !plan.reads_written_rows()
         && can_insert_at_once(&plan.target)
         && !insert.rows[0].iter().any(|expr| expr.waits)
 }
@@ -43,7 +43,7 @@ pub(super) fn sweepable_assignments<'a>(
         .chain(target.checks.iter().map(|(_, condition)| condition))
         .chain(&change.recheck);
     let is_plain = target.before_row.is_empty()
-        && plan.returning.is_none()
+        && !plan.reads_written_rows()
         && target.policies.is_none()
         && change.increments.is_none()
         && !target.moves_rows

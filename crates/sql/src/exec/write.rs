@@ -275,6 +275,9 @@ impl<'a> Writer<'a> {
         if !prepare_row(target, run, None, &mut self.scratch.new).await? {
             return Ok(());
         }
+        if !target.stores_rows {
+            return Box::pin(self.wrote(run, true)).await;
+        }
         // An upsert may well meet its row, and then wants none of the other keys.
         if run.cx.txn.expects_misses()
             && target.has_dependents()
@@ -472,6 +475,9 @@ impl<'a> Writer<'a> {
         found: &mut FoundRows<'_>,
     ) -> Result<()> {
         let named = &self.plan.target;
+        if !named.stores_rows {
+            return Box::pin(self.change_by_triggers(run, change, found)).await;
+        }
         let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
         let mut foreseen = Foreseen::default();
         while !self.is_paused() && found.has_row(run).await? {
@@ -592,7 +598,7 @@ impl<'a> Writer<'a> {
             };
             update_row(target, run, writing, &old[..width], new, computed).await?;
         }
-        if self.plan.returning.is_some() {
+        if self.plan.reads_written_rows() {
             self.scratch.old[..width].swap_with_slice(&mut self.scratch.new);
         }
         self.wrote(run, false).await
@@ -603,6 +609,9 @@ impl<'a> Writer<'a> {
     #[inline]
     pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
+        if !self.plan.view_checks.is_empty() {
+            Box::pin(self.check_views(run, inserted)).await?;
+        }
         if let Some(shared) = &mut run.state.after {
             shared.take_steps(run.cx, &mut self.scratch.writing.after)?;
         }

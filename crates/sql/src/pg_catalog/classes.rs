@@ -15,7 +15,6 @@ use crate::system_object::{SystemRelation, row};
 
 pub(super) const PG_CLASS: Oid = 1259;
 pub(super) const PG_ATTRDEF: Oid = 2604;
-pub(super) const PG_REWRITE: Oid = 2618;
 pub(super) const HEAP: Oid = 2;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
@@ -68,13 +67,6 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              seqmin int8, seqcache int8, seqcycle bool",
             sequences,
         ),
-        SystemRelation::new(
-            PG_REWRITE,
-            "pg_rewrite",
-            "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, \
-             is_instead bool=t, ev_qual pg_node_tree=<>, ev_action pg_node_tree",
-            rules,
-        ),
     ]
 }
 
@@ -100,12 +92,10 @@ pub(super) fn is_primary(table: &Relation, index: &Index) -> bool {
 /// Returns the relation's `relhastriggers`. PostgreSQL enforces foreign keys with triggers, and
 /// psql lists them only if this is true.
 pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
-    relation.table().is_some_and(|table| {
-        table.triggers.len()
-            + table.foreign_keys.len()
-            + cx.catalog.references_to(relation.oid).len()
-            > 0
-    })
+    !relation.triggers().is_empty()
+        || relation.table().is_some_and(|table| {
+            !table.foreign_keys.is_empty() || !cx.catalog.references_to(relation.oid).is_empty()
+        })
 }
 
 fn classes(cx: &Context) -> Vec<Row> {
@@ -136,7 +126,7 @@ fn classes(cx: &Context) -> Vec<Row> {
             kind,
             relation.columns.len() as i64,
             table.map_or(0, |table| table.checks.len() as i64),
-            relation.definition().is_some(),
+            relation.definition().is_some() || !relation.rules().is_empty(),
             has_triggers(cx, relation),
             partitions().next().is_some(),
             relation.row_security().enabled,
@@ -333,12 +323,4 @@ fn sequences(cx: &Context) -> Vec<Row> {
         row![oid, it.ty.oid(), it.start, it.increment, it.max, it.min, it.cache, it.cycle]
     };
     cx.catalog.relations().filter_map(|it| Some(describe(it.oid, it.sequence()?))).collect()
-}
-
-/// Lists the rows of `pg_rewrite`. A view's rule has the view's own oid.
-fn rules(cx: &Context) -> Vec<Row> {
-    cx.catalog
-        .relations()
-        .filter_map(|it| Some(row![it.oid, it.oid, &*it.definition()?.query.sql]))
-        .collect()
 }

@@ -85,13 +85,9 @@ pub(super) fn of(table: &Relation) -> Vec<Constraint<'_>> {
 }
 
 pub(super) fn triggers(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &Trigger)> {
-    catalog.user_relations().flat_map(|table| {
-        table
-            .table()
-            .into_iter()
-            .flat_map(|parts| &parts.triggers)
-            .map(|trigger| (&**table, trigger))
-    })
+    catalog
+        .user_relations()
+        .flat_map(|table| table.triggers().iter().map(|trigger| (&**table, trigger)))
 }
 
 impl<'a> Constraint<'a> {
@@ -216,6 +212,7 @@ fn trigger_rows(cx: &Context) -> Vec<Row> {
         let bits = [
             (trigger.for_each_row, TriggerType::Row),
             (trigger.before, TriggerType::Before),
+            (trigger.instead, TriggerType::Instead),
             (trigger.on_insert, TriggerType::Insert),
             (trigger.on_delete, TriggerType::Delete),
             (trigger.on_update, TriggerType::Update),

@@ -47,8 +47,9 @@ pub(super) fn functions() -> Vec<Builtin> {
             routines::find(cx, oid(&args[0])).and_then(|it| result(&cx.namer(), it));
         Stable "pg_get_function_sqlbody" [(Oid)] -> Text =
             cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(it));
+        Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text =
+            super::rules::definition_with_oid(cx, oid(&args[0]), pretty(args));
         // No object has any of these.
-        Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef_columns" [(Oid)] -> Text = Value::Null;
     }
@@ -107,7 +108,7 @@ fn column_list(table: &Relation, columns: &[ColumnId]) -> String {
     columns.iter().map(|id| quote_ident(&table.columns[*id].name)).collect::<Vec<_>>().join(", ")
 }
 
-fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
+pub(super) fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
     if pretty { namer.relation(table) } else { namer.qualified(table.schema, &table.name) }
 }
 
@@ -281,7 +282,7 @@ fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> 
         "CREATE {}TRIGGER {} {} {events} ON {} {}FOR EACH {} {}{}",
         when(timing.is_some(), "CONSTRAINT "),
         quote_ident(&trigger.name),
-        if trigger.before { "BEFORE" } else { "AFTER" },
+        trigger.timing(),
         table_name(namer, table, pretty),
         timing.unwrap_or_default(),
         if trigger.for_each_row { "ROW" } else { "STATEMENT" },

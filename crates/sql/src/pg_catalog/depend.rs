@@ -2,11 +2,12 @@
 
 use ledgerline_catalog::{Catalog, Oid, RelationKind};
 
-use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
+use super::classes::{PG_ATTRDEF, PG_CLASS, default_oid};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
 use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
 use super::policies::{self, PG_POLICY};
 use super::routines::PG_EXTENSION;
+use super::rules::PG_REWRITE;
 use super::types::PG_TYPE;
 use crate::Context;
 use crate::ddl::dependency::{Edge, Item, Link, edges};
@@ -39,6 +40,7 @@ fn address(item: Item) -> Address {
             (PG_CONSTRAINT, oid, 0)
         }
         Item::Policy(_, oid) => (PG_POLICY, oid, 0),
+        Item::Rule(_, oid) => (PG_REWRITE, oid, 0),
         Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
     }
 }
@@ -105,6 +107,7 @@ fn dependencies(cx: &Context) -> Vec<Row> {
             }
         }
         all.extend(relation.definition().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
+        all.extend(relation.rules().iter().map(|rule| ((PG_REWRITE, rule.oid, 0), class, "a")));
         let defaults =
             relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
         all.extend(

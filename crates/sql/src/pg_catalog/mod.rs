@@ -17,6 +17,7 @@ mod policies;
 mod publications;
 mod rights;
 mod routines;
+mod rules;
 mod sets;
 mod summaries;
 mod support_functions;
@@ -57,6 +58,7 @@ static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
         crate::statistics::relations(),
         crate::session::subscriber::relations(),
         routines::relations(),
+        rules::relations(),
         summaries::relations(),
         types::relations(),
     ];

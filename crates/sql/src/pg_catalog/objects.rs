@@ -14,6 +14,7 @@ use super::definitions;
 use super::policies::{self, PG_POLICY};
 use super::rights::{acl, acl_items};
 use super::routines::{BUILT_IN, PG_EXTENSION};
+use super::rules::PG_REWRITE;
 use super::types::PG_TYPE;
 use crate::Context;
 use crate::ddl::extension::AVAILABLE;
@@ -392,6 +393,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
         all.extend(
             columns.map(|(id, it)| (table.oid, PG_CLASS, attnum(id), it.comment.as_deref())),
         );
+        all.extend(table.rules().iter().map(|it| (it.oid, PG_REWRITE, 0, it.comment.as_deref())));
         all.extend(table.indexes().map(|it| (it.oid, PG_CLASS, 0, it.comment.as_deref())));
     }
     all.extend(constraints::all(catalog).iter().map(|it| (it.oid, PG_CONSTRAINT, 0, it.comment())));

@@ -17,7 +17,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             12033,
             "pg_tables",
             "schemaname name, tablename name, tableowner name, tablespace name=null, \
-             hasindexes bool, hasrules bool=f, hastriggers bool, rowsecurity bool",
+             hasindexes bool, hasrules bool, hastriggers bool, rowsecurity bool",
             |cx| {
                 let tables = cx
                     .catalog
@@ -26,7 +26,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                 let flags = |it: &Relation| {
                     row![
                         it.indexes().next().is_some(),
-                        has_triggers(cx, it),
+                        !it.rules().is_empty(),
+has_triggers(cx, it),
                         it.row_security().enabled
                     ]
                 };

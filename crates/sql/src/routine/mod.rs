@@ -110,7 +110,7 @@ pub async fn fire_trigger(
         record(new, !trigger.before || event == Command::Insert),
         record(old, true),
         Value::text(&trigger.name),
-        Value::text(if trigger.before { "BEFORE" } else { "AFTER" }),
+        Value::text(trigger.timing()),
         Value::text(if trigger.for_each_row { "ROW" } else { "STATEMENT" }),
         Value::text(crate::session::verb(event)),
         table.oid.into(),

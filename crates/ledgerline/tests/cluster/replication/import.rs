@@ -143,7 +143,7 @@ async fn it_lists_every_refusal_and_moves_nothing_while_the_sides_differ() {
         CREATE TABLE places (id int PRIMARY KEY, at point);
         CREATE TABLE keyless (id int);
         CREATE TABLE derived (n int, id int GENERATED ALWAYS AS (-n) STORED PRIMARY KEY);
-        CREATE RULE silent AS ON DELETE TO keyless DO INSTEAD NOTHING";
+        CREATE RULE silent AS ON DELETE TO keyless DO ALSO NOTIFY gone";
     query(&source, schema).await.unwrap();
     let printed = failure(import(&cluster, &postgres, "")).await;
     for part in [

@@ -35,3 +35,4 @@ pub use row::{
     may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
     row_of_entry, update_row,
 };
+pub use violation::outside_view;

@@ -101,6 +101,13 @@ pub fn check(cx: &Context, table: &Relation, name: &str, row: &[Value]) -> SqlEr
 }
 
 #[cold]
+pub fn outside_view(cx: &Context, table: &Relation, view: &str, row: &[Value]) -> SqlError {
+    let error =
+        error!(WITH_CHECK_OPTION_VIOLATION, "new row violates check option for view \"{view}\"");
+    with_failing_row(cx, table, row, error)
+}
+
+#[cold]
 pub fn duplicate(cx: &Context, table: &Relation, name: &str, key: &[Value]) -> SqlError {
     let error =
         error!(UNIQUE_VIOLATION, "duplicate key value violates unique constraint \"{name}\"");

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use ledgerline_catalog::{ColumnId, Identity, Namer, Privileges, Relation};
+use ledgerline_catalog::{
+    CheckOption, ColumnId, Identity, Namer, Privileges, Relation, Trigger, View,
+};
+use ledgerline_planner::bind::updatable_columns;
 use rustc_hash::FxHashMap;
 
 use super::types::{LENGTHS, PRECISIONS, collation, data_type, lengths, precisions, type_name};
@@ -36,9 +39,9 @@ pub(super) fn relations() -> Vec<SystemRelation> {
         view(
             13483,
             "views",
-            "table_*, view_definition varchar, check_option varchar=NONE, is_updatable varchar=NO, \
-             is_insertable_into varchar=NO, is_trigger_updatable varchar=NO, \
-             is_trigger_deletable varchar=NO, is_trigger_insertable_into varchar=NO",
+            "table_*, view_definition varchar, check_option varchar, is_updatable varchar, \
+             is_insertable_into varchar, is_trigger_updatable varchar, \
+             is_trigger_deletable varchar, is_trigger_insertable_into varchar",
             views,
         ),
         view(
@@ -90,6 +93,11 @@ fn schemata(cx: &Context) -> Vec<Row> {
     schemas.map(|schema| name(cx, schema.oid, cx.catalog.role_name(schema.owner))).collect()
 }
 
+/// [`updatable_columns`] for any relation.
+fn view_columns(cx: &Context, relation: &Relation) -> Option<Vec<bool>> {
+    relation.view().and_then(|_| updatable_columns(cx.plan_env(), relation))
+}
+
 fn tables(cx: &Context) -> Vec<Row> {
     let describe = |table: &Arc<Relation>| {
         let base = matches!(relkind(table), "r" | "p");
@@ -98,7 +106,7 @@ fn tables(cx: &Context) -> Vec<Row> {
             false if base => "BASE TABLE",
             false => "VIEW",
         };
-        [table_name(cx, table), row![kind, yes(base)]].concat()
+        [table_name(cx, table), row![kind, yes(base || view_columns(cx, table).is_some())]].concat()
     };
     tables_with(cx, Privileges::ALL_ON_TABLE).map(describe).collect()
 }
@@ -107,7 +115,24 @@ fn views(cx: &Context) -> Vec<Row> {
     let describe = |view: &Arc<Relation>| {
         let definition = definitions::view(&cx.namer(), view.oid);
         let definition = definition.filter(|_| owns(cx, &**view));
-        [table_name(cx, view), row![definition]].concat()
+        let check_option = match view.view().and_then(View::check_option) {
+            Some(CheckOption::Local) => "LOCAL",
+            Some(CheckOption::Cascaded) => "CASCADED",
+            None => "NONE",
+        };
+        let is_writable = yes(view_columns(cx, view).is_some());
+        let has_trigger =
+            |on: fn(&Trigger) -> bool| yes(view.triggers().iter().any(|it| it.instead && on(it)));
+        let rest = row![
+            definition,
+            check_option,
+            is_writable,
+            is_writable,
+            has_trigger(|it| it.on_update),
+            has_trigger(|it| it.on_delete),
+            has_trigger(|it| it.on_insert),
+        ];
+        [table_name(cx, view), rest].concat()
     };
     tables_with(cx, Privileges::ALL_ON_TABLE)
         .filter(|relation| relkind(relation) == "v")
@@ -120,7 +145,11 @@ fn columns(cx: &Context) -> Vec<Row> {
     let mut rows = Vec::new();
     for table in tables_with(cx, ON_COLUMNS) {
         let visible = table.live_columns().filter(|(id, _)| is_column_visible(cx, table, *id));
-        rows.extend(visible.map(|(id, _)| column(cx, &namer, table, id)));
+        let of_view = view_columns(cx, table);
+        rows.extend(visible.map(|(id, _)| {
+            let is_updatable = of_view.as_ref().map_or(table.table().is_some(), |it| it[id]);
+            [column(cx, &namer, table, id), row![yes(is_updatable)]].concat()
+        }));
     }
     rows
 }
@@ -160,7 +189,6 @@ fn column(cx: &Context, namer: &Namer, table: &Relation, id: ColumnId) -> Row {
             yes(sequence.is_some_and(|it| it.cycle)),
             if column.generated { "ALWAYS" } else { "NEVER" },
             generation,
-            yes(table.table().is_some()),
         ],
     ]
     .concat()
@@ -193,7 +221,7 @@ fn triggers(cx: &Context) -> Vec<Row> {
             condition.map(|when| definitions::as_written(&when.shown(&namer), false)),
             definitions::trigger_action(&namer, trigger),
             if trigger.for_each_row { "ROW" } else { "STATEMENT" },
-            if trigger.before { "BEFORE" } else { "AFTER" },
+            trigger.timing(),
         ];
         for event in definitions::trigger_events(trigger) {
             let kind = (table.oid, event, trigger.for_each_row, trigger.before);

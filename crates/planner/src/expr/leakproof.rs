@@ -12,7 +12,7 @@ use crate::expr::{Expr, Kind};
 ///
 /// Operands that read no column of the view must pass too: in `secret > 5 OR 1 / $1 = 0`, the
 /// error tells of a hidden row as well as any message could.
-pub(super) fn is_leakproof(expr: &Expr) -> bool {
+pub(crate) fn is_leakproof(expr: &Expr) -> bool {
     let is_harmless = matches!(
         expr.kind,
         Kind::Const(_)
