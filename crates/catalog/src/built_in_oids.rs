@@ -1,8 +1,8 @@
-//! The few built-in functions that have oids, because drivers or triggers name them by one.
+//! The oids of built-in functions, by which drivers, triggers and the system catalogs name them.
 
 use std::sync::LazyLock;
 
-use ledgerline_value::{Category, Oid, Type};
+use ledgerline_value::{Builtin, Category, Oid, Type, builtin};
 
 /// PostgreSQL's oids for its built-in trigger functions, which are what triggers store.
 pub const SUPPRESS_REDUNDANT_UPDATES: Oid = 1291;
@@ -43,6 +43,16 @@ pub static ALL_SUPPORT_FUNCTIONS: LazyLock<Vec<(Oid, String)>> = LazyLock::new(|
     SUPPORT_FUNCTIONS.iter().map(|&(oid, name)| (oid, name.to_owned())).chain(own).collect()
 });
 
+/// The functions that need only their arguments. They are numbered in order of name, so their oids are
+/// not PostgreSQL's, and must not be stored.
+pub static NAMED_FUNCTIONS: LazyLock<Vec<(Oid, &'static Builtin)>> = LazyLock::new(|| {
+    let mut all: Vec<_> =
+        builtin::all().filter(|it| it.name.starts_with(char::is_alphabetic)).collect();
+    all.sort_by_key(|it| it.name);
+    (FIRST_NAMED_FUNCTION..).zip(all).collect()
+});
+pub const FIRST_NAMED_FUNCTION: Oid = 7000;
+
 /// Returns what the names of a type's support functions begin with.
 pub fn family(ty: &Type) -> String {
     use Type::*;
@@ -70,6 +80,8 @@ pub fn support_function_oid(name: &str) -> Option<Oid> {
 }
 
 pub(crate) fn function_name(oid: Oid) -> Option<&'static str> {
+    let named =
+        || Some(NAMED_FUNCTIONS.get(oid.checked_sub(FIRST_NAMED_FUNCTION)? as usize)?.1.name);
     let support = ALL_SUPPORT_FUNCTIONS.iter().map(|(oid, name)| (*oid, name.as_str()));
-    support.chain(TRIGGER_FUNCTIONS).find(|known| known.0 == oid).map(|known| known.1)
+    support.chain(TRIGGER_FUNCTIONS).find(|known| known.0 == oid).map(|known| known.1).or_else(named)
 }

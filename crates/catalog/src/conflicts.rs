@@ -132,6 +132,7 @@ impl Catalog {
             Object::Domain(domain) => named.extend(domain.expressions().flat_map(|sql| &sql.uses)),
             Object::Relation(relation) => add_named_by(relation, &mut named),
             Object::Function(function) => {
+                named.extend(function.aggregate.iter().flat_map(|it| it.routines()));
                 named.extend(function.bound.iter().flat_map(|body| &body.uses));
                 let defaults = function.parameters.iter().flat_map(|it| &it.default);
                 named.extend(defaults.flat_map(|sql| &sql.uses));

@@ -1,6 +1,6 @@
 //! User-defined functions and procedures.
 
-use ledgerline_value::{Field, NO_TYPMOD, Signature, Type, Volatility};
+use ledgerline_value::{Field, NO_TYPMOD, Result, Signature, Type, Volatility, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::{Acl, Oid, StoredSql};
@@ -38,6 +38,11 @@ pub struct Function {
     /// `SET name = value` clauses, in force during a call.
     pub settings: Vec<(String, String)>,
     pub advice: Advice,
+    /// Set if it is an aggregate, whose `body` is never run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub aggregate: Option<Box<crate::Aggregate>>,
+    #[serde(skip)]
+    pub instance: Option<crate::Instance>,
 }
 
 /// What PostgreSQL's planner would be told. It changes no answer, and is only kept for dumps.
@@ -139,6 +144,17 @@ impl Function {
         Type::record_of(fields.collect::<Vec<_>>())
     }
 
+    /// Returns every type that it mentions.
+    pub fn types(&self) -> impl Iterator<Item = &Type> {
+        let declared = self.parameters.iter().map(|it| &it.ty).chain([&self.returns]);
+        declared.chain(self.aggregate.iter().map(|it| &it.state))
+    }
+
+    pub(crate) fn types_mut(&mut self) -> impl Iterator<Item = &mut Type> {
+        let declared = self.parameters.iter_mut().map(|it| &mut it.ty).chain([&mut self.returns]);
+        declared.chain(self.aggregate.iter_mut().map(|it| &mut it.state))
+    }
+
     pub fn input_types(&self) -> Vec<Type> {
         self.inputs().map(|parameter| parameter.ty.clone()).collect()
     }
@@ -146,6 +162,13 @@ impl Function {
     pub fn signature(&self) -> Signature {
         let defaults = self.inputs().filter(|parameter| parameter.default.is_some()).count();
         Signature { defaults, ..Signature::new(self.input_types(), self.result_type()) }
+    }
+
+    pub fn require_plain(&self) -> Result<()> {
+        if self.aggregate.is_some() {
+            bail!(WRONG_OBJECT_TYPE, "\"{}\" is an aggregate function", self.name);
+        }
+        Ok(())
     }
 
     pub fn noun(&self) -> &'static str {

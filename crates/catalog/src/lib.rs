@@ -1,5 +1,6 @@
 #![doc = include_str!("../README.md")]
 
+mod aggregate;
 mod amend;
 pub mod built_in_oids;
 mod cache;
@@ -24,6 +25,7 @@ mod oids;
 pub mod parse;
 mod partition;
 mod password;
+mod polymorphic;
 pub mod predefined;
 mod privilege;
 mod publication;
@@ -40,6 +42,7 @@ mod system_sources;
 mod transaction_ids;
 mod types;
 
+pub use aggregate::{Aggregate, SupportFunction};
 pub use cache::CatalogCache;
 pub use collation::Collation;
 pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
@@ -61,6 +64,7 @@ pub use partition::{
     ColumnMap, Datum, PartitionBound, PartitionKey, PartitionMap, PartitionOf, Strategy,
 };
 pub use password::ScramVerifier;
+pub use polymorphic::Instance;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use publication::{Actions, Captured, Publication, ReplicaIdentity};
 pub use relation::{

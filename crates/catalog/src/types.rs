@@ -86,9 +86,7 @@ impl Object {
                 let keys = keys.chain(parts.map(|part| &part.ty));
                 relation.columns.iter().map(|column| &column.ty).chain(keys).collect()
             }
-            Object::Function(function) => {
-                function.parameters.iter().map(|p| &p.ty).chain([&function.returns]).collect()
-            }
+            Object::Function(function) => function.types().collect(),
             Object::Domain(domain) => vec![&domain.under],
             _ => Vec::new(),
         }
@@ -107,13 +105,7 @@ impl Object {
                     }
                 }
             }
-            Object::Function(function) => {
-                let function = Arc::make_mut(function);
-                for parameter in &mut function.parameters {
-                    visit(&mut parameter.ty);
-                }
-                visit(&mut function.returns);
-            }
+            Object::Function(function) => Arc::make_mut(function).types_mut().for_each(visit),
             Object::Domain(domain) => visit(&mut Arc::make_mut(domain).under),
             _ => {}
         }

@@ -265,6 +265,13 @@ pub struct WindowCall {
     pub frame: Frame,
 }
 
+impl WindowCall {
+    pub fn user_aggregate(&self) -> Option<(&AggregateCall, &crate::expr::UserAggregate)> {
+        let WindowFunction::Aggregate(call) = &self.function else { return None };
+        Some((call, call.function.user()?))
+    }
+}
+
 #[derive(Clone, PartialEq)]
 pub enum WindowFunction {
     RowNumber,

@@ -47,6 +47,8 @@ pub const FEATURES: &[Feature] = &[
     feature(change_key, 0.45, 10, Place::Anywhere),
     feature(delete, 0.55, 4, Place::Anywhere),
     feature(write_with_join, 0.12, 4, Place::Anywhere),
+    feature(write_through_view, 0.12, 5, Place::Anywhere),
+    feature(user_aggregate, 0.05, 4, Place::Anywhere),
     feature(routine, 0.1, 6, Place::Anywhere),
     feature(balance, 0.2, 30, Place::Anywhere),
     feature(prepared_query, 0.1, 6, Place::TopLevel),
@@ -232,6 +234,42 @@ fn write_with_join(draw: &mut Draw) -> Action {
         (format!("delete from {table} using {chosen}"), Effect::Deletes(table, None))
     };
     draw.action(format!("with w as ({sql} where id = n returning {COLUMNS}) table w"), effect)
+}
+
+/// The view has the condition, so it is the view's that is tested again after a wait.
+fn write_through_view(draw: &mut Draw) -> Action {
+    let (table, label, k) = (draw.table(), draw.label(), draw.below(2));
+    let (name, predicate) = (format!("{table}_with_{k}"), Predicate::K(k));
+    if !draw.remember(&name) {
+        let option = draw.one_of(&["", "with (security_barrier)", "with (check_option = local)"]);
+        let query = format!("select {COLUMNS} from {table}{predicate}");
+        return draw.action(format!("create view {name} {option} as {query}"), Effect::Defines);
+    }
+    let (sql, effect) = if draw.chance(0.8) {
+        let set = format!("k = {}, history = history || '.{label}'", draw.k());
+        (format!("update {name} set {set}"), Effect::Writes(table, Some(predicate)))
+    } else {
+        (format!("delete from {name}"), Effect::Deletes(table, Some(predicate)))
+    };
+    draw.action(format!("{sql} returning {COLUMNS}"), effect)
+}
+
+/// An aggregate with a polymorphic step, either of which may be replaced or dropped under its readers.
+fn user_aggregate(draw: &mut Draw) -> Action {
+    let sql = match (draw.remember("pick"), draw.below(6)) {
+        (false, _) | (_, 0) => format!(
+            "create or replace function better(anyelement, anyelement) returns anyelement \
+             language sql immutable as 'select {}($1, $2)'; \
+             create or replace aggregate pick(anyelement) (sfunc = better, stype = anyelement)",
+            draw.one_of(&["least", "greatest"])
+        ),
+        (_, 1) => "drop function better cascade".to_owned(),
+        _ => {
+            let sql = format!("select k, pick(u), pick(history) from {} group by k", draw.table());
+            return draw.action(sql, Effect::Shows);
+        }
+    };
+    draw.action(sql, Effect::Defines)
 }
 
 /// Writes through a function, whose plan the session keeps from one call to the next.

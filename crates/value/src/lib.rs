@@ -48,7 +48,9 @@ pub use json::{Document, Jsonb};
 pub use lsn::PgLsn;
 pub use nesting::DomainType;
 pub use numeric::Numeric;
-pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_operator};
+pub use resolve::{
+    Resolved, Signature, TypeBindings, common_type, resolve_function, resolve_operator,
+};
 pub use types::{Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
 pub use typmod::{NO_TYPMOD, apply_typmod, numeric_precision_and_scale};
 pub use value::{MAX_VALUE_BYTES, Record, Text, Value};

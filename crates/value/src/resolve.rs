@@ -203,17 +203,18 @@ fn casts_implicitly(from: &Type, to: &Type) -> bool {
 
 fn accepts(signature: &Signature, args: &[Type]) -> bool {
     signature.pairs(args).all(|(arg, param)| param.is_polymorphic() || casts_implicitly(arg, param))
-        && Bindings::deduce(signature, args).is_some()
+        && TypeBindings::deduce(signature, args).is_some()
 }
 
 /// What the two families of polymorphic types stand for in one call.
-struct Bindings {
-    element: Option<Type>,
-    compatible: Type,
+pub struct TypeBindings {
+    pub element: Option<Type>,
+    pub compatible: Type,
 }
 
-impl Bindings {
-    fn deduce(signature: &Signature, args: &[Type]) -> Option<Bindings> {
+impl TypeBindings {
+    /// `None` if the arguments disagree.
+    pub fn deduce(signature: &Signature, args: &[Type]) -> Option<TypeBindings> {
         let mut element: Option<&Type> = None;
         let mut compatible = Vec::new();
         for (arg, param) in signature.pairs(args).filter(|(arg, _)| **arg != Type::Unknown) {
@@ -235,10 +236,13 @@ impl Bindings {
         {
             return None;
         }
-        Some(Bindings { element: element.cloned(), compatible: common_type("", &compatible).ok()? })
+        Some(TypeBindings {
+            element: element.cloned(),
+            compatible: common_type("", &compatible).ok()?,
+        })
     }
 
-    fn substitute(&self, ty: &Type) -> Result<Type> {
+    pub fn substitute(&self, ty: &Type) -> Result<Type> {
         let base = match ty {
             Type::AnyCompatible | Type::AnyCompatibleArray => self.compatible.clone(),
             _ if ty.is_polymorphic() => self.element.clone().ok_or_else(|| {
@@ -260,7 +264,7 @@ impl Bindings {
 }
 
 fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result<Resolved<T>> {
-    let bindings = Bindings::deduce(signature, args)
+    let bindings = TypeBindings::deduce(signature, args)
         .ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
     let args = signature.pairs(args).map(|pair| match pair {
         (Type::Unknown, Type::Any) => Ok(Type::Text),

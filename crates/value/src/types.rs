@@ -253,6 +253,16 @@ impl Type {
         )
     }
 
+    /// Returns the type of each argument that a `VARIADIC` parameter of this type gathers.
+    pub fn variadic_element(&self) -> Option<&Type> {
+        match self {
+            Type::AnyArray => Some(&Type::AnyElement),
+            Type::AnyCompatibleArray => Some(&Type::AnyCompatible),
+            Type::Array(element) => Some(element),
+            _ => None,
+        }
+    }
+
     pub fn is_polymorphic(&self) -> bool {
         use Type::*;
         matches!(

@@ -268,6 +268,22 @@ async fn a_dump_goes_in_and_comes_back_out_with_equal_contents() {
 }
 
 #[tokio::test]
+async fn views_rules_and_aggregates_go_in_and_come_back_out_of_a_dump() {
+    let pair = Pair::start().await;
+    let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);
+    succeed(&mut strict_psql(original, &file("views_and_aggregates.sql"))).await;
+    pair.copy(original, cluster).await;
+    let back = pair.postgres.create_database("back").await;
+    pair.copy(cluster, &back).await;
+    assert_same(&dump(original, &[]).await, &dump(&back, &[]).await);
+
+    let script = pair.cluster.site.path("use.sql");
+    let uses = "INSERT INTO small VALUES (3); INSERT INTO summary VALUES (4); DELETE FROM entries; TABLE summary;";
+    std::fs::write(&script, uses).unwrap();
+    pair.agree(|dsn| transcript(dsn, &script)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn partitions_go_in_and_come_back_out_of_a_dump() {
     let pair = Pair::start().await;
     let (original, cluster) = (&pair.postgres.dsn, &pair.cluster.dsn);

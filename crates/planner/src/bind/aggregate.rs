@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use ledgerline_value::{Builtin, Result, SqlError, Type, bail, error};
+use ledgerline_value::{Result, SqlError, Type, bail, error};
 use pg_query::protobuf::FuncCall;
 
 use super::coerce::uncast;
 use super::shared_keys::varies;
 use super::{Binder, ExprContext, each};
-use crate::expr::{AggregateCall, Expr, Kind};
+use crate::expr::{AggregateCall, AggregateFunction, Expr, Kind};
 
 /// Tells whether `name` is one of the aggregates that are written with `WITHIN GROUP`.
 pub(super) fn is_ordered_set(name: &str) -> bool {
@@ -29,12 +29,12 @@ impl Binder<'_> {
     pub(super) fn aggregate(
         &mut self,
         call: &FuncCall,
-        function: &'static Builtin,
+        function: AggregateFunction,
         written: &[Expr],
         mut inputs: Vec<Expr>,
         ty: Type,
     ) -> Result<Expr> {
-        let name = function.name;
+        let name = &function.name().to_owned();
         let arguments = inputs.len();
         if arguments == 0 && !call.agg_star {
             bail!(
@@ -42,7 +42,10 @@ impl Binder<'_> {
                 "{name}(*) must be used to call a parameterless aggregate function"
             );
         }
-        if is_ordered_set(name) && !call.agg_within_group {
+        let takes_group = is_ordered_set(name) && function.user().is_none();
+        if call.agg_within_group && !takes_group {
+            bail!(WRONG_OBJECT_TYPE, "{name} is not an ordered-set aggregate");
+        } else if takes_group && !call.agg_within_group {
             bail!(WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate {name}");
         }
 
@@ -100,7 +103,7 @@ impl Binder<'_> {
 
         // With `OVER` it is a window function, whose arguments may hold aggregates.
         if let Some(window) = &call.over {
-            if aggregate.sorts() {
+            if distinct || !aggregate.order.is_empty() {
                 return Err(SqlError::unsupported(
                     "DISTINCT or ORDER BY in a window function's arguments",
                 ));

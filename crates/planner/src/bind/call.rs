@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use ledgerline_catalog::Privileges;
 use ledgerline_value::{
-    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, Value, Volatility, bail,
-    builtin, error, resolve_function,
+    Body, Builtin, Coercion, Field, Result, Signature, SqlError, Type, TypeBindings, Value,
+    Volatility, bail, builtin, error, resolve_function,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::{FuncCall, Node};
@@ -16,7 +16,7 @@ use super::coerce::require_known_fields;
 use super::operator::applied;
 use super::scope::field_of;
 use super::{Binder, each, malformed, strings};
-use crate::expr::{Expr, Kind};
+use crate::expr::{AggregateFunction, Expr, Kind};
 
 /// The built-in functions that compare values of any type.
 const COMPARING_FUNCTIONS: [&str; 7] = [
@@ -52,7 +52,7 @@ fn routine_candidate<'c>(
     if function.variadic {
         // Its last parameter is declared as an array, and matches any number of the elements.
         if let Some(last) = params.last_mut() {
-            *last = last.element().unwrap_or(last).clone();
+            *last = last.variadic_element().unwrap_or(last).clone();
         }
         let signature = Signature { variadic: true, ..Signature::new(params, returns) };
         return names.is_empty().then_some((Callee::Variadic(function), Cow::Owned(signature)));
@@ -161,7 +161,7 @@ impl Binder<'_> {
         if call.func_variadic {
             if let Some(bound) = self.with_array(schema, name, &args, &names)? {
                 self.note_call(call, &given, &names, &bound);
-                return self.as_function(call, name, bound);
+                return self.finish_call(call, name, &args, bound);
             }
             let spread = args.pop().filter(|last| matches!(last.kind, Kind::Array));
             args.extend(
@@ -208,10 +208,30 @@ impl Binder<'_> {
         let written = if call.agg_order.is_empty() { Vec::new() } else { args.clone() };
         let bound = self.plain_call(schema, name, args, &names)?;
         self.note_call(call, &given, &names, &bound);
-        if let Kind::Call(function @ Builtin { body: Body::Aggregate(_), .. }) = bound.kind {
-            return self.aggregate(call, function, &written, bound.args, bound.ty);
-        }
-        self.as_function(call, name, bound)
+        self.finish_call(call, name, &written, bound)
+    }
+
+    /// Applies the clauses that only an aggregate's call may have.
+    fn finish_call(
+        &mut self,
+        call: &FuncCall,
+        name: &str,
+        written: &[Expr],
+        bound: Expr,
+    ) -> Result<Expr> {
+        let function = match &bound.kind {
+            Kind::Call(it @ Builtin { body: Body::Aggregate(_), .. }) => {
+                AggregateFunction::Builtin(it)
+            }
+            Kind::Routine(it) if it.aggregate.is_some() => {
+                AggregateFunction::User(Arc::new(self.user_aggregate(it)?))
+            }
+            _ => return self.as_function(call, name, bound),
+        };
+        // The arguments of a call with names or a variadic list are not where they were written.
+        let is_moved = matches!(&bound.kind, Kind::Routine(it) if it.variadic)
+            || each!(call.args, NamedArgExpr).next().is_some();
+        self.aggregate(call, function, if is_moved { &[] } else { written }, bound.args, bound.ty)
     }
 
     /// For an argument whose type decides the answer.
@@ -535,11 +555,18 @@ impl Binder<'_> {
             given.push((at, self.coerce(default, &input.ty, Coercion::Assignment)?));
         }
         given.sort_by_key(|(at, _)| *at);
-        Ok(Expr::new(
-            Kind::Routine(function.clone()),
-            given.into_iter().map(|(_, arg)| arg).collect(),
-            ty,
-        ))
+        let args: Vec<_> = given.into_iter().map(|(_, arg)| arg).collect();
+        if !function.is_polymorphic() {
+            return Ok(Expr::new(Kind::Routine(function.clone()), args, ty));
+        }
+        args.iter().try_for_each(|arg| self.require_known_type(arg))?;
+        let types: Vec<_> = args.iter().map(|arg| arg.ty.clone()).collect();
+        let Some(bindings) = TypeBindings::deduce(&function.signature(), &types) else {
+            bail!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike");
+        };
+        let instance = function.instantiate(&bindings)?;
+        let ty = instance.result_type();
+        Ok(Expr::new(Kind::Routine(Arc::new(instance)), args, ty))
     }
 }
 

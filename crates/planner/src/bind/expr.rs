@@ -166,6 +166,12 @@ impl Binder<'_> {
     }
 
     fn param(&mut self, number: i32) -> Result<Expr> {
+        // PL/pgSQL gives a function with a polymorphic result a variable of that type.
+        if number == 0
+            && let Some(result) = self.find_variable(&["$0"])
+        {
+            return Ok(result);
+        }
         let in_statement = self.forbids_subqueries.is_none_or(|place| place == CALL_ARGUMENT);
         let open = self.variables.is_none() && in_statement && !self.in_stored_sql;
         let most = if open { MAX_PARAMETERS } else { self.found.params.len() };

@@ -29,6 +29,7 @@ mod set_op;
 mod shared_keys;
 mod stored_sql;
 mod subquery;
+mod user_aggregate;
 mod window;
 mod with;
 mod write;

@@ -317,7 +317,7 @@ impl Binder<'_> {
         Ok(self.find_item(&[name])?.map(Item::whole_row))
     }
 
-    fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
+    pub(super) fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
         let read = |it: crate::Variable| {
             Expr::new(Kind::Param(it.slot), Vec::new(), it.ty).with_typmod(it.typmod)
         };

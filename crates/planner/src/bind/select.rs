@@ -368,7 +368,7 @@ impl Binder<'_> {
             return *id;
         }
         let name = match &expr.kind {
-            Kind::Aggregate(call) => format!("{}(…)", call.function.name),
+            Kind::Aggregate(call) => format!("{}(…)", call.function.name()),
             _ => "?column?".to_owned(),
         };
         let id = self.new_column(&name);

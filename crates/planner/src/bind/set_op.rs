@@ -7,7 +7,7 @@ use ledgerline_value::{Result, Type, bail, builtin, key};
 use pg_query::protobuf::{SelectStmt, SetOperation};
 
 use super::{Binder, ExprContext, Outputs, Query, each, required};
-use crate::expr::{AggregateCall, ColId, Expr, Kind};
+use crate::expr::{AggregateCall, AggregateFunction, ColId, Expr, Kind};
 use crate::logical::{Branch, Logical, SetCall};
 
 fn ids(outputs: &[(String, Expr)]) -> Vec<ColId> {
@@ -101,7 +101,7 @@ impl Binder<'_> {
                 branch.query = query.compute(vec![(id, Expr::constant(side, Type::Bool))]);
                 branch.columns.push(id);
             }
-            let function = builtin::function("count", &[])?.target;
+            let function = AggregateFunction::Builtin(builtin::function("count", &[])?.target);
             let count = AggregateCall {
                 function,
                 arguments: 0,

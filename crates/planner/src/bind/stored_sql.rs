@@ -27,7 +27,7 @@ pub(super) fn path() -> SearchPath {
 
 impl Binder<'_> {
     /// Binds SQL that can see nothing of the statement that uses it.
-    fn apart<T>(
+    pub(super) fn apart<T>(
         &mut self,
         stored: &StoredSql,
         bind: impl FnOnce(&mut Self) -> Result<T>,

@@ -1,6 +1,7 @@
 //! Typed expressions. The binder makes them over [`ColId`]s, the planner turns those into
 //! positions in a row, and the executor evaluates the same tree.
 
+mod aggregate;
 mod alike;
 mod columns;
 mod domain;
@@ -12,6 +13,7 @@ mod simplify;
 
 use std::sync::Arc;
 
+pub use aggregate::{AggregateCall, AggregateFunction, UserAggregate};
 pub use columns::{ColId, ColumnSet};
 pub use domain::{DomainRule, DomainRules};
 pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
@@ -19,9 +21,8 @@ pub use fold::lower_over_table;
 pub(crate) use fold::{LEAST_SEARCHED_ITEMS, folded};
 pub(crate) use implication::{implies, rejects_null};
 pub(crate) use leakproof::is_leakproof;
-use ledgerline_value::key::Order;
 use ledgerline_value::{
-    Accumulator, Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
+    Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
 };
 pub(crate) use simplify::{cannot_fail, demanded_of, simplified};
 
@@ -125,53 +126,6 @@ pub enum Kind {
     Aggregate(Arc<AggregateCall>),
     Window(Arc<WindowCall>),
     Grouping,
-}
-
-/// A call of an aggregate function. Its expression's `args` are the arguments, then the sort keys,
-/// then the filter.
-#[derive(Clone)]
-pub struct AggregateCall {
-    pub function: &'static Builtin,
-    pub arguments: usize,
-    /// Each key's position in `args`. A volatile key that is also an earlier input has that one's,
-    /// so that it is computed once, and leaves a null in its own place.
-    pub order: Vec<(usize, Order)>,
-    pub distinct: bool,
-    pub filtered: bool,
-}
-
-impl AggregateCall {
-    pub fn start(&self) -> Accumulator {
-        match self.function.body {
-            ledgerline_value::Body::Aggregate(aggregate) => aggregate.start(),
-            _ => unreachable!("the binder makes these only of aggregates"),
-        }
-    }
-
-    /// Tells whether the aggregate takes a row into account. `inputs` begins with this call's
-    /// inputs.
-    #[inline]
-    pub fn takes(&self, inputs: &[Value]) -> bool {
-        (!self.filtered || inputs[self.width() - 1].is_true())
-            && !(self.function.strict && inputs[..self.arguments].iter().any(Value::is_null))
-    }
-
-    pub fn width(&self) -> usize {
-        self.arguments + self.order.len() + usize::from(self.filtered)
-    }
-
-    /// Whether a group's inputs must be sorted before they are accumulated.
-    pub fn sorts(&self) -> bool {
-        self.distinct || !self.order.is_empty()
-    }
-}
-
-impl PartialEq for AggregateCall {
-    fn eq(&self, other: &AggregateCall) -> bool {
-        std::ptr::eq(self.function, other.function)
-            && (&self.order, self.distinct, self.filtered)
-                == (&other.order, other.distinct, other.filtered)
-    }
 }
 
 impl Expr {

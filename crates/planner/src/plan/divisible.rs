@@ -120,6 +120,9 @@ impl PlanNode {
             Op::Join(join) => join.bulk.iter().flat_map(|bulk| &bulk.residual).collect(),
             Op::Sort { bound, .. } => bound.as_deref().map(of_bounds).unwrap_or_default(),
             Op::Limit { bounds, .. } => of_bounds(bounds),
+            Op::Aggregate(it) if it.calls.iter().any(|call| call.function.user().is_some()) => {
+                return None;
+            }
             Op::Aggregate(_) | Op::FirstOfRun(..) | Op::Append(_) | Op::Merge { .. } => Vec::new(),
             Op::System(_)
             | Op::HashedScan(_)

@@ -31,13 +31,13 @@ impl PlanNode {
             Op::Project(_, exprs) => exprs.iter().any(has_effects),
             Op::Expand { calls, .. } => calls.iter().any(|call| has_effects(&call.call)),
             Op::Join(join) => join.bulk.iter().flat_map(|bulk| &bulk.residual).any(has_effects),
+            Op::Aggregate(it) => it.calls.iter().any(|call| call.function.user().is_some()),
+            Op::Window(it) => it.calls.iter().any(|(call, _)| call.user_aggregate().is_some()),
             // These evaluate nothing that waits, or do so once, before their first row.
             Op::Scan(_)
             | Op::HashedScan(_)
             | Op::System(_)
             | Op::WorkTable(_)
-            | Op::Aggregate(_)
-            | Op::Window(_)
             | Op::Sort { .. }
             | Op::FirstOfRun(..)
             | Op::Limit { .. }

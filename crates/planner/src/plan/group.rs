@@ -119,7 +119,7 @@ impl Planner<'_> {
             let (Kind::Aggregate(call), [value]) = (&expr.kind, &expr.args[..]) else {
                 return Ok(None);
             };
-            let key = match (call.function.name, value.as_column()) {
+            let key = match (call.function.name(), value.as_column()) {
                 ("min", Some(id)) => (id, Order::ASC),
                 ("max", Some(id)) => (id, Order::DESC),
                 _ => return Ok(None),

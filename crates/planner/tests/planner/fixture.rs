@@ -177,6 +177,8 @@ fn volatile_function(oid: Oid, name: &str) -> Function {
         security_definer: false,
         settings: Vec::new(),
         advice: Advice::DEFAULT,
+        aggregate: None,
+        instance: None,
     }
 }
 

@@ -55,6 +55,9 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "row_security",
         "domains",
         "composite_columns",
+        "writable_views",
+        "instead_of_triggers",
+        "user_aggregates",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -118,3 +121,4 @@ scripts!(unlogged);
 scripts!(composite_columns);
 scripts!(bit_strings);
 scripts!(writable_views instead_of_triggers append_only_rules);
+scripts!(polymorphic user_aggregates);

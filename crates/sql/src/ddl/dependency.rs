@@ -237,10 +237,12 @@ impl Graph<'_> {
     fn function(&mut self, function: &Function) {
         let item = Item::Function(function.oid);
         self.add(item, Item::Schema(function.schema), Link::Normal);
-        self.ty(item, &function.returns);
+        function.types().for_each(|ty| self.ty(item, ty));
+        for oid in function.aggregate.iter().flat_map(|it| it.routines()) {
+            self.object(item, oid);
+        }
         function.bound.iter().flat_map(|body| &body.uses).for_each(|oid| self.object(item, *oid));
         for parameter in &function.parameters {
-            self.ty(item, &parameter.ty);
             if let Some(default) = &parameter.default {
                 self.sql(item, default);
             }

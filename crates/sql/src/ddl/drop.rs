@@ -56,6 +56,9 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
 }
 
 fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
+    if let (Item::Function(oid), ObjectType::ObjectFunction) = (item, kind) {
+        required(&cx.catalog.function(oid))?.require_plain()?;
+    }
     if let Item::Function(oid) = item
         && let Some(name) = &required(&cx.catalog.function(oid))?.extension
     {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Advice, Column, Function, Language, ObjectClass, Parallel, Parameter, ParameterMode,
+    Advice, Column, Function, Language, ObjectClass, Oid, Parallel, Parameter, ParameterMode,
 };
 use ledgerline_value::{Category, Result, SqlError, Type, Volatility, bail, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     AlterFunctionStmt, CreateFunctionStmt, DefElem, FunctionParameter, FunctionParameterMode, Node,
+    TypeName,
 };
 
 use super::dependency::Item;
@@ -38,40 +39,72 @@ pub(super) async fn create(
         ledgerline_catalog::check_object_bytes(default_bytes).map(|()| parameter)
     });
     let mut function = Function {
+        is_procedure: statement.is_procedure,
+        parameters: parameters.collect::<Result<_>>()?,
+        returns_set: statement.return_type.as_ref().is_some_and(|returns| returns.setof),
+        language,
+        body,
+        extension: extension.map(str::to_owned),
+        ..blank(cx, schema, name)
+    };
+    check_parameters(&function)?;
+    function.variadic = is_variadic(&statement.parameters, &function)?;
+    function.returns = return_type(cx, statement, &function)?;
+    for option in options.iter().filter(|option| !matches!(&*option.defname, "as" | "language")) {
+        apply_option(cx, &mut function, option)?;
+    }
+    if let Some(body) = &statement.sql_body {
+        if function.is_polymorphic() {
+            bail!(
+                INVALID_FUNCTION_DEFINITION,
+                "SQL function with unquoted function body cannot have polymorphic arguments"
+            );
+        }
+        bound_body::bind(cx, &mut function, body)?;
+    }
+    // Saved first, since its body may call it.
+    let function = store(cx, function, statement.replace).await?;
+    crate::routine::validate(cx, &function)
+}
+
+/// Returns a function of the current role's that has no parameters, options or body yet.
+pub(super) fn blank(cx: &Context, schema: Oid, name: &str) -> Function {
+    Function {
         oid: 0,
         schema,
         name: name.to_owned(),
         owner: cx.path.role,
         acl: cx.catalog.initial_acl(cx.path.role, schema, ObjectClass::Function),
         comment: None,
-        is_procedure: statement.is_procedure,
-        parameters: parameters.collect::<Result<_>>()?,
+        is_procedure: false,
+        parameters: Vec::new(),
         returns: Type::Void,
         variadic: false,
-        returns_set: statement.return_type.as_ref().is_some_and(|returns| returns.setof),
-        language,
-        body,
+        returns_set: false,
+        language: Language::Sql,
+        body: String::new(),
         bound: None,
-        extension: extension.map(str::to_owned),
+        extension: None,
         volatility: Volatility::Volatile,
         strict: false,
         security_definer: false,
         settings: Vec::new(),
         advice: Advice::DEFAULT,
-    };
-    check_parameters(&function)?;
-    function.variadic = is_variadic(statement, &function)?;
-    function.returns = return_type(cx, statement, &function)?;
-    for option in options.iter().filter(|option| !matches!(&*option.defname, "as" | "language")) {
-        apply_option(cx, &mut function, option)?;
+        aggregate: None,
+        instance: None,
     }
-    if let Some(body) = &statement.sql_body {
-        bound_body::bind(cx, &mut function, body)?;
-    }
+}
+
+/// Saves a function as a new one, or in the place of its namesake. Returns it with its oid.
+pub(super) async fn store(
+    cx: &mut Context,
+    mut function: Function,
+    may_replace: bool,
+) -> Result<Function> {
     cx.look_up(|cx| Ok(namesake(cx, &function).map(|old| old.oid)))?;
     match namesake(cx, &function) {
         None => function.oid = cx.new_oids(1)?,
-        Some(_) if !statement.replace => return Err(duplicate(&function)),
+        Some(_) if !may_replace => return Err(duplicate(&function)),
         Some(old) => {
             cx.require_owner(&*old)?;
             refuse(old.extension.is_some(), "replacing an extension's function")?;
@@ -83,13 +116,12 @@ pub(super) async fn create(
     let is_overload = cx.catalog.function(function.oid).is_none()
         && cx.catalog.functions_in(function.schema, &function.name).next().is_some();
     let before = is_overload.then(|| cx.catalog.clone());
-    // Saved first, since its body may call it.
     cx.save(function.clone()).await?;
     if let Some(before) = before {
         // A stored `'f'::regproc` needs the name to mean one function.
         super::meaning::confirm_kept(cx, &before).await?;
     }
-    crate::routine::validate(cx, &function)
+    Ok(function)
 }
 
 /// Returns the function in the catalog that has the same schema, name and input types.
@@ -129,7 +161,28 @@ fn language_and_body(
     }
 }
 
-fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
+pub(super) fn parameter_type(cx: &Context, name: &TypeName) -> Result<Type> {
+    let (ty, _) = cx.catalog.resolve_type(&cx.path, name)?;
+    let is_pseudo = ty.element().unwrap_or(&ty).category() == Category::Pseudo;
+    if is_pseudo && !ty.is_polymorphic() || ty == Type::Unknown {
+        return Err(SqlError::unsupported(format_args!("a parameter of type {ty}")));
+    }
+    Ok(ty)
+}
+
+/// Checks that a call's arguments will tell what `ty` stands for, if it is polymorphic.
+pub(super) fn check_deducible(function: &Function, ty: &Type) -> Result<()> {
+    let family = |ty: &Type| {
+        ty.is_polymorphic().then_some(matches!(ty, Type::AnyCompatible | Type::AnyCompatibleArray))
+    };
+    if ty.is_polymorphic() && function.inputs().all(|input| family(&input.ty) != family(ty)) {
+        let error = error!(INVALID_FUNCTION_DEFINITION, "cannot determine result data type");
+        return Err(error.with_detail(format!("The type {ty} requires an input of its family.")));
+    }
+    Ok(())
+}
+
+pub(super) fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
     let mode = match given.mode() {
         FunctionParameterMode::FuncParamOut => ParameterMode::Out,
         FunctionParameterMode::FuncParamInout => ParameterMode::InOut,
@@ -137,10 +190,11 @@ fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
 
         _ => ParameterMode::In,
     };
-    let (ty, _) = cx.catalog.resolve_type(&cx.path, required(&given.arg_type)?)?;
-    if ty.element().unwrap_or(&ty).category() == Category::Pseudo || ty == Type::Unknown {
-        return Err(SqlError::unsupported(format_args!("a parameter of type {ty}")));
-    }
+    let ty = parameter_type(cx, required(&given.arg_type)?)?;
+    refuse(
+        ty.is_polymorphic() && given.defexpr.is_some(),
+        "a default for a polymorphic parameter",
+    )?;
     let as_column = Column::new(&given.name, ty.clone(), -1);
     let default = |node: &Node| -> Result<_> {
         let null = || ledgerline_catalog::StoredSql { sql: "NULL".into(), ..Default::default() };
@@ -150,7 +204,9 @@ fn parameter(cx: &Context, given: &FunctionParameter) -> Result<Parameter> {
     Ok(Parameter { name: given.name.clone(), ty, mode, default })
 }
 
-fn check_parameters(function: &Function) -> Result<()> {
+pub(super) fn check_parameters(function: &Function) -> Result<()> {
+    refuse(function.is_procedure && function.is_polymorphic(), "a polymorphic procedure")?;
+    function.outputs().try_for_each(|output| check_deducible(function, &output.ty))?;
     if function.parameters.len() > MAX_PARAMETERS {
         bail!(TOO_MANY_ARGUMENTS, "functions cannot have more than {MAX_PARAMETERS} arguments");
     }
@@ -173,8 +229,8 @@ fn check_parameters(function: &Function) -> Result<()> {
     Ok(())
 }
 
-fn is_variadic(statement: &CreateFunctionStmt, function: &Function) -> Result<bool> {
-    let mut modes = each!(statement.parameters, FunctionParameter).map(|it| it.mode());
+pub(super) fn is_variadic(listed: &[Node], function: &Function) -> Result<bool> {
+    let mut modes = each!(listed, FunctionParameter).map(|it| it.mode());
     let Some(at) = modes.position(|mode| mode == FunctionParameterMode::FuncParamVariadic) else {
         return Ok(false);
     };
@@ -182,7 +238,7 @@ fn is_variadic(statement: &CreateFunctionStmt, function: &Function) -> Result<bo
     let later = &function.parameters[at + 1..];
     refuse(function.is_procedure, "VARIADIC in a procedure")?;
     refuse(parameter.default.is_some(), "a default for a VARIADIC parameter")?;
-    if !matches!(parameter.ty, Type::Array(_)) {
+    if parameter.ty.variadic_element().is_none() {
         bail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be an array");
     } else if later.iter().any(|it| matches!(it.mode, ParameterMode::In | ParameterMode::InOut)) {
         bail!(INVALID_FUNCTION_DEFINITION, "VARIADIC parameter must be the last input parameter");
@@ -209,7 +265,8 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
             bail!(INVALID_FUNCTION_DEFINITION, "function result type must be specified")
         }
     };
-    refuse(ty.is_polymorphic() || ty == Type::Any, "a polymorphic function")?;
+    refuse(ty == Type::Any, "a result of type \"any\"")?;
+    check_deducible(function, &ty)?;
     if ty == Type::Trigger && function.language == Language::Sql {
         bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
     }
@@ -219,7 +276,7 @@ fn return_type(cx: &Context, statement: &CreateFunctionStmt, function: &Function
     Ok(ty)
 }
 
-fn apply_option(cx: &Context, function: &mut Function, option: &DefElem) -> Result<()> {
+pub(super) fn apply_option(cx: &Context, function: &mut Function, option: &DefElem) -> Result<()> {
     match (option.defname.as_str(), argument(option)) {
         ("security", _) => function.security_definer = flag_option(option),
         ("set", Some(NodeEnum::VariableSetStmt(set))) => {
@@ -275,7 +332,7 @@ fn estimate(option: &DefElem) -> Result<f32> {
 
 /// Views and expressions that call the old function must still make sense.
 fn check_replacement(old: &Function, new: &Function) -> Result<()> {
-    if old.is_procedure != new.is_procedure {
+    if old.is_procedure != new.is_procedure || old.aggregate.is_some() != new.aggregate.is_some() {
         bail!(WRONG_OBJECT_TYPE, "cannot change routine kind");
     }
     if old.result_type() != new.result_type() || old.returns_set != new.returns_set {
@@ -306,6 +363,7 @@ pub(super) async fn alter(cx: &mut Context, statement: &AlterFunctionStmt) -> Re
     };
     let mut function = Function::clone(required(&cx.catalog.function(oid))?);
     cx.require_owner(&function)?;
+    function.require_plain()?;
     for option in options(&statement.actions)? {
         apply_option(cx, &mut function, option)?;
     }

@@ -6,6 +6,7 @@
 
 mod access;
 mod access_list;
+mod aggregate;
 mod alter;
 mod attempt;
 pub(crate) mod bound_body;
@@ -183,6 +184,9 @@ async fn change(
         CreateDomainStmt(it) => Box::pin(domain::create(cx, it)),
         AlterDomainStmt(it) => Box::pin(domain::alter(cx, it)),
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
+        DefineStmt(it) if it.kind() == ObjectType::ObjectAggregate => {
+            Box::pin(aggregate::create(cx, it))
+        }
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
         CreatePolicyStmt(it) => Box::pin(policy::create(cx, it)),

@@ -41,7 +41,7 @@ pub(super) fn find_or_miss(
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
-        ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
+        ObjectAggregate | ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
             Some(NodeEnum::ObjectWithArgs(function)) => routine(cx, kind, function),
             _ => Err(SqlError::internal("a function without its arguments")),
         },
@@ -71,7 +71,7 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable
+        ObjectCast | ObjectEventTrigger | ObjectForeignTable
         | ObjectStatisticExt
             if is_lenient =>
         {
@@ -180,6 +180,9 @@ pub(super) fn routine(cx: &Context, kind: ObjectType, object: &ObjectWithArgs) -
     }
     match found[..] {
         [] => bail!(UNDEFINED_FUNCTION, "{noun} {shown} does not exist"),
+        [function] if kind == ObjectType::ObjectAggregate && function.aggregate.is_none() => {
+            bail!(WRONG_OBJECT_TYPE, "function {shown} is not an aggregate")
+        }
         [function] if kind == ObjectType::ObjectRoutine || function.noun() == noun => {
             Ok(Item::Function(function.oid))
         }

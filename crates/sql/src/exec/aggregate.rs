@@ -7,19 +7,23 @@
 //! If the input is divided among workers, each aggregates its piece to *partial* rows, which have a group's
 //! keys and the state of each accumulator. The leader reads those in place of the rest of its input.
 
+use futures::future::Either;
 use ledgerline_catalog::row_format::{Rows, row_bytes};
-use ledgerline_planner::expr::AggregateCall;
+use ledgerline_planner::expr::{AggregateCall, AggregateFunction};
 use ledgerline_planner::plan::{Aggregate, Grouping, PlanNode};
 use ledgerline_value::panics::pure;
-use ledgerline_value::{Accumulator, Body, MAX_VALUE_BYTES, Result, Value};
+use ledgerline_value::{Accumulator, Body, Builtin, MAX_VALUE_BYTES, Result, Value};
 
 use super::key_table::KeyTable;
 use super::memory::Budget;
+use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Feed, Gather, Operator, Reader, Run, Sorter, Source, sort, spill};
 
 pub(super) fn open<'p>(node: &'p PlanNode, plan: &'p Aggregate) -> Source<'p> {
-    let can_merge = |call: &AggregateCall| match call.function.body {
-        Body::Aggregate(it) => !call.sorts() && it.can_merge(&call.function.signature.returns),
+    let can_merge = |call: &AggregateCall| match call.function {
+        AggregateFunction::Builtin(Builtin { body: Body::Aggregate(it), signature, .. }) => {
+            !call.sorts() && it.can_merge(&signature.returns)
+        }
         _ => false,
     };
     let input = match plan.input.is_divisible() && plan.calls.iter().all(can_merge) {
@@ -116,8 +120,8 @@ fn emit(state: &Accumulator, run: &Run<'_>, is_partial: bool, out: &mut Rows) ->
 
 /// Gives the groups that exist even without input, such as the one row of a bare `count(*)`. `next`
 /// counts those that have been given.
-fn emit_empty_groups(
-    run: &Run<'_>,
+async fn emit_empty_groups(
+    run: &mut Run<'_>,
     plan: &Aggregate,
     next: &mut usize,
     out: &mut Rows,
@@ -128,7 +132,10 @@ fn emit_empty_groups(
             out.push_value(key.clone());
         }
         for call in &plan.calls {
-            out.push_value(call.start().finish(&run.cx.env)?);
+            out.push_value(match call.function.user() {
+                Some(it) => UserState::start(run, it).await?.finish(run, it).await?,
+                None => call.start().finish(&run.cx.env)?,
+            });
         }
         out.end_row();
         *next += 1;
@@ -150,8 +157,8 @@ struct Streaming<'p> {
 /// One aggregate's state for the current group.
 enum State {
     Running(Accumulator),
-    /// An aggregate with `DISTINCT` or `ORDER BY` collects its inputs, and runs when the group
-    /// ends.
+    /// A user's aggregate, or one with `DISTINCT` or `ORDER BY`, collects its inputs, and runs when
+    /// the group ends.
     Sorting(Box<(Sorter, Vec<ledgerline_planner::plan::SlotOrder>)>),
 }
 
@@ -219,7 +226,10 @@ impl<'p> Streaming<'p> {
 
 async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) -> Result<Value> {
     let mut sorted = sorter.finish().await?;
-    let mut state = call.start();
+    let mut state = match call.function.user() {
+        Some(it) => Either::Left((UserState::start(run, it).await?, it)),
+        None => Either::Right(call.start()),
+    };
     let mut previous = Vec::new();
     let mut row = Rows::default();
     while let Some((key, payload)) = sorted.next()? {
@@ -227,11 +237,18 @@ async fn finish_sorted(run: &mut Run<'_>, call: &AggregateCall, sorter: Sorter) 
             key.clone_into(&mut previous);
             row.clear();
             spill::decode_row(payload, &mut row)?;
-            pure(|| state.update(&run.cx.env, &row.last()[..call.arguments]))?;
+            let args = &row.last()[..call.arguments];
+            match &mut state {
+                Either::Left((state, it)) => state.update(run, it, args).await?,
+                Either::Right(state) => pure(|| state.update(&run.cx.env, args))?,
+            }
         }
         run.cx.spend(1).await?;
     }
-    pure(|| state.finish(&run.cx.env))
+    match state {
+        Either::Left((mut state, it)) => state.finish(run, it).await,
+        Either::Right(state) => pure(|| state.finish(&run.cx.env)),
+    }
 }
 
 impl Operator for Streaming<'_> {
@@ -267,7 +284,7 @@ impl Operator for Streaming<'_> {
             }
         }
         if !self.had_input {
-            emit_empty_groups(run, self.plan, &mut self.empty_groups, out, want)?;
+            Box::pin(emit_empty_groups(run, self.plan, &mut self.empty_groups, out, want)).await?;
         }
         Ok(())
     }

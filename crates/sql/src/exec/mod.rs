@@ -47,6 +47,7 @@ mod spill;
 mod spool;
 mod sweep;
 mod unfenced;
+mod user_aggregate;
 mod window;
 mod write;
 mod write_parts;

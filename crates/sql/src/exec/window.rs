@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use ledgerline_catalog::row_format::{Rows, row_bytes};
-use ledgerline_planner::expr::{AggregateCall, Expr};
+use ledgerline_planner::expr::{AggregateCall, Expr, UserAggregate};
 use ledgerline_planner::logical::{Exclude, FrameBound, FrameUnit, WindowCall, WindowFunction};
 use ledgerline_planner::plan::Window;
 use ledgerline_value::key::Order;
@@ -14,6 +14,7 @@ use ledgerline_value::{Accumulator, Result, Value, bail, state};
 
 use super::memory::Budget;
 use super::pipe::{has_keys, keys_of};
+use super::user_aggregate::UserState;
 use super::{BATCH_ROWS, Operator, Reader, Run, batch_rows};
 
 pub(super) struct Windowing<'p> {
@@ -28,6 +29,8 @@ pub(super) struct Windowing<'p> {
     group: usize,
     /// For each call that is an aggregate, its state as of the last row's frame.
     running: Vec<Option<Running>>,
+    /// The same for users' aggregates.
+    running_users: Vec<Option<Running<UserState>>>,
 }
 
 /// The rows of a partition that are in memory.
@@ -42,8 +45,8 @@ struct Held<'p> {
 }
 
 /// An aggregate over some rows of the partition, which the next row's frame may extend.
-struct Running {
-    state: Accumulator,
+struct Running<State = Accumulator> {
+    state: State,
     covered: Range<usize>,
 }
 
@@ -74,6 +77,7 @@ impl<'p> Windowing<'p> {
             at: 0,
             group: 0,
             running: plan.calls.iter().map(|_| None).collect(),
+            running_users: plan.calls.iter().map(|_| None).collect(),
         }
     }
 
@@ -92,6 +96,7 @@ impl<'p> Windowing<'p> {
             held.rows_before = 0;
             held.groups_before = 0;
             self.running.fill_with(|| None);
+            self.running_users.fill_with(|| None);
         }
         let keys = self.keys.insert(keys_of(input.row(), &plan.partition));
         let budget = self.budget.get_or_insert_with(|| Budget::new(run.cx));
@@ -124,6 +129,35 @@ impl<'p> Windowing<'p> {
         held.groups.push(held.rows.len());
         Ok(true)
     }
+
+    /// Does what [`CurrentRow::aggregate`] does for the call at `index`, whose steps may wait.
+    async fn user_aggregate(
+        &mut self,
+        run: &mut Run<'_>,
+        index: usize,
+        (aggregate, steps): (&AggregateCall, &UserAggregate),
+    ) -> Result<Value> {
+        let (call, offset) = &self.plan.calls[index];
+        let running = &mut self.running_users[index];
+        let (covered, members) = {
+            let Windowing { ref held, at, group, .. } = *self;
+            let place = CurrentRow { run, held, call, offset: *offset, at, group };
+            let (covered, added) = place.resume(running)?;
+            (covered, place.members(added))
+        };
+        let mut state = match running.take() {
+            Some(it) => it.state,
+            None => UserState::start(run, steps).await?,
+        };
+        for row in members {
+            let inputs = &self.held.rows.row(row)[*offset..];
+            if aggregate.takes(inputs) {
+                state.update(run, steps, &inputs[..aggregate.arguments]).await?;
+            }
+            run.cx.spend(1).await?;
+        }
+        running.insert(Running { state, covered }).state.finish(run, steps).await
+    }
 }
 
 impl Operator for Windowing<'_> {
@@ -136,12 +170,16 @@ impl Operator for Windowing<'_> {
                 out.push_value(value.clone());
             }
             let mut work = 1;
-            for ((call, offset), running) in self.plan.calls.iter().zip(&mut self.running) {
+            for (index, (call, offset)) in self.plan.calls.iter().enumerate() {
+                if let Some(aggregate) = call.user_aggregate() {
+                    out.push_value(Box::pin(self.user_aggregate(run, index, aggregate)).await?);
+                    continue;
+                }
                 let held = &self.held;
                 let at = self.at;
                 let group = self.group;
                 let place = CurrentRow { run, held, call, offset: *offset, at, group };
-                out.push_value(place.value(running, &mut work)?);
+                out.push_value(place.value(&mut self.running[index], &mut work)?);
             }
             out.end_row();
             self.at += 1;
@@ -223,26 +261,36 @@ impl CurrentRow<'_, '_> {
         })
     }
 
-    /// Computes an aggregate over the current row's frame. If that only extends the last row's
-    /// frame, the new rows are added to `running`; otherwise it starts again.
+    /// Returns the rows of the partition that are in the current frame, and the held ones that `running`
+    /// lacks. Unless the frame only extends the last row's, `running` is dropped, to start again.
+    fn resume<State>(
+        &self,
+        running: &mut Option<Running<State>>,
+    ) -> Result<(Range<usize>, Range<usize>)> {
+        let frame = self.frame()?;
+        let before = self.held.rows_before;
+        // Rows that are no longer held are in the frame, since it then starts with the partition.
+        let whole = frame.start..before + frame.end;
+        let extends = |running: &Running<State>| {
+            self.call.frame.exclude == Exclude::Nothing
+                && running.covered.start == whole.start
+                && running.covered.end <= whole.end
+        };
+        *running = running.take().filter(extends);
+        let done = running.as_ref().map_or(whole.start, |it| it.covered.end);
+        Ok((whole, done - before..frame.end))
+    }
+
+    /// Computes an aggregate over the current row's frame.
     fn aggregate(
         &self,
         call: &AggregateCall,
         running: &mut Option<Running>,
         work: &mut usize,
     ) -> Result<Value> {
-        let frame = self.frame()?;
-        let before = self.held.rows_before;
-        // Rows that are no longer held are in the frame, since it then starts with the partition.
-        let whole = frame.start..before + frame.end;
-        let extends = |running: &Running| {
-            self.call.frame.exclude == Exclude::Nothing
-                && running.covered.start == whole.start
-                && running.covered.end <= whole.end
-        };
-        let Running { mut state, covered } = (running.take().filter(extends))
-            .unwrap_or_else(|| Running { state: call.start(), covered: whole.start..whole.start });
-        for row in self.members(covered.end - before..frame.end) {
+        let (whole, added) = self.resume(running)?;
+        let mut state = running.take().map_or_else(|| call.start(), |it| it.state);
+        for row in self.members(added) {
             if call.takes(self.inputs(row)) {
                 pure(|| state.update(&self.run.cx.env, &self.inputs(row)[..call.arguments]))?;
             }
@@ -253,7 +301,7 @@ impl CurrentRow<'_, '_> {
     }
 
     /// The rows of a range that the frame does not exclude.
-    fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
+    fn members(&self, range: Range<usize>) -> impl DoubleEndedIterator<Item = usize> + use<> {
         let at = self.at;
         let exclude = self.call.frame.exclude;
         let gap = match exclude {

@@ -38,7 +38,7 @@ pub(super) fn functions() -> Vec<Builtin> {
             constraints::triggers(&cx.catalog).find(|(_, it)| it.oid == oid(&args[0]))
                 .map(|(table, it)| trigger(&cx.namer(), table, it, pretty(args)));
         Stable "pg_get_functiondef" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).map(|it| function(&cx.namer(), it));
+            cx.catalog.function(oid(&args[0])).map(|it| it.require_plain().map(|()| function(&cx.namer(), it))).transpose()?;
         Stable "pg_get_function_arguments" [(Oid)] -> Text =
             routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
         Stable "pg_get_function_identity_arguments" [(Oid)] -> Text =

@@ -6,12 +6,6 @@ use crate::system_object::SystemRelation;
 
 #[rustfmt::skip]
 const ABSENT: &[(Oid, &str, &str)] = &[
-    (2600, "pg_aggregate", "aggfnoid regproc, aggkind char, aggnumdirectargs int2, \
-        aggtransfn regproc, aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, \
-        aggdeserialfn regproc, aggmtransfn regproc, aggminvtransfn regproc, aggmfinalfn regproc, \
-        aggfinalextra bool, aggmfinalextra bool, aggfinalmodify char, aggmfinalmodify char, \
-        aggsortop oid, aggtranstype oid, aggtransspace int4, aggmtranstype oid, \
-        aggmtransspace int4, agginitval text, aggminitval text"),
     (2602, "pg_amop", "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, \
         amopstrategy int2, amoppurpose char, amopopr oid, amopmethod oid, amopsortfamily oid"),
     (2603, "pg_amproc", "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, \
@@ -24,7 +18,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         evtenabled char, evttags _text"),
     (12090, "pg_prepared_xacts", "transaction xid, gid text, prepared timestamptz, owner name, \
         database name"),
-    (12023, "pg_rules", "schemaname name, tablename name, rulename name, definition text"),
     (2328, "pg_foreign_data_wrapper", "oid oid, fdwname name, fdwowner oid, fdwhandler oid, \
         fdwvalidator oid, fdwacl _aclitem, fdwoptions _text"),
     (1417, "pg_foreign_server", "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, \

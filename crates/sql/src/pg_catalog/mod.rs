@@ -3,6 +3,7 @@
 //! Nothing here is stored. Each scan builds its rows from the statement's catalog, in the shape of
 //! PostgreSQL 15's, so they cannot disagree with it.
 
+mod aggregates;
 mod classes;
 mod constraints;
 mod definitions;
@@ -43,6 +44,7 @@ use crate::system_object::{SystemRelation, row};
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
     let all = [
         empty::relations(),
+        aggregates::relations(),
         classes::relations(),
         constraints::relations(),
         depend::relations(),

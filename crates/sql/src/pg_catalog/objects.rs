@@ -61,8 +61,11 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             |cx| {
                 let namer = cx.namer();
                 let built_in = BUILT_IN.iter().map(|(function, aggregate)| (function, *aggregate));
-                let all =
-                    built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
+                let all = built_in.chain(
+                    cx.catalog
+                        .functions()
+                        .map(|function| (&**function, function.aggregate.is_some())),
+                );
                 all.map(|(function, aggregate)| describe_function(&namer, function, aggregate))
                     .chain(super::support_functions::rows())
                     .collect()
@@ -286,7 +289,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         function.schema,
         function.owner,
         match function.language {
-            _ if function.schema == PG_CATALOG => INTERNAL,
+            _ if function.schema == PG_CATALOG || is_aggregate => INTERNAL,
             Language::Sql => SQL,
             Language::PlPgSql => PLPGSQL,
         },
@@ -295,7 +298,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         function
             .inputs()
             .find(|it| function.is_variadic(it))
-            .and_then(|it| it.ty.element())
+            .and_then(|it| it.ty.variadic_element())
             .map_or(0, |ty| ty.oid()),
         if function.is_procedure {
             "p"

@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
+use ledgerline_catalog::built_in_oids::{FIRST_NAMED_FUNCTION, NAMED_FUNCTIONS};
 use ledgerline_catalog::{
     Advice, BOOTSTRAP_SUPERUSER, Function, Language, Oid, PG_CATALOG, Parameter, ParameterMode,
 };
-use ledgerline_value::{Body, Signature, Volatility, builtin};
+use ledgerline_value::{Body, Signature, Volatility};
 
 use super::FUNCTIONS;
 use crate::Context;
@@ -13,12 +14,10 @@ use crate::ddl::extension::AVAILABLE;
 use crate::system_object::{SystemRelation, row};
 
 pub(super) const PG_EXTENSION: Oid = 3079;
-/// Built-in functions are numbered from here in order of name, so their oids are not PostgreSQL's.
-const FIRST_OID: Oid = 7000;
 
 /// The built-in functions, each with a flag that says whether it is an aggregate.
 pub(super) static BUILT_IN: LazyLock<Vec<(Function, bool)>> = LazyLock::new(|| {
-    let plain = builtin::all().filter(|it| it.name.starts_with(char::is_alphabetic)).map(|it| {
+    let plain = NAMED_FUNCTIONS.iter().map(|(_, it)| {
         let function = describe(
             it.name,
             &it.signature,
@@ -32,8 +31,8 @@ pub(super) static BUILT_IN: LazyLock<Vec<(Function, bool)>> = LazyLock::new(|| {
         (describe(it.name, &it.signature, it.volatility, it.strict, it.returns_set), false)
     });
     let mut all: Vec<_> = plain.chain(system).collect();
-    all.sort_by(|a, b| a.0.name.cmp(&b.0.name));
-    for ((function, _), oid) in all.iter_mut().zip(FIRST_OID..) {
+    all[NAMED_FUNCTIONS.len()..].sort_by(|a, b| a.0.name.cmp(&b.0.name));
+    for ((function, _), oid) in all.iter_mut().zip(FIRST_NAMED_FUNCTION..) {
         function.oid = oid;
     }
     all
@@ -73,13 +72,16 @@ fn describe(
         security_definer: false,
         settings: Vec::new(),
         advice: Advice::DEFAULT,
+        aggregate: None,
+        instance: None,
     }
 }
 
 /// Finds a user's function, or a built-in one.
 pub(super) fn find(cx: &Context, oid: Oid) -> Option<&Function> {
-    let built_in =
-        || BUILT_IN.get(oid.checked_sub(FIRST_OID)? as usize).map(|(function, _)| function);
+    let built_in = || {
+        BUILT_IN.get(oid.checked_sub(FIRST_NAMED_FUNCTION)? as usize).map(|(function, _)| function)
+    };
     cx.catalog.function(oid).map(|function| &**function).or_else(built_in)
 }
 

@@ -64,7 +64,8 @@ pub struct Routine {
 }
 
 /// A trigger's function is compiled for each table, whose row type `new` and `old` then have.
-type Key = (Oid, Option<Oid>, Scope);
+/// A polymorphic function is compiled for each set of types.
+type Key = (Oid, Option<Oid>, Option<Arc<str>>, Scope);
 
 thread_local! {
     // Kept by thread so that reference counts, here and in the plans, stay in one core's cache.
@@ -105,15 +106,14 @@ impl Routine {
         function: &Function,
         table: Option<&Relation>,
     ) -> Result<Arc<Routine>> {
-        let key = (function.oid, table.map(|table| table.oid), cx.scope());
+        let types = function.instance.as_ref().map(|instance| instance.key.clone());
+        let key = (function.oid, table.map(|table| table.oid), types, cx.scope());
         if let Some(routine) = CACHE.with_borrow(|cache| cache.get(&key).cloned()) {
             return Ok(routine);
         }
         // A statement that began before some DDL may hold an older definition than the key names.
-        let is_current =
-            cx.catalog.function(function.oid).is_some_and(|known| **known == *function)
-                && table
-                    .is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
+        let is_current = cx.catalog.has_current(function)
+            && table.is_none_or(|t| cx.catalog.relation(t.oid).is_some_and(|known| **known == *t));
         let mut routine = Routine::compile(cx, function, table.map(Relation::row_type))?;
         routine.scope.take_if(|_| !is_current);
         let routine = Arc::new(routine);
@@ -141,9 +141,7 @@ impl Routine {
         let mut outputs = vec![];
         for parameter in &function.parameters {
             let is_input = matches!(parameter.mode, ParameterMode::In | ParameterMode::InOut);
-            if parameter.ty.is_polymorphic() {
-                return Err(SqlError::unsupported("a polymorphic parameter"));
-            } else if is_sql && !is_input {
+            if is_sql && !is_input {
                 continue;
             }
             let variable = Variable::new(&parameter.name, parameter.ty.clone());
@@ -162,8 +160,15 @@ impl Routine {
         }
         if !is_sql {
             let table = row.as_ref().map(Type::oid);
+            let types = function.instance.as_ref().map(|instance| &instance.key);
             namespace.identity =
-                Some(FxBuildHasher.hash_one((function.oid, table, &function.body)));
+                Some(FxBuildHasher.hash_one((function.oid, table, types, &function.body)));
+        }
+        if !is_sql
+            && outputs.is_empty()
+            && function.instance.as_ref().is_some_and(|it| it.declared.returns.is_polymorphic())
+        {
+            namespace.declare(&function.name, "$0", Variable::new("$0", result.clone()));
         }
         let mut trigger_level = None;
         if let Some(row) = row {

@@ -20,6 +20,7 @@ mod trigger_rows;
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,7 +31,7 @@ use ledgerline_catalog::{Function, Language, Relation, Trigger};
 use ledgerline_engine::Snapshot;
 use ledgerline_planner::Command;
 use ledgerline_value::{
-    Array, Dimension, Result, SqlError, Type, Value, Volatility, bail, error, stack,
+    Array, Dimension, Result, SqlError, Type, TypeBindings, Value, Volatility, bail, error, stack,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
@@ -167,9 +168,15 @@ pub fn validate(cx: &mut Context, function: &Function) -> Result<()> {
         bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
     }
     if cx.session.settings.is_on("check_function_bodies") {
-        let routine = Routine::compile(cx, function, is_trigger.then_some(Type::Record))?;
+        // As in PostgreSQL, a polymorphic body is read as if for integers, and its statements are not bound.
+        let integers = TypeBindings { element: Some(Type::Int4), compatible: Type::Int4 };
+        let instance = Arc::new(function.clone()).instantiate(&integers)?;
+        let routine = Routine::compile(cx, &instance, is_trigger.then_some(Type::Record))?;
         // A function's own settings could give its names another meaning than they have now.
-        if function.language == Language::Sql && function.settings.is_empty() {
+        if function.language == Language::Sql
+            && function.settings.is_empty()
+            && !function.is_polymorphic()
+        {
             routine.bind_statements(cx)?;
         }
         for name in &routine.program.shadowed {

@@ -98,6 +98,16 @@ insert into small values (5, 1);
 select * from c order by id;
 select table_name, check_option, is_updatable, is_insertable_into from information_schema.views where table_schema = 'public' order by 1;
 select column_name, is_updatable, column_default from information_schema.columns where table_name = 'v' order by 1;
+-- Computed columns inside subqueries, routines' variables, and stored bodies.
+create view counted as select id, n, (select count(*) from allowed a where a.n < c.n) as below, c from c;
+update counted set n = below where exists (select from allowed a where a.n = below) returning *;
+update counted set n = (select sum(a.n + below) from allowed a group by below) where (c).id = 1 returning n;
+update counted set n = s.k from lateral (select below as k) s;
+delete from only counted where below > 5 or public.counted.id = 0;
+do $$declare n int := 4; got int; begin insert into small values (6, n) returning small.n into got; assert got = 4; end$$;
+create function add_small(k int) returns int begin atomic insert into small (id, n) values (k, 1) returning n; end;
+select add_small(7);
+drop view above, small;
 -- Partitions.
 create table p (id int primary key, n int) partition by range (id);
 create table p1 partition of p for values from (0) to (10);

@@ -19,6 +19,7 @@ mod lsn;
 mod missing;
 mod network;
 mod number_format;
+mod operator_functions;
 mod partition_hash;
 mod pattern;
 mod regex;
@@ -200,6 +201,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         text_search::register,
         send::register,
         series::register,
+        operator_functions::register,
         missing::register,
         crate::aggregate::register,
     ] {

@@ -40,6 +40,15 @@ impl Registry {
         self.declare(declaration.into(), Body::Aggregate(kind))
     }
 
+    /// Makes an operator that has been declared callable by a name.
+    pub fn name_operator(&mut self, name: &'static str, operator: &str, operands: &[Type]) {
+        let found = self.by_name[operator].iter().find(|it| it.signature.params == operands);
+        let found = found.expect("the operator has been declared");
+        let (signature, columns) = (found.signature.clone(), found.columns.clone());
+        let named = Builtin { name, signature, columns, int_op: None, ..*found };
+        self.by_name.entry(name).or_default().push(named);
+    }
+
     fn declare(&mut self, declaration: String, body: Body) -> Declared<'_> {
         // The one registry lives as long as the process.
         let (names, rest) =

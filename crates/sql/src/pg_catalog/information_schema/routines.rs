@@ -69,7 +69,10 @@ pub(super) fn both_names(cx: &Context, routine: &Function) -> Row {
 /// Lists users' routines and the built-in ones, each with whether it is an aggregate.
 pub(super) fn all_routines(cx: &Context) -> impl Iterator<Item = (&Function, bool)> {
     let built_in = BUILT_IN.iter().map(|(function, is_aggregate)| (function, *is_aggregate));
-    cx.catalog.functions().map(|function| (&**function, false)).chain(built_in)
+    cx.catalog
+        .functions()
+        .map(|function| (&**function, function.aggregate.is_some()))
+        .chain(built_in)
 }
 
 pub(super) fn visible_routines(cx: &Context) -> impl Iterator<Item = (&Function, bool)> {
@@ -83,7 +86,7 @@ fn routines(cx: &Context) -> Vec<Row> {
             false => [row![data_type(&it.returns)], type_name(cx, &it.returns), row!["0"]].concat(),
         };
         let language = match it.language {
-            _ if it.schema == PG_CATALOG => "INTERNAL",
+            _ if it.schema == PG_CATALOG || is_aggregate => "INTERNAL",
             Language::Sql => "SQL",
             Language::PlPgSql => "PLPGSQL",
         };

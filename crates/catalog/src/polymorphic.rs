@@ -1,0 +1,66 @@
+//! Polymorphic functions. A call gets a copy of the function with its own types in place of `anyelement`
+//! and its kin, so nothing that runs a function meets a polymorphic type.
+
+use std::sync::Arc;
+
+use ledgerline_value::{Result, Type, TypeBindings};
+
+use crate::{Catalog, Function};
+
+/// Marks such a copy, which is never stored.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Instance {
+    pub declared: Arc<Function>,
+    /// Tells it from the function's copies for other types.
+    pub key: Arc<str>,
+}
+
+impl Function {
+    pub fn is_polymorphic(&self) -> bool {
+        self.inputs().any(|input| input.ty.is_polymorphic())
+    }
+
+    pub fn instantiate(self: &Arc<Function>, bindings: &TypeBindings) -> Result<Function> {
+        let (mut copy, mut key) = (Function::clone(self), String::new());
+        for ty in copy.types_mut() {
+            *ty = bindings.substitute(ty)?;
+            // Anonymous records share one oid, whatever their fields.
+            key += &match ty.element().unwrap_or(ty).oid() == Type::Record.oid() {
+                true => format!("{ty:?} "),
+                false => format!("{} ", ty.oid()),
+            };
+        }
+        copy.instance = Some(Instance { declared: self.clone(), key: key.into() });
+        Ok(copy)
+    }
+}
+
+impl Catalog {
+    /// Whether a function is as this catalog defines it. An instance's types must be so too.
+    pub fn has_current(&self, function: &Function) -> bool {
+        let known = self.function(function.oid);
+        match &function.instance {
+            None => known.is_some_and(|known| **known == *function),
+            Some(instance) => {
+                known == Some(&instance.declared)
+                    && function.types().all(|ty| self.has_current_type(ty))
+            }
+        }
+    }
+
+    fn has_current_type(&self, ty: &Type) -> bool {
+        match (ty, &*self.renewed(ty)) {
+            (Type::Array(element), _) => self.has_current_type(element),
+            (Type::Enum(held), Type::Enum(now)) => {
+                held.labels.iter().map(|it| &it.name).eq(now.labels.iter().map(|it| &it.name))
+            }
+            (Type::Composite(held), Type::Composite(now)) => {
+                held.fields == now.fields
+                    && held.fields.iter().zip(&*now.fields).all(|(a, b)| {
+                        (a.typmod, a.column) == (b.typmod, b.column) && self.has_current_type(&a.ty)
+                    })
+            }
+            _ => true,
+        }
+    }
+}
