@@ -10,7 +10,7 @@ use ledgerline_catalog::parse::parse;
 use ledgerline_catalog::{CheckOption, ColumnId, LockMode, Oid, Relation};
 use ledgerline_value::{Coercion, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Alias, RangeVar, SelectStmt, SetOperation};
+use pg_query::protobuf::{Alias, Node, RangeVar, SelectStmt, SetOperation};
 
 use super::from::{aliased, item_of};
 use super::limits::check_depth;
@@ -273,9 +273,10 @@ impl Binder<'_> {
         let windows = each!(layer.select.window_clause, WindowDef);
         self.level().windows = windows.map(|it| (**it).clone()).collect();
         let kept_casts = std::mem::replace(&mut self.keeps_casts, true);
-        let outputs = self.outputs(ExprContext::OUTPUT, &layer.select.target_list);
+        let outputs = layer.select.target_list.iter().map(|target| self.row_output(target));
+        let outputs = outputs.collect::<Result<Vec<_>>>();
         self.keeps_casts = kept_casts;
-        let outputs = outputs?;
+        let outputs = outputs?.concat();
         let obstacle = |it: &Expr| match it.kind {
             Kind::Aggregate(_) => Some("that return aggregate functions"),
             Kind::Window(_) => Some("that return window functions"),
@@ -289,6 +290,19 @@ impl Binder<'_> {
             if let Some(why) = value.find(&|it| obstacle(it).is_some()).and_then(obstacle) {
                 return Err(not_updatable(&layer.view, command, why));
             }
+        }
+        Ok(outputs)
+    }
+
+    /// Binds one item of that list. `COLLATE` leaves no trace in an expression, but makes a column read-only.
+    fn row_output(&mut self, target: &Node) -> Result<Vec<(String, Expr)>> {
+        let list = std::slice::from_ref(target);
+        let mut outputs = self.outputs(ExprContext::OUTPUT, list)?;
+        let mut written = each!(list, ResTarget).flat_map(|it| &it.val);
+        if let [(_, value)] = &mut outputs[..]
+            && written.any(|it| matches!(it.node, Some(NodeEnum::CollateClause(_))))
+        {
+            *value = computed(Expr::null(Type::Bool), value.clone());
         }
         Ok(outputs)
     }

@@ -258,7 +258,10 @@ impl Planner<'_> {
                     }
                     None => {
                         let values = assignments.iter_mut().flatten().map(|(_, value)| value);
-                        for value in values.chain(returning.iter_mut().flatten()) {
+                        // A view's computed columns are returned as its triggers leave them.
+                        let returned =
+                            returning.iter_mut().flatten().filter(|_| target.stores_rows);
+                        for value in values.chain(returned) {
                             *value = late::within_branches(value, &source);
                         }
                         let values = assignments.iter().flatten().map(|(_, value)| value);

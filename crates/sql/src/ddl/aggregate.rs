@@ -72,7 +72,9 @@ fn define(cx: &Context, statement: &DefineStmt, schema: Oid, name: &str) -> Resu
     function::check_deducible(&new, &state)?;
     let types = [vec![state.clone()], new.input_types()].concat();
     let giving_state = |option: &DefElem, types: &[Type]| match support(cx, option, types)? {
-        (found, ty) if ty == state => Ok(found),
+        (found, ty) if placeholders().substitute(&ty)? == placeholders().substitute(&state)? => {
+            Ok(found)
+        }
         _ => bail!(DATATYPE_MISMATCH, "return type of {} is not {state}", option.defname),
     };
     let finish_takes_nulls = find("finalfunc_extra").is_some_and(flag_option);

@@ -54,6 +54,10 @@ create view totals as select name, count(*) from a group by name;
 create trigger i instead of update on totals for each row execute function note();
 update totals set count = count + 1 where name = 'direct';
 select line from log order by n;
+-- Computed columns are returned as the trigger leaves them.
+create view computed as select id, id as b, 5 as c, id + 1 as d from a;
+create trigger i instead of update on computed for each row execute function note();
+update computed set b = 7, d = 100 where id = 1 returning id, b, c, case when id > 0 then d end, coalesce(null, d), (select d);
 -- Definitions.
 create trigger bad instead of insert on a for each row execute function note();
 create trigger bad before insert on ab for each row execute function note();

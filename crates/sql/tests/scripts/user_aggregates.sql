@@ -22,6 +22,9 @@ create function add_text(text, anyelement) returns text language sql as $$select
 create function typed(text, anyelement) returns text language sql as $$select concat($1, pg_typeof($2), $2)$$;
 create aggregate described(anyelement) (sfunc = add_text, stype = text, finalfunc = typed, finalfunc_extra);
 select described(n order by id) from t;
+create type mood as enum ('low');
+create aggregate first_label(anyenum) (sfunc = keep, stype = anyenum);
+select first_label('low'::mood);
 -- Several arguments, none, and a variadic list.
 create type sums as (total numeric, weight numeric);
 create function weigh(s sums, v numeric, w numeric) returns sums language plpgsql strict as $$begin s.total := s.total + v * w; s.weight := s.weight + w; return s; end$$;
