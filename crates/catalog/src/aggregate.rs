@@ -21,7 +21,7 @@ pub struct Aggregate {
     /// This and the fields below change no answer, and are only kept for dumps.
     pub combine: Option<SupportFunction>,
     /// `FINALFUNC_MODIFY`, as `pg_aggregate` spells it.
-    pub finish_modifies: char,
+    pub finish_modifies: String,
     pub state_bytes: i32,
 }
 

@@ -94,18 +94,18 @@ fn define(cx: &Context, statement: &DefineStmt, schema: Oid, name: &str) -> Resu
         finish,
         finish_takes_nulls,
         combine: combine.transpose()?,
-        finish_modifies: modifies(find("finalfunc_modify"))?,
+        finish_modifies: modifies(find("finalfunc_modify"))?.into(),
         state_bytes,
     }));
     check_start(cx, &new)?;
     Ok(new)
 }
 
-fn modifies(option: Option<&DefElem>) -> Result<char> {
+fn modifies(option: Option<&DefElem>) -> Result<&'static str> {
     Ok(match option.and_then(text_option).as_deref() {
-        None | Some("read_only") => 'r',
-        Some("shareable") => 's',
-        Some("read_write") => 'w',
+        None | Some("read_only") => "r",
+        Some("shareable") => "s",
+        Some("read_write") => "w",
         _ => bail!(
             SYNTAX_ERROR,
             "parameter \"finalfunc_modify\" must be READ_ONLY, SHAREABLE, or READ_WRITE"

@@ -41,7 +41,7 @@ fn aggregates(cx: &Context) -> Vec<Row> {
             named(oid_of(it.finish.as_ref())),
             named(oid_of(it.combine.as_ref())),
             it.finish_takes_nulls,
-            it.finish_modifies.to_string(),
+            &*it.finish_modifies,
             it.state.oid(),
             it.state_bytes,
             it.initial.as_deref(),
