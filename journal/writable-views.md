@@ -16,8 +16,11 @@ Nothing here was timed. The options were weighed by what they would have to get 
 | Plan the view as a query, and write the rows that it finds | A row that changed before its lock must be tested again, with the view's computed columns. Those would be stale |
 | **Bind the view's columns as expressions over the table's row** | Locks, the second test, partitions, upserts and updates by key all work unchanged |
 
-A `security_barrier` view cannot keep its `Barrier` operator here, because the second test sees a flat list of conditions and may reorder them.
-So each condition that could leak is put in a `CASE` behind the view's own. That costs such a condition its index or its semi-join.
+A `security_barrier` view keeps its `Barrier` operator in the query that finds the rows, so that neither a join nor an estimate sees a hidden one.
+The second test is a flat list of conditions, which may be reordered. There each condition that could leak is put in a `CASE` behind the view's own.
+
+The table's policies are those of the role that uses it: the innermost view's owner, or the invoker. A statement that reads the view's columns also binds
+the view as a query and discards that, which checks the privileges at every level just as a `SELECT` does.
 
 `INSTEAD OF` triggers run as `BEFORE` triggers do, on a target that stores nothing. A rule that does nothing has the same target, with no rows and no triggers.
 

@@ -83,5 +83,9 @@ pub(crate) fn function_name(oid: Oid) -> Option<&'static str> {
     let named =
         || Some(NAMED_FUNCTIONS.get(oid.checked_sub(FIRST_NAMED_FUNCTION)? as usize)?.1.name);
     let support = ALL_SUPPORT_FUNCTIONS.iter().map(|(oid, name)| (*oid, name.as_str()));
-    support.chain(TRIGGER_FUNCTIONS).find(|known| known.0 == oid).map(|known| known.1).or_else(named)
+    support
+        .chain(TRIGGER_FUNCTIONS)
+        .find(|known| known.0 == oid)
+        .map(|known| known.1)
+        .or_else(named)
 }

@@ -78,7 +78,11 @@ impl Binder<'_> {
         self.as_writer(|binder| binder.require(base, needed, columns))
     }
 
-    pub(super) fn as_reader<T>(&mut self, role: Option<Oid>, bind: impl FnOnce(&mut Self) -> T) -> T {
+    pub(super) fn as_reader<T>(
+        &mut self,
+        role: Option<Oid>,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
         let outer = std::mem::replace(&mut self.reader, role);
         let result = bind(self);
         self.reader = outer;

@@ -83,7 +83,9 @@ impl Binder<'_> {
     ) -> Result<()> {
         loop {
             match source {
-                Logical::Filter { input, .. } | Logical::Join { left: input, .. } | Logical::Barrier { input } => source = input,
+                Logical::Filter { input, .. }
+                | Logical::Join { left: input, .. }
+                | Logical::Barrier { input } => source = input,
                 Logical::Scan(table) => {
                     let commands = [event].into_iter().chain(reads_rows.then_some(Command::Select));
                     *source = self.as_writer(|binder| binder.allowed_rows(table, commands))?;
@@ -106,7 +108,8 @@ impl Binder<'_> {
         if !table.has_row_security || event == Command::Merge {
             return Ok(());
         }
-        let checks = self.as_writer(|binder| binder.write_checks(table, event, origin, reads_rows))?;
+        let checks =
+            self.as_writer(|binder| binder.write_checks(table, event, origin, reads_rows))?;
         target.policies = Some(Arc::new(checks));
         Ok(())
     }

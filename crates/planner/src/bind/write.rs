@@ -453,7 +453,11 @@ impl Binder<'_> {
         }
         // PostgreSQL computes them in the table's order, which `currval` after `nextval` can tell.
         assignments.sort_by_key(|(id, _)| *id);
-        self.require_on_written(relation, Privileges::UPDATE, assignments.iter().map(|(id, _)| *id))?;
+        self.require_on_written(
+            relation,
+            Privileges::UPDATE,
+            assignments.iter().map(|(id, _)| *id),
+        )?;
         Ok(assignments)
     }
 
@@ -688,7 +692,11 @@ impl Binder<'_> {
                 self.note_use(index.oid);
             }
             let keys = index.iter().flat_map(|index| &index.keys);
-            self.require_on_written(relation, Privileges::SELECT, keys.filter_map(|key| key.column()))?;
+            self.require_on_written(
+                relation,
+                Privileges::SELECT,
+                keys.filter_map(|key| key.column()),
+            )?;
             return index.map(|index| vec![index.tree]).ok_or_else(|| {
                 error!(
                     UNDEFINED_OBJECT,

@@ -28,7 +28,11 @@ impl Logical {
     /// Returns the policies' conditions on the table from which a write's source starts.
     pub(super) fn policies_of_victims(&self) -> &[Expr] {
         let mut first = self;
-        while let Logical::Filter { input, .. } | Logical::Join { left: input, .. } | Logical::Barrier { input } = first && first.as_table().is_none() {
+        while let Logical::Filter { input, .. }
+        | Logical::Join { left: input, .. }
+        | Logical::Barrier { input } = first
+            && first.as_table().is_none()
+        {
             first = input;
         }
         first.as_table().map_or(&[], |(_, policies)| policies)

@@ -267,7 +267,13 @@ impl Planner<'_> {
                         let values = assignments.iter().flatten().map(|(_, value)| value);
                         let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
                         Victims::Found(if target.stores_rows {
-                            self.find_victims(&table, &source, &[policies, &recheck].concat(), &later, &mut layout)?
+                            self.find_victims(
+                                &table,
+                                &source,
+                                &[policies, &recheck].concat(),
+                                &later,
+                                &mut layout,
+                            )?
                         } else {
                             recheck.clear();
                             self.find_whole_rows(&source, &later, &mut layout)?

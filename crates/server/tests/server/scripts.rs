@@ -120,5 +120,5 @@ scripts!(domains);
 scripts!(unlogged);
 scripts!(composite_columns);
 scripts!(bit_strings);
-scripts!(writable_views instead_of_triggers append_only_rules);
+scripts!(writable_views instead_of_triggers append_only_rules secured_views);
 scripts!(polymorphic user_aggregates);

@@ -55,7 +55,9 @@ impl Item {
     pub fn relation(self) -> Option<Oid> {
         use Item::*;
         match self {
-            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) | Rule(oid, _) => Some(oid),
+            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) | Rule(oid, _) => {
+                Some(oid)
+            }
             Index(oid, _) | Check(oid, _) | ForeignKey(oid, _) | Trigger(oid, _) => Some(oid),
             _ => None,
         }

@@ -32,7 +32,10 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
             cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
-            && !matches!(kind, ObjectType::ObjectTrigger | ObjectType::ObjectPolicy | ObjectType::ObjectRule)
+            && !matches!(
+                kind,
+                ObjectType::ObjectTrigger | ObjectType::ObjectPolicy | ObjectType::ObjectRule
+            )
         {
             let noun = target::keywords(kind).to_lowercase();
             let name = parts(object).pop();

@@ -42,7 +42,8 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
 
     // Find what is to be renamed.
     let item = match kind {
-        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy | ObjectRule => {
+        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy
+        | ObjectRule => {
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?

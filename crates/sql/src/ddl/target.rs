@@ -71,10 +71,7 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectCast | ObjectEventTrigger | ObjectForeignTable
-        | ObjectStatisticExt
-            if is_lenient =>
-        {
+        ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectStatisticExt if is_lenient => {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
         }
         _ => Err(SqlError::unsupported(format_args!("an object of kind {}", keywords(kind)))),

@@ -27,7 +27,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
                     row![
                         it.indexes().next().is_some(),
                         !it.rules().is_empty(),
-has_triggers(cx, it),
+                        has_triggers(cx, it),
                         it.row_security().enabled
                     ]
                 };
