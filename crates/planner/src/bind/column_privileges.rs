@@ -43,14 +43,24 @@ impl Binder<'_> {
         self.require(relation, Privileges::SELECT, columns)
     }
 
-    /// Requires what a query would need of the views that a write goes through, and of their sources.
-    pub(super) fn require_readable_views(&mut self) -> Result<()> {
-        let Some(written) = self.level().written.clone() else { return Ok(()) };
-        let (named, mentions) = (written.named(), self.found.tables.len());
-        self.require(named, Privileges::SELECT, [])?;
-        self.view(named, named.view().ok_or_else(malformed)?, None)?;
+    /// Requires what a query would need of the views that a write reads, and of their sources. Tells
+    /// whether it reads its base's rows: itself, or by a view's `WHERE`.
+    ///
+    /// PostgreSQL does not count the latter, so there a role's own view can test what the role may not read.
+    pub(super) fn require_readable_views(&mut self, reads_itself: bool) -> Result<bool> {
+        let Some(written) = self.level().written.clone() else { return Ok(reads_itself) };
+        let outermost = if reads_itself {
+            self.require(written.named(), Privileges::SELECT, [])?;
+            written.named()
+        } else if let Some(view) = written.first_to_filter() {
+            view
+        } else {
+            return Ok(false);
+        };
+        let mentions = self.found.tables.len();
+        self.view(outermost, outermost.view().ok_or_else(malformed)?, None)?;
         self.found.tables.truncate(mentions);
-        Ok(())
+        Ok(true)
     }
 
     /// Requires a privilege for `columns` of a write's `base`: on the relation that the statement names,

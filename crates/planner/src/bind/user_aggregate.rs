@@ -22,7 +22,7 @@ impl Binder<'_> {
         let call = self.in_level(|binder| binder.plain_call(schema, name, args, &[]))?;
         let is_converted = |(arg, given): (&Expr, &Type)| {
             !matches!(arg.kind, Kind::Slot(_))
-                || arg.ty != *given && given.category() != Category::String
+                || arg.ty.base() != given.base() && given.category() != Category::String
         };
         let function = match &call.kind {
             _ if call.returns_set() => bail!(DATATYPE_MISMATCH, "function {name} returns a set"),

@@ -351,9 +351,8 @@ impl Binder<'_> {
         let reads_rows = self.level().reads_written
             || xmax.is_some()
             || matches!(&action, Action::Insert { on_conflict: Some(it), .. } if !it.takes_any);
-        if reads_rows {
-            self.require_readable_views()?;
-        }
+        let reads_rows =
+            (reads_rows || event != Command::Insert) && self.require_readable_views(reads_rows)?;
         let mut target = self.write_target(&table, event, assigned, false)?;
         self.add_policy_checks(&table, &mut target, Origin::Statement, reads_rows)?;
         if let Action::Change { source, .. } = &mut action

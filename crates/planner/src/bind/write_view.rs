@@ -374,6 +374,11 @@ impl WrittenViews {
         views.map(|(view, reader)| (&*view.relation, *reader, &view.origins[..]))
     }
 
+    /// The outermost view that has a `WHERE`.
+    pub fn first_to_filter(&self) -> Option<&Relation> {
+        self.views.iter().rfind(|it| !it.terms.is_empty()).map(|it| &*it.relation)
+    }
+
     /// The role that uses the base.
     pub fn writer(&self) -> Option<Oid> {
         *self.path.readers.last().expect("a path ends at its base")

@@ -129,3 +129,20 @@ async fn a_rename_that_a_policy_cannot_follow_is_refused() {
     assert_eq!(code(client.batch_execute("ALTER TYPE e RENAME VALUE 'a' TO 'b'").await), "0A000");
     assert_eq!(code(client.batch_execute("ALTER TABLE m RENAME k TO j").await), "0A000");
 }
+
+#[tokio::test]
+async fn a_write_through_a_roles_own_view_tests_nothing_that_the_role_may_not_read() {
+    let node = Node::writer();
+    let client = tenant(&node).await;
+    let script = "RESET ROLE; CREATE POLICY any_row ON t FOR DELETE USING (true); SET ROLE app;
+        CREATE TEMP VIEW probe AS SELECT id, balance FROM t WHERE id = 1 AND email::int = 1;
+        CREATE TEMP VIEW above AS SELECT * FROM probe";
+    client.batch_execute(script).await.unwrap();
+    assert_eq!(client.execute("DELETE FROM probe", &[]).await.unwrap(), 0);
+
+    client.batch_execute("RESET ROLE; REVOKE SELECT ON t FROM app; SET ROLE app").await.unwrap();
+    for sql in ["DELETE FROM probe", "UPDATE above SET balance = 1"] {
+        let error = client.batch_execute(sql).await.unwrap_err();
+        assert_eq!(error.code().unwrap().code(), "42501", "{sql}");
+    }
+}
