@@ -33,6 +33,15 @@ Writes, and indexes larger than the cache, have not been measured.
 
 The table took 3.0 MB, `jsonb_ops` 7.8 MB and `jsonb_path_ops` 3.8 MB.
 
+These times are of one run each, in the `quick` profile on a loaded machine. PostgreSQL 15's are in brackets.
+
+| Rows | Build, s | An order and the status, ms | A city, ms |
+|---|---|---|---|
+| 100,000 | 0.86 (0.48) | 8.9 (1.0) | 6.6 (1.6) |
+| 1,000,000 | 6.5 (4.5) | 8.4 (0.5) | 37 (76) |
+
+With `!` in the query, `ts_rank_cd` is quadratic: 0.19 s for 4,000 hits, and 2.4 s (0.014) for 16,000. A headline of 20,000 hits took 6.4 s (0.46).
+
 Of 55,800 generated statements of text search, in all 18 languages, 2 differed from PostgreSQL 15 under `C.UTF-8`. Both were headlines that it ends with
 the blank after the last word. `ts_rank` can also differ if a query of seven operands or more has both `a` and `a:*`, where PostgreSQL's choice seems to follow its unstable sort.
 
