@@ -143,6 +143,7 @@ impl Class {
     }
 
     pub fn accepts(self, ty: &Type) -> bool {
+        let ty = ty.base();
         if self == Class::Array { ty.element().is_some() } else { self.input_type() == *ty }
     }
 

@@ -51,7 +51,7 @@ pub(super) fn check_key_type(key: &IndexKey) -> Result<()> {
         let name = class.name();
         bail!(DATATYPE_MISMATCH, "operator class \"{name}\" does not accept data type {ty}");
     }
-    if let Some(element) = ty.element().filter(|element| !element.is_ordered()) {
+    if let Some(element) = ty.base().element().filter(|element| !element.is_ordered()) {
         bail!(UNDEFINED_FUNCTION, "could not identify a comparison function for type {element}");
     }
     Ok(())

@@ -54,3 +54,15 @@ CREATE INDEX ordered ON p1 (doc);
 CREATE INDEX ON p USING gin (doc);
 CREATE TABLE p2 PARTITION OF p DEFAULT;
 SELECT indexdef FROM pg_indexes WHERE tablename IN ('p', 'p1', 'p2') ORDER BY indexname;
+-- A domain has the operator classes of its base type.
+CREATE DOMAIN labels AS int[];
+CREATE DOMAIN details AS jsonb CHECK (VALUE ? 'a');
+CREATE DOMAIN lexemes AS tsvector;
+CREATE TABLE of_domains (id int PRIMARY KEY, tags labels, doc details, body lexemes);
+INSERT INTO of_domains VALUES (1, '{1}', '{"a": 1}', 'a b');
+CREATE INDEX ON of_domains USING gin (tags, doc, body);
+CREATE INDEX ON of_domains USING gin (doc jsonb_path_ops);
+INSERT INTO of_domains VALUES (2, '{1,2}', '{"a": 2}', 'b c');
+SELECT id FROM of_domains WHERE tags @> '{1}' ORDER BY id;
+SELECT id FROM of_domains WHERE doc @> '{"a": 2}';
+SELECT id FROM of_domains WHERE body @@ 'a';
