@@ -120,11 +120,19 @@ impl Catalog {
     /// Returns the stored objects that `object` names, once for each mention. It must cover every
     /// edge of `ddl/dependency.rs`, and all that keeps a role from being dropped.
     pub fn references(&self, object: &Object) -> Vec<Oid> {
-        let types = object.types().into_iter().filter_map(|ty| self.type_definition(ty.oid()));
-        let mut named: Vec<Oid> = types.map(Object::oid).collect();
+        let mut named: Vec<Oid> = Vec::new();
+        // Whoever changes a type must find every table that stores it, however deep inside another.
+        for ty in object.types() {
+            ty.any_part(&mut |part| {
+                named.extend(self.type_definition(part.oid()).map(Object::oid));
+                false
+            });
+        }
         match object {
+            Object::Domain(domain) => named.extend(domain.expressions().flat_map(|sql| &sql.uses)),
             Object::Relation(relation) => add_named_by(relation, &mut named),
             Object::Function(function) => {
+                named.extend(function.aggregate.iter().flat_map(|it| it.routines()));
                 named.extend(function.bound.iter().flat_map(|body| &body.uses));
                 let defaults = function.parameters.iter().flat_map(|it| &it.default);
                 named.extend(defaults.flat_map(|sql| &sql.uses));
@@ -142,9 +150,12 @@ impl Catalog {
         references.extend(object.schema());
         if let Some(secured) = object.secured() {
             references.push(secured.owner());
-            references.extend(secured.acl().iter().flatten().map(|grant| grant.grantee));
+            references.extend(object.roles_in_grants());
         }
         match object {
+            Object::Relation(it) => {
+                references.extend(it.policies().iter().flat_map(|it| &it.roles))
+            }
             Object::Publication(publication) => references.extend(publication.members.keys()),
             Object::Subscription(it) => references.extend(it.tables.keys()),
             Object::Role(role) => references.extend(role.member_of.iter().map(|it| it.role)),
@@ -169,14 +180,18 @@ fn add_named_by(relation: &Relation, named: &mut Vec<Oid>) {
         texts.push(&view.query);
         named.extend(view.sources.iter().chain(&view.row_sources).map(|source| source.relation));
     }
+    texts.extend(relation.triggers().iter().flat_map(|trigger| &trigger.when));
+    named.extend(relation.triggers().iter().map(|trigger| trigger.function));
     if let Some(table) = relation.table() {
         texts.extend(table.all_indexes().flat_map(|index| index.expressions()));
         texts.extend(table.checks.iter().map(|check| &check.expression));
-        texts.extend(table.triggers.iter().flat_map(|trigger| &trigger.when));
-        named.extend(table.triggers.iter().map(|trigger| trigger.function));
         named.extend(table.foreign_keys.iter().map(|key| key.parent));
         named.extend(table.partition_of.iter().map(|it| it.parent));
         texts.extend(table.partition_key.iter().flat_map(|key| key.expressions()));
+    }
+    for condition in relation.policies().iter().flat_map(|policy| policy.conditions()) {
+        texts.push(&condition.text);
+        named.extend(condition.reads.iter().map(|(relation, _)| relation));
     }
     named.extend(texts.into_iter().flat_map(|sql| &sql.uses));
 }
@@ -189,6 +204,7 @@ fn names(object: &Object) -> Vec<Name<'_>> {
         Object::Subscription(it) => vec![Name::Subscription(&it.name)],
         Object::Role(role) => vec![Name::Role(&role.name)],
         Object::Enum(ty) => vec![Name::Class(ty.schema, &ty.name)],
+        Object::Domain(it) => vec![Name::Class(it.schema, &it.name)],
         Object::Function(function) => {
             let extension = function.extension.as_deref().map(Name::Extension);
             extension.into_iter().chain([Name::Function(function.schema, &function.name)]).collect()
@@ -220,10 +236,7 @@ fn is_amendment(old: &Object, new: &Object) -> bool {
         (Object::Schema(old), Object::Schema(new)) => return old.name == new.name,
         _ => {}
     }
-    let mut undone = new.clone();
-    if let (Some(was), Some((owner, acl))) = (old.secured(), undone.owner_and_acl_mut()) {
-        (*owner, *acl) = (was.owner(), was.acl().clone());
-    }
+    let mut undone = new.with_rights_of(old).unwrap_or_else(|| new.clone());
     if let (Object::Relation(old), Object::Relation(relation)) = (old, &mut undone)
         && let (Some(was), Some(table)) = (old.table(), Arc::make_mut(relation).table_mut())
     {

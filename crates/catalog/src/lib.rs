@@ -1,18 +1,22 @@
 #![doc = include_str!("../README.md")]
 
+mod aggregate;
 mod amend;
 pub mod built_in_oids;
 mod cache;
 mod changes;
 mod collation;
+mod column_privilege;
 mod conflicts;
 mod constraint;
 mod database;
 mod default_grants;
 mod description;
+mod domain;
 pub mod encoding;
 mod engine_error;
 mod function;
+mod grant_option;
 mod load;
 pub mod mentions;
 mod names;
@@ -21,11 +25,14 @@ mod oids;
 pub mod parse;
 mod partition;
 mod password;
+mod polymorphic;
 pub mod predefined;
 mod privilege;
 mod publication;
 mod relation;
 pub mod row_format;
+mod row_security;
+mod rule;
 mod size;
 mod slot;
 mod snapshot;
@@ -35,15 +42,18 @@ mod system_sources;
 mod transaction_ids;
 mod types;
 
+pub use aggregate::{Aggregate, SupportFunction};
 pub use cache::CatalogCache;
 pub use collation::Collation;
 pub use conflicts::{AMEND, Claim, REFER, RESHAPE};
 pub use constraint::{
-    Check, ForeignKey, Index, IndexKey, KeySource, ReferentialAction, Trigger, TriggerConstraint,
+    Check, ForeignKey, Index, IndexKey, IndexMethod, KeySource, ReferentialAction, Trigger,
+    TriggerConstraint,
 };
 pub use database::{Database, DatabaseId, LoginSettings};
 pub use default_grants::{DefaultGrants, ObjectClass};
 pub use description::{ColumnDescription, TableDescription};
+pub use domain::Domain;
 pub use engine_error::{EngineResult, engine_error};
 pub use function::{Advice, BoundBody, Function, Language, Parallel, Parameter, ParameterMode};
 pub use names::Namer;
@@ -54,12 +64,15 @@ pub use partition::{
     ColumnMap, Datum, PartitionBound, PartitionKey, PartitionMap, PartitionOf, Strategy,
 };
 pub use password::ScramVerifier;
+pub use polymorphic::Instance;
 pub use privilege::{Acl, Grant, Membership, PUBLIC, Privileges, Role, Secured, denied};
 pub use publication::{Actions, Captured, Publication, ReplicaIdentity};
 pub use relation::{
-    Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind, Sequence,
-    StoredSql, Table, View, ViewSource,
+    CheckOption, Column, ColumnId, Identity, Materialized, OnCommit, Relation, RelationKind,
+    Sequence, StoredSql, Table, View, ViewSource,
 };
+pub use row_security::{Policy, PolicyCommand, PolicyCondition, RowSecurity};
+pub use rule::{Rule, RuleEvent};
 pub use size::check_object_bytes;
 pub use slot::{OutputPlugin, Slot, SlotState};
 pub use snapshot::{Catalog, SearchPath};

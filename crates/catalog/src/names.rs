@@ -6,7 +6,6 @@ use ledgerline_value::builtin::{self, quote_ident};
 use ledgerline_value::{ObjectNames, Result, SqlError, Type, bail, error};
 use pg_query::NodeEnum;
 
-use crate::built_in_oids::{SUPPRESS_REDUNDANT_UPDATES, SUPPRESS_REDUNDANT_UPDATES_NAME};
 use crate::parse::parse_expression;
 use crate::{Catalog, Function, Object, Oid, Relation, SearchPath};
 
@@ -78,6 +77,7 @@ impl Namer {
     fn type_parts(&self, ty: &Type) -> Option<(Oid, &str)> {
         match self.catalog.type_definition(ty.oid())? {
             Object::Enum(ty) => Some((ty.schema, &ty.name)),
+            Object::Domain(domain) => Some((domain.schema, &domain.name)),
             Object::Relation(relation) => Some((relation.schema, &relation.name)),
             _ => None,
         }
@@ -100,7 +100,11 @@ impl Namer {
     /// Writes a type where it cannot have a modifier, as in a function's signature. There `bpchar`
     /// is called `character`, which elsewhere would be read back as `character(1)`.
     pub fn bare_type(&self, ty: &Type) -> String {
-        if *ty.element().unwrap_or(ty) == Type::BpChar { ty.to_string() } else { self.ty(ty, -1) }
+        if matches!(ty.element().unwrap_or(ty), Type::BpChar | Type::Bit) {
+            ty.to_string()
+        } else {
+            self.ty(ty, -1)
+        }
     }
 
     /// Writes the name of a function, a relation or a type.
@@ -152,10 +156,7 @@ impl ObjectNames for Namer {
             Type::RegType => Some(self.bare_type(&catalog.type_by_oid(oid)?)),
             Type::RegProc => match catalog.function(oid) {
                 Some(function) => Some(self.function(function)),
-                None if oid == SUPPRESS_REDUNDANT_UPDATES => {
-                    Some(SUPPRESS_REDUNDANT_UPDATES_NAME.to_owned())
-                }
-                None => crate::built_in_oids::support_function_name(oid).map(str::to_owned),
+                None => crate::built_in_oids::function_name(oid).map(str::to_owned),
             },
             Type::RegProcedure => Some(self.function_with_types(catalog.function(oid)?)),
             Type::RegNamespace => Some(quote_ident(&catalog.schema(oid)?.name)),

@@ -90,8 +90,9 @@ pub enum Logical {
         /// Whether the same query's outputs, which are computed above this, have effects.
         owes_calls: bool,
     },
-    /// The top of a `security_barrier` view, or of an `EXCEPT` whose equal values may differ. Only plain
-    /// comparisons may be moved beneath it: they leak nothing, and cannot tell such values apart.
+    /// The top of a `security_barrier` view, of a table's policies, or of an `EXCEPT` whose equal values
+    /// may differ. Only plain comparisons may be moved beneath it: they leak nothing, and cannot tell
+    /// such values apart.
     Barrier {
         input: Box<Logical>,
     },
@@ -133,6 +134,8 @@ pub struct Table {
     pub indexes: Vec<BoundIndex>,
     /// Set if the table is partitioned, and was named without `ONLY`.
     pub partitions: Option<Arc<crate::partitions::Partitions>>,
+    /// Whether the table's policies limit this mention.
+    pub has_row_security: bool,
 }
 
 #[derive(Clone)]
@@ -145,6 +148,8 @@ pub struct BoundIndex {
     /// Whether it may only settle `ON CONFLICT`, as its rows may be newer than the snapshot's.
     pub withheld: bool,
     pub keys: Vec<(Expr, Order)>,
+    /// One for each of `keys` if this is a GIN index, and otherwise none.
+    pub gin_keys: Vec<ledgerline_value::gin::Key>,
     pub predicate: Vec<Expr>,
 }
 
@@ -258,6 +263,13 @@ pub struct WindowCall {
     pub partition: usize,
     pub order: Vec<Order>,
     pub frame: Frame,
+}
+
+impl WindowCall {
+    pub fn user_aggregate(&self) -> Option<(&AggregateCall, &crate::expr::UserAggregate)> {
+        let WindowFunction::Aggregate(call) = &self.function else { return None };
+        Some((call, call.function.user()?))
+    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -608,6 +620,14 @@ pub struct Write {
     pub returning: Option<Vec<Expr>>,
     /// The column for `xmax`, which is set if `returning` reads it.
     pub xmax: Option<ColId>,
+    pub view_checks: Vec<ViewCheck>,
+}
+
+/// A view's condition over the written row, which `CHECK OPTION` demands to be true.
+#[derive(Clone)]
+pub struct ViewCheck {
+    pub view: String,
+    pub condition: Expr,
 }
 
 #[derive(Clone)]

@@ -27,10 +27,14 @@ pub struct Target {
     pub relation: Arc<Relation>,
     pub layout: Layout,
     pub event: Command,
+    /// False for a view, whose `INSTEAD OF` triggers are in `before_row`, and where a rule does nothing instead.
+    pub stores_rows: bool,
     /// The generated columns that this write computes. An update leaves the others as they were stored.
     pub generated: Vec<(ColumnId, Expr)>,
     pub not_null: Vec<ColumnId>,
     pub checks: Vec<(String, Expr)>,
+    /// Set if row security limits the write.
+    pub policies: Option<Arc<PolicyChecks>>,
     pub indexes: Vec<IndexRule>,
     pub parents: Vec<ForeignKey>,
     pub children: Vec<ForeignKey>,
@@ -56,6 +60,26 @@ pub struct Target {
     pub leaf: Option<usize>,
     /// Set if it is one of those, and this update may take a row to another.
     pub moves: Option<Box<Moves>>,
+}
+
+/// What a table's policies demand of one kind of write. They may have subqueries, so unlike the other
+/// rules they are bound and planned with their statement.
+#[derive(Clone, Default)]
+pub struct PolicyChecks {
+    /// The name of the table that the statement names, whose policies hold for its partitions too.
+    pub table: String,
+    /// That the row in an upsert's way may be read.
+    pub conflicting_row: Vec<PolicyCheck>,
+    /// That an upsert or a `MERGE` may change a row. Other statements never find one that they may not.
+    pub old_row: Vec<PolicyCheck>,
+    pub new_row: Vec<PolicyCheck>,
+}
+
+#[derive(Clone)]
+pub struct PolicyCheck {
+    /// The name of a restrictive policy, or `None` for all the permissive ones together.
+    pub name: Option<String>,
+    pub condition: Expr,
 }
 
 /// How a table's changes are recorded for replication slots.
@@ -105,7 +129,16 @@ pub struct IndexRule {
     /// Whether entries are added. If not, they are only removed, as at the start of a concurrent build.
     pub takes_entries: bool,
     pub keys: Vec<(Expr, Order)>,
+    /// One for each of `keys` if this is a GIN index, and otherwise none.
+    pub gin_keys: Vec<ledgerline_value::gin::Key>,
     pub predicate: Option<Expr>,
+}
+
+impl IndexRule {
+    #[inline]
+    pub fn is_gin(&self) -> bool {
+        !self.gin_keys.is_empty()
+    }
 }
 
 pub struct TriggerRule {

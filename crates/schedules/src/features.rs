@@ -47,6 +47,8 @@ pub const FEATURES: &[Feature] = &[
     feature(change_key, 0.45, 10, Place::Anywhere),
     feature(delete, 0.55, 4, Place::Anywhere),
     feature(write_with_join, 0.12, 4, Place::Anywhere),
+    feature(write_through_view, 0.12, 5, Place::Anywhere),
+    feature(user_aggregate, 0.05, 4, Place::Anywhere),
     feature(routine, 0.1, 6, Place::Anywhere),
     feature(balance, 0.2, 30, Place::Anywhere),
     feature(prepared_query, 0.1, 6, Place::TopLevel),
@@ -63,6 +65,8 @@ pub const FEATURES: &[Feature] = &[
     feature(rename, 0.06, 2, Place::Anywhere),
     feature(sequence, 0.05, 4, Place::Anywhere),
     feature(enumeration, 0.05, 4, Place::Anywhere),
+    feature(domain, 0.05, 5, Place::Anywhere),
+    feature(composite_type, 0.05, 5, Place::Anywhere),
     feature(view, 0.1, 5, Place::Anywhere),
     feature(temporary_table, 0.15, 5, Place::Anywhere),
     feature(trigger, 0.12, 3, Place::Anywhere),
@@ -101,6 +105,8 @@ const INDEXES: &[(&str, &str, &str)] = &[
     ("k_u", "", "(k desc, u)"),
     ("partial", "unique ", "(u) where k = 1"),
     ("sum", "", "((k + u))"),
+    ("terms", "", "using gin ((array[k, u]))"),
+    ("terms", "", "using gin ((array[k, u]))"),
 ];
 
 fn select(draw: &mut Draw) -> Action {
@@ -228,6 +234,42 @@ fn write_with_join(draw: &mut Draw) -> Action {
         (format!("delete from {table} using {chosen}"), Effect::Deletes(table, None))
     };
     draw.action(format!("with w as ({sql} where id = n returning {COLUMNS}) table w"), effect)
+}
+
+/// The view has the condition, so it is the view's that is tested again after a wait.
+fn write_through_view(draw: &mut Draw) -> Action {
+    let (table, label, k) = (draw.table(), draw.label(), draw.below(2));
+    let (name, predicate) = (format!("{table}_with_{k}"), Predicate::K(k));
+    if !draw.remember(&name) {
+        let option = draw.one_of(&["", "with (security_barrier)", "with (check_option = local)"]);
+        let query = format!("select {COLUMNS} from {table}{predicate}");
+        return draw.action(format!("create view {name} {option} as {query}"), Effect::Defines);
+    }
+    let (sql, effect) = if draw.chance(0.8) {
+        let set = format!("k = {}, history = history || '.{label}'", draw.k());
+        (format!("update {name} set {set}"), Effect::Writes(table, Some(predicate)))
+    } else {
+        (format!("delete from {name}"), Effect::Deletes(table, Some(predicate)))
+    };
+    draw.action(format!("{sql} returning {COLUMNS}"), effect)
+}
+
+/// An aggregate with a polymorphic step, either of which may be replaced or dropped under its readers.
+fn user_aggregate(draw: &mut Draw) -> Action {
+    let sql = match (draw.remember("pick"), draw.below(6)) {
+        (false, _) | (_, 0) => format!(
+            "create or replace function better(anyelement, anyelement) returns anyelement \
+             language sql immutable as 'select {}($1, $2)'; \
+             create or replace aggregate pick(anyelement) (sfunc = better, stype = anyelement)",
+            draw.one_of(&["least", "greatest"])
+        ),
+        (_, 1) => "drop function better cascade".to_owned(),
+        _ => {
+            let sql = format!("select k, pick(u), pick(history) from {} group by k", draw.table());
+            return draw.action(sql, Effect::Shows);
+        }
+    };
+    draw.action(sql, Effect::Defines)
 }
 
 /// Writes through a function, whose plan the session keeps from one call to the next.
@@ -484,6 +526,38 @@ fn enumeration(draw: &mut Draw) -> Action {
     draw.action(sql, Effect::Defines)
 }
 
+fn domain(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let sql = match (draw.remember("dom"), draw.below(8)) {
+        (false, _) => "create domain dom as bit(2) default '01'".to_owned(),
+        (_, 0) => format!("alter domain dom set default '{}'", draw.one_of(&["01", "10"])),
+        (_, 1) => "alter domain dom add constraint low check (value < '10')".to_owned(),
+        (_, 2) => "alter domain dom drop constraint if exists low".to_owned(),
+        (_, 3) => "drop domain dom cascade".to_owned(),
+        (_, 4) => return draw.action(format!("select * from {table}"), Effect::Shows),
+        _ => {
+            let sql = format!("alter table {table} add if not exists x dom");
+            return draw.action(sql, Effect::Rewrites);
+        }
+    };
+    draw.action(sql, Effect::Defines)
+}
+
+fn composite_type(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let (sql, effect) = match (draw.remember("pair"), draw.below(6)) {
+        (false, _) => ("create type pair as (a int, b int)".to_owned(), Effect::Defines),
+        (_, 0) => ("alter type pair add attribute a int".to_owned(), Effect::Rewrites),
+        (_, 1) => ("alter type pair drop attribute a".to_owned(), Effect::Rewrites),
+        (_, 2) => (format!("select * from {table}"), Effect::Shows),
+        _ => {
+            let add = format!("alter table {table} add y pair default '(1,2)'");
+            (format!("{add}; alter table {table} alter y drop default"), Effect::Defines)
+        }
+    };
+    draw.action(sql, effect)
+}
+
 fn view(draw: &mut Draw) -> Action {
     let (table, predicate) = (draw.table(), draw.predicate());
     let query = format!("select tag, history from {table}{predicate}");
@@ -573,6 +647,21 @@ pub fn grant(draw: &mut Draw) -> Action {
         _ => (STAFF.to_owned(), Right::MemberOfStaff),
     };
     draw.action(format!("grant {what} to {USER}"), Effect::Grants(right)).not_replayed()
+}
+
+/// The policy passes every row, so all the rules still hold. It reads a column that each write changes,
+/// and so is tested again after every wait.
+pub fn policy(draw: &mut Draw) -> Action {
+    let table = draw.table();
+    let condition = draw.one_of(&[
+        "history is distinct from current_user",
+        "(select history is null or history <> '?')",
+    ]);
+    let sql = format!(
+        "alter table {table} enable row level security; \
+         create policy everything on {table} using ({condition})"
+    );
+    draw.action(sql, Effect::Defines).not_replayed()
 }
 
 fn privilege(draw: &mut Draw) -> Action {

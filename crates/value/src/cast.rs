@@ -35,14 +35,48 @@ enum Method {
     Text,
     Items(Box<Cast>),
     Fields(Arc<CompositeType>, Coercion),
+    /// For each field of a row type, where an earlier version has it, and how its value changes.
+    Columns(Arc<CompositeType>, Vec<Option<(usize, Cast)>>),
+    /// The result is fitted to the modifier of a domain.
+    Fit {
+        cast: Box<Cast>,
+        typmod: i32,
+        explicit: bool,
+    },
 }
 
 impl Cast {
     /// Finds the cast between two types, if there is one that `allowed` permits. `unknown` casts
-    /// implicitly to every type, by parsing.
+    /// implicitly to every type, by parsing. A domain casts as its base type does, and the caller
+    /// tests its constraints.
     pub fn find(from: &Type, to: &Type, allowed: Coercion) -> Option<Cast> {
+        let (from, (to, typmod)) = (from.base(), to.base_with(crate::NO_TYPMOD));
         let (method, needed) = method(from, to, allowed)?;
-        (needed <= allowed).then(|| Cast { from: from.clone(), to: to.clone(), method })
+        let by = |method| Cast { from: from.clone(), to: to.clone(), method };
+        let explicit = allowed == Coercion::Explicit;
+        (needed <= allowed).then(|| match typmod {
+            crate::NO_TYPMOD => by(method),
+            _ => by(Method::Fit { cast: Box::new(by(method)), typmod, explicit }),
+        })
+    }
+
+    /// Makes the cast between two versions of one type, in which row types have gained or lost fields.
+    /// A new field is null.
+    pub fn between_versions(from: &Type, to: &Type) -> Cast {
+        let method = match (from, to) {
+            (Type::Array(from), Type::Array(to)) => {
+                Method::Items(Box::new(Cast::between_versions(from, to)))
+            }
+            (Type::Composite(old), Type::Composite(new)) => {
+                let sources = new.fields.iter().map(|field| {
+                    let at = old.fields.iter().position(|it| it.column == field.column)?;
+                    Some((at, Cast::between_versions(&old.fields[at].ty, &field.ty)))
+                });
+                Method::Columns(new.clone(), sources.collect())
+            }
+            _ => Method::Identity,
+        };
+        Cast { from: from.clone(), to: to.clone(), method }
     }
 
     /// Whether values pass unchanged, as from `integer` to `bigint`.
@@ -53,14 +87,14 @@ impl Cast {
     pub fn volatility(&self) -> Volatility {
         let either = |test: fn(&Type) -> bool| test(&self.from) || test(&self.to);
         let stable = match &self.method {
-            Method::Identity => false,
+            Method::Identity | Method::Columns(..) => false,
             Method::Direct => self.to.is_reg() || either(|ty| *ty == Type::TimestampTz),
             Method::Text => either(|ty| {
                 use Category::*;
                 ty.is_reg()
                     || matches!(ty.category(), DateTime | Timespan | Array | Composite | Enum)
             }),
-            Method::Items(cast) => return cast.volatility(),
+            Method::Items(cast) | Method::Fit { cast, .. } => return cast.volatility(),
             Method::Fields(..) => true,
         };
         if stable { Volatility::Stable } else { Volatility::Immutable }
@@ -78,6 +112,16 @@ impl Cast {
             },
             (Method::Items(cast), Value::Array(array)) => {
                 array.map(|item| cast.apply(context, item.clone())).map(Value::from)
+            }
+            (Method::Fit { cast, typmod, explicit }, _) => {
+                crate::apply_typmod(cast.apply(context, value)?, &self.to, *typmod, *explicit)
+            }
+            (Method::Columns(row, sources), Value::Record(record)) => {
+                let values = sources.iter().map(|source| match source {
+                    Some((at, cast)) => cast.apply(context, record.values[*at].clone()),
+                    None => Ok(Value::Null),
+                });
+                Ok(Value::record(row.fields.clone(), values.collect::<Result<_>>()?))
             }
             (Method::Fields(fields, allowed), _) => {
                 self.apply_to_fields(context, &value, fields, *allowed)
@@ -125,7 +169,8 @@ fn method(from: &Type, to: &Type, allowed: Coercion) -> Option<(Method, Coercion
     }
     Some(match (from, to) {
         _ if from == to => (Identity, Implicit),
-        (Xid8, Xid) => (Direct, Explicit),
+        (Xid8, Xid) | (Bit, Int4 | Int8) => (Direct, Explicit),
+        (Bit, VarBit) | (VarBit, Bit) => (Identity, Implicit),
         (Unknown | Text | Varchar | Name | Char | PgNodeTree, Text) => (Identity, Implicit),
         (Unknown | Text, Varchar) | (Composite(_), Record) | (_, Any) => (Identity, Implicit),
         (Name | Char, Varchar) => (Identity, Assignment),
@@ -194,6 +239,7 @@ fn convert(context: &Context, value: &Value, from: &Type, to: &Type) -> Result<V
         }
         (Value::Inet(address), _) => wire::parse_text(context, to, &format!("{address:#}"))?,
         (Value::BpChar(text), _) => wire::parse_text(context, to, unpadded(text))?,
+        (Value::Text(bits), _) if *from == Type::Bit => crate::bits::to_int(bits, to)?,
         (Value::Text(text), _) => Value::Int(i64::from(wire::char_byte(text) as i8)),
         (Value::Date(days), Type::Timestamp) => Value::Timestamp(datetime::midnight(*days)?),
         (Value::Date(days), _) => Value::TimestampTz(zone.to_utc(datetime::midnight(*days)?)?),

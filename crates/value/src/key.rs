@@ -60,9 +60,10 @@ pub fn encode(out: &mut Vec<u8>, value: &Value, order: Order) {
 /// cannot where equal values differ: `1.0` and `1.00`, `0` and `-0`, `1 day` and `24 hours`.
 pub fn is_exact(ty: &Type) -> bool {
     use Type::*;
+    let ty = ty.base();
     ty.is_integer()
         || matches!(ty, Bool | Oid | Text | Varchar | Name | Char | Bytea | Uuid | Enum(_))
-        || matches!(ty, Date | Time | Timestamp | TimestampTz)
+        || matches!(ty, Date | Time | Timestamp | TimestampTz | Bit | VarBit)
 }
 
 /// Takes one column of an exact type off the front.
@@ -205,7 +206,7 @@ fn take_int(input: &mut &[u8], first: u8, mask: u8) -> Result<i64> {
     Ok(bytes.iter().fold(sign, |value, byte| value << 8 | i64::from(byte ^ mask)))
 }
 
-fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
+pub(crate) fn put_string(out: &mut Vec<u8>, bytes: &[u8]) {
     out.push(STRING);
     out.reserve(bytes.len() + 1);
     let mut rest = bytes;
@@ -249,7 +250,7 @@ fn put_numeric(out: &mut Vec<u8>, number: &Numeric) {
     put_string(out, &bytes);
 }
 
-fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
+pub(crate) fn put_json(out: &mut Vec<u8>, json: &Jsonb) {
     put_int(out, json.rank().into());
     match json {
         Jsonb::Null => {}

@@ -6,18 +6,21 @@
 
 mod aggregate;
 mod array;
+mod bits;
 pub mod builtin;
 mod cast;
 mod context;
 pub mod datetime;
 mod error;
 mod extent;
+pub mod gin;
 mod holdings;
 mod inet;
 pub mod interrupt;
 pub mod json;
 pub mod key;
 mod lsn;
+mod nesting;
 mod numeric;
 pub mod panics;
 pub mod pause;
@@ -25,6 +28,7 @@ mod resolve;
 pub mod row;
 pub mod stack;
 pub mod state;
+pub mod text_search;
 mod types;
 mod typmod;
 mod value;
@@ -42,8 +46,11 @@ pub use holdings::{Holdings, LARGE_BYTES};
 pub use inet::Inet;
 pub use json::{Document, Jsonb};
 pub use lsn::PgLsn;
+pub use nesting::DomainType;
 pub use numeric::Numeric;
-pub use resolve::{Resolved, Signature, common_type, resolve_function, resolve_operator};
+pub use resolve::{
+    Resolved, Signature, TypeBindings, common_type, resolve_function, resolve_operator,
+};
 pub use types::{Category, CompositeType, EnumLabel, EnumType, Field, Oid, Type};
 pub use typmod::{NO_TYPMOD, apply_typmod, numeric_precision_and_scale};
 pub use value::{MAX_VALUE_BYTES, Record, Text, Value};

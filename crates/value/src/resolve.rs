@@ -137,6 +137,10 @@ fn narrow<'a, T>(
         return candidates;
     }
     candidates.retain(|(_, signature)| accepts(signature, args));
+    // From here on a domain counts as its base type.
+    if args.iter().any(|arg| matches!(arg, Type::Domain(_))) {
+        return narrow(candidates, &bases(args), &bases(exact));
+    }
     keep_most(&mut candidates, args, |arg, param| arg == param);
     keep_most(&mut candidates, args, |arg, param| {
         arg == param || (param.is_preferred() && param.category() == arg.category())
@@ -152,6 +156,10 @@ fn narrow<'a, T>(
         }
     }
     candidates
+}
+
+fn bases(types: &[Type]) -> Vec<Type> {
+    types.iter().map(|ty| ty.base().clone()).collect()
 }
 
 fn keep_most<T>(candidates: &mut Candidates<T>, args: &[Type], good: fn(&Type, &Type) -> bool) {
@@ -195,25 +203,26 @@ fn casts_implicitly(from: &Type, to: &Type) -> bool {
 
 fn accepts(signature: &Signature, args: &[Type]) -> bool {
     signature.pairs(args).all(|(arg, param)| param.is_polymorphic() || casts_implicitly(arg, param))
-        && Bindings::deduce(signature, args).is_some()
+        && TypeBindings::deduce(signature, args).is_some()
 }
 
 /// What the two families of polymorphic types stand for in one call.
-struct Bindings {
-    element: Option<Type>,
-    compatible: Type,
+pub struct TypeBindings {
+    pub element: Option<Type>,
+    pub compatible: Type,
 }
 
-impl Bindings {
-    fn deduce(signature: &Signature, args: &[Type]) -> Option<Bindings> {
+impl TypeBindings {
+    /// `None` if the arguments disagree.
+    pub fn deduce(signature: &Signature, args: &[Type]) -> Option<TypeBindings> {
         let mut element: Option<&Type> = None;
         let mut compatible = Vec::new();
         for (arg, param) in signature.pairs(args).filter(|(arg, _)| **arg != Type::Unknown) {
             match param {
                 Type::AnyCompatible => compatible.push(arg.clone()),
-                Type::AnyCompatibleArray => compatible.push(arg.element()?.clone()),
+                Type::AnyCompatibleArray => compatible.push(arg.base().element()?.clone()),
                 _ if param.is_polymorphic() => {
-                    let found = if *param == Type::AnyArray { arg.element()? } else { arg };
+                    let found = if *param == Type::AnyArray { arg.base().element()? } else { arg };
                     if *element.get_or_insert(found) != found {
                         return None;
                     }
@@ -223,14 +232,17 @@ impl Bindings {
         }
         let has = |param| signature.params.contains(&param);
         if has(Type::AnyEnum) && !matches!(element, Some(Type::Enum(_)))
-            || has(Type::AnyNonArray) && element.is_some_and(|ty| ty.element().is_some())
+            || has(Type::AnyNonArray) && element.is_some_and(|ty| ty.base().element().is_some())
         {
             return None;
         }
-        Some(Bindings { element: element.cloned(), compatible: common_type("", &compatible).ok()? })
+        Some(TypeBindings {
+            element: element.cloned(),
+            compatible: common_type("", &compatible).ok()?,
+        })
     }
 
-    fn substitute(&self, ty: &Type) -> Result<Type> {
+    pub fn substitute(&self, ty: &Type) -> Result<Type> {
         let base = match ty {
             Type::AnyCompatible | Type::AnyCompatibleArray => self.compatible.clone(),
             _ if ty.is_polymorphic() => self.element.clone().ok_or_else(|| {
@@ -252,7 +264,7 @@ impl Bindings {
 }
 
 fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result<Resolved<T>> {
-    let bindings = Bindings::deduce(signature, args)
+    let bindings = TypeBindings::deduce(signature, args)
         .ok_or_else(|| error!(DATATYPE_MISMATCH, "polymorphic arguments are not all alike"))?;
     let args = signature.pairs(args).map(|pair| match pair {
         (Type::Unknown, Type::Any) => Ok(Type::Text),
@@ -268,7 +280,13 @@ fn instantiate<T>((target, signature): (T, &Signature), args: &[Type]) -> Result
 
 /// Returns the type of a `UNION`, `CASE`, `COALESCE`, `VALUES` or `ARRAY`, which `construct` names.
 pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
-    let known = || types.iter().filter(|ty| **ty != Type::Unknown);
+    // A domain is kept only if all have it, since any other value might break its constraints.
+    if let [first @ Type::Domain(_), rest @ ..] = types
+        && rest.iter().all(|ty| ty == first)
+    {
+        return Ok(first.clone());
+    }
+    let known = || types.iter().map(Type::base).filter(|ty| **ty != Type::Unknown);
     let mut chosen = known().next().unwrap_or(&Type::Text);
     if known().all(|ty| ty == chosen) {
         return Ok(chosen.clone());

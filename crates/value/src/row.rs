@@ -74,9 +74,8 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
         Value::Reg(oid, name) => put_named(out, i64::from(*oid), name),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode)),
         Value::Record(record) => put_nested(out, |out| {
-            put_bytes(out, &postcard::to_stdvec(&record.fields).expect("types serialise"));
             for value in &record.values {
-                encode_untyped(out, value);
+                encode(out, value);
             }
         }),
         _ => encode(out, value),
@@ -183,6 +182,12 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
             out.extend_from_slice(label.name.as_bytes());
         }),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode_untyped)),
+        Value::Record(record) => put_nested(out, |out| {
+            put_bytes(out, &postcard::to_stdvec(&record.fields).expect("types serialise"));
+            for value in &record.values {
+                encode_untyped(out, value);
+            }
+        }),
         _ => encode(out, value),
     }
 }
@@ -206,8 +211,15 @@ pub(crate) fn from_int(value: i64, ty: &Type) -> Result<Value> {
         Type::TimestampTz => Value::TimestampTz(value),
         Type::Float4 => Value::Float4(f32::from_bits(value as u32)),
         Type::Float8 => Value::Float8(f64::from_bits(value as u64)),
+        Type::Domain(domain) => return domain_from_int(value, domain),
         _ => return Err(damaged()),
     })
+}
+
+/// Keeps the recursion out of [`from_int`], so that it can be inlined.
+#[inline(never)]
+fn domain_from_int(value: i64, domain: &crate::DomainType) -> Result<Value> {
+    from_int(value, &domain.under)
 }
 
 pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
@@ -215,7 +227,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
     let input = &mut bytes;
     Ok(match ty {
         Text | Varchar | Name | Char | Unknown | AclItem | PgNodeTree | Void | PgSnapshot
-        | TxidSnapshot => Value::text(utf8(input)?),
+        | TxidSnapshot | TsVector | TsQuery | Bit | VarBit => Value::text(utf8(input)?),
         BpChar => Value::BpChar(utf8(input)?.into()),
         Json => Value::Json(utf8(input)?.into()),
         Jsonb => self::Jsonb::parse(utf8(input)?)?.into(),
@@ -229,12 +241,17 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
             micros: take_int(input)?,
         }),
         Enum(ty) => ty.by_rank(bytes)?,
+        Domain(domain) => from_bytes(bytes, &domain.under)?,
         AnyEnum => {
             let Column::Bytes(rank) = take(input)? else { return Err(damaged()) };
             Value::Enum(Arc::new(EnumLabel { rank: rank.to_vec(), name: utf8(input)?.into() }))
         }
         AnyArray => take_array(input, decode_untyped)?,
-        Record | Composite(_) => {
+        Composite(row) => {
+            let values = row.fields.iter().map(|field| decode(input, &field.ty));
+            Value::record(row.fields.clone(), values.collect::<Result<_>>()?)
+        }
+        Record => {
             let Column::Bytes(fields) = take(input)? else { return Err(damaged()) };
             let fields: Arc<[_]> = postcard::from_bytes(fields).map_err(|_| damaged())?;
             let values = fields.iter().map(|_| decode_untyped(input)).collect::<Result<_>>()?;

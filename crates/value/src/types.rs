@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Text, Value, error};
+use crate::{DomainType, Result, Text, Value, error};
 
 pub type Oid = u32;
 
@@ -24,6 +24,7 @@ pub enum Category {
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -40,6 +41,7 @@ macro_rules! types {
             Enum(Arc<EnumType>),
             /// A table's row type, or a record whose fields are known.
             Composite(Arc<CompositeType>),
+            Domain(Arc<DomainType>),
             $($variant,)*
         }
 
@@ -52,6 +54,7 @@ macro_rules! types {
                     $(Type::$variant => $oid,)*
                     Type::Array(element) => element.array_oid(),
                     Type::Enum(ty) => ty.oid,
+                    Type::Domain(ty) => ty.oid,
                     Type::Composite(ty) => ty.oid,
                 }
             }
@@ -62,6 +65,7 @@ macro_rules! types {
                     $(Type::$variant => $array,)*
                     Type::Array(_) => 0,
                     Type::Enum(ty) => ty.array_oid,
+                    Type::Domain(ty) => ty.array_oid,
                     Type::Composite(ty) => ty.array_oid,
                 }
             }
@@ -72,6 +76,7 @@ macro_rules! types {
                     $(Type::$variant => $name.into(),)*
                     Type::Array(element) => format!("_{}", element.name()),
                     Type::Enum(ty) => ty.name.clone(),
+                    Type::Domain(ty) => ty.name.clone(),
                     Type::Composite(ty) => ty.name.clone(),
                 }
             }
@@ -82,6 +87,7 @@ macro_rules! types {
                 match self {
                     $(Type::$variant => $length,)*
                     Type::Enum(_) => 4,
+                    Type::Domain(ty) => ty.under.length(),
                     Type::Array(_) | Type::Composite(_) => -1,
                 }
             }
@@ -91,6 +97,7 @@ macro_rules! types {
                     $(Type::$variant => Category::$category,)*
                     Type::Array(_) => Category::Array,
                     Type::Enum(_) => Category::Enum,
+                    Type::Domain(ty) => ty.under.category(),
                     Type::Composite(_) => Category::Composite,
                 }
             }
@@ -123,6 +130,7 @@ macro_rules! types {
                     $(Type::$variant => f.write_str($shown),)*
                     Type::Array(element) => write!(f, "{element}[]"),
                     Type::Enum(ty) => f.write_str(&ty.name),
+                    Type::Domain(ty) => f.write_str(&ty.name),
                     Type::Composite(ty) => f.write_str(&ty.name),
                 }
             }
@@ -182,6 +190,11 @@ types! {
     Xid8 5069 271 "xid8" "xid8" 8 User,
     PgSnapshot 5038 5039 "pg_snapshot" "pg_snapshot" -1 User,
     TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot" -1 User,
+    TsVector 3614 3643 "tsvector" "tsvector" -1 User,
+    TsQuery 3615 3645 "tsquery" "tsquery" -1 User,
+    RegConfig 3734 3735 "regconfig" "regconfig" 4 Numeric,
+    Bit 1560 1561 "bit" "bit" -1 BitString,
+    VarBit 1562 1563 "varbit" "bit varying" -1 BitString,
 }
 
 impl Type {
@@ -216,7 +229,7 @@ impl Type {
 
     pub fn is_preferred(&self) -> bool {
         use Type::*;
-        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet)
+        matches!(self, Bool | Text | Oid | Float8 | TimestampTz | Interval | Inet | VarBit)
     }
 
     pub fn is_integer(&self) -> bool {
@@ -236,7 +249,18 @@ impl Type {
                 | RegType
                 | RegNamespace
                 | RegRole
+                | RegConfig
         )
+    }
+
+    /// Returns the type of each argument that a `VARIADIC` parameter of this type gathers.
+    pub fn variadic_element(&self) -> Option<&Type> {
+        match self {
+            Type::AnyArray => Some(&Type::AnyElement),
+            Type::AnyCompatibleArray => Some(&Type::AnyCompatible),
+            Type::Array(element) => Some(element),
+            _ => None,
+        }
     }
 
     pub fn is_polymorphic(&self) -> bool {
@@ -264,6 +288,7 @@ impl Type {
                 false
             }
             Type::Array(element) => element.is_ordered(),
+            Type::Domain(ty) => ty.under.is_ordered(),
             Type::Composite(ty) => ty.fields.iter().all(|field| field.ty.is_ordered()),
             _ => true,
         }
@@ -278,6 +303,7 @@ enum StoredType {
     Array(Arc<Type>),
     Enum(Arc<EnumType>),
     Composite(Arc<CompositeType>),
+    Domain(Arc<DomainType>),
 }
 
 impl From<Type> for StoredType {
@@ -285,6 +311,7 @@ impl From<Type> for StoredType {
         match ty {
             Type::Array(element) => Self::Array(element),
             Type::Enum(ty) => Self::Enum(ty),
+            Type::Domain(ty) => Self::Domain(ty),
             Type::Composite(ty) => Self::Composite(ty),
             builtin => Self::Builtin(builtin.oid()),
         }
@@ -299,6 +326,7 @@ impl TryFrom<StoredType> for Type {
             StoredType::Builtin(oid) => Type::from_oid(oid).ok_or("no built-in type has this OID"),
             StoredType::Array(element) => Ok(Type::Array(element)),
             StoredType::Enum(ty) => Ok(Type::Enum(ty)),
+            StoredType::Domain(ty) => Ok(Type::Domain(ty)),
             StoredType::Composite(ty) => Ok(Type::Composite(ty)),
         }
     }

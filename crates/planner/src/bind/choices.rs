@@ -10,7 +10,7 @@ use pg_query::protobuf::{ColumnRef, FuncCall};
 
 use super::coerce::involves_time;
 use super::scope::is_star;
-use super::{Binder, strings};
+use super::{Binder, Item, strings};
 use crate::expr::{ColId, ColumnSet, Expr, Kind};
 use crate::logical::SetCall;
 use ledgerline_catalog::{ColumnId, Namer, Oid};
@@ -33,6 +33,8 @@ pub struct Choices {
     pub enums: BTreeSet<Oid>,
     /// For each column reference that is qualified by a relation's own name, that relation's mention.
     pub qualifiers: BTreeMap<Location, Location>,
+    /// The relation of each column reference that could be qualified by one.
+    pub column_sources: BTreeMap<Location, ColumnSource>,
     /// The mentions of relations that their names alone do not tell from something else.
     pub namesakes: BTreeSet<Location>,
     /// What each name meant, in the order of binding. Two texts that mean the same have the same list.
@@ -90,6 +92,16 @@ pub enum Read {
     Object(Oid),
 }
 
+pub struct ColumnSource {
+    pub relation: Oid,
+    /// The relation's alias, or else its name.
+    pub qualifier: String,
+    /// Whether the relation is in the `FROM` of the outermost query.
+    pub is_outermost: bool,
+    /// Whether the reference is the qualifier alone, and so stands for the whole row.
+    pub is_bare_row: bool,
+}
+
 pub struct RoutineCall {
     pub function: Oid,
     /// For each argument as written, its parameter's type if it had to be converted to that.
@@ -110,6 +122,7 @@ fn add_enums(ty: &Type, enums: &mut BTreeSet<Oid>) {
     match ty {
         Type::Enum(_) => enums.extend([ty.oid()]),
         Type::Array(element) => add_enums(element, enums),
+        Type::Domain(domain) => add_enums(&domain.under, enums),
         Type::Composite(row) => row.fields.iter().for_each(|field| add_enums(&field.ty, enums)),
         _ => {}
     }
@@ -143,9 +156,10 @@ impl Binder<'_> {
             }
             None => inputs.get(at).map(|it| &it.ty),
         };
-        // An explicit cast of a row would cut its long strings short.
-        let converts =
-            |from: &Type, to: &Type| from != to && !matches!(to, Type::Record | Type::Composite(_));
+        // An explicit cast to a row or a domain would cut its long strings short.
+        let converts = |from: &Type, to: &Type| {
+            from != to && !matches!(to, Type::Record | Type::Composite(_)) && !to.holds_domain()
+        };
         let conversion = |(at, ty)| parameter(at).filter(|to| converts(ty, to)).cloned();
         let conversions = given.iter().enumerate().map(conversion).collect();
         choices.calls.insert(call.location, RoutineCall { function: function.oid, conversions });
@@ -157,6 +171,9 @@ impl Binder<'_> {
         let catalog = self.env.catalog;
         let Some(choices) = self.choices().filter(|_| !value.is_null()) else { return };
         add_enums(ty, &mut choices.enums);
+        if *ty == Type::RegConfig {
+            return choices.verbatim.extend([location]);
+        }
         if let Value::Reg(oid, _) = value {
             choices.reads.push(Read::Object(*oid));
         }
@@ -187,8 +204,10 @@ impl Binder<'_> {
         let mention = |qualifier: &[&str]| self.find_item(qualifier).ok()??.mention;
         let meant = mention(qualifier);
         let by_name_alone = qualifier.last().and_then(|name| mention(&[name]));
-        let Some(choices) = self.choices() else { return };
         let found: Vec<_> = found.into_iter().collect();
+        let source = self.column_source(qualifier, parts.last().copied(), &found);
+        let Some(choices) = self.choices() else { return };
+        choices.column_sources.extend(source.map(|it| (reference.location, it)));
         // On the nullable side of a join, a row is wrapped in a test of its presence.
         let is_row = |it: &Expr| {
             it.is_whole_row() || matches!(it.kind, Kind::Case) && it.args[1].is_whole_row()
@@ -204,6 +223,36 @@ impl Binder<'_> {
         choices.reads.push(if is_whole_row { Read::WholeRow } else { Read::Columns(columns) });
         choices.qualifiers.extend(meant.map(|meant| (reference.location, meant)));
         choices.namesakes.extend(meant.filter(|_| meant != by_name_alone));
+    }
+
+    fn column_source(
+        &self,
+        qualifier: &[&str],
+        name: Option<&str>,
+        found: &[&Expr],
+    ) -> Option<ColumnSource> {
+        let has_it = |item: &&Item| {
+            let mut columns = item.columns.iter();
+            let is_its_row = Some(&*item.name) == name && [&item.whole_row()] == found;
+            item.oid.is_some()
+                && (is_its_row
+                    || columns.any(|(it, value)| Some(&**it) == name && [value] == found))
+        };
+        let item = if qualifier.is_empty() {
+            let item = self.levels.iter().rev().flat_map(|level| &level.items).find(has_it)?;
+            // A nearer item may have the same name.
+            self.find_item(&[&item.name]).ok()?.filter(has_it)?
+        } else {
+            self.find_item(qualifier).ok()??
+        };
+        let is_bare_row = qualifier.is_empty() && [&item.whole_row()] == found;
+        let is_outermost = self.levels.first()?.items.iter().any(|it| std::ptr::eq(it, item));
+        Some(ColumnSource {
+            relation: item.oid?,
+            qualifier: item.name.clone(),
+            is_outermost,
+            is_bare_row,
+        })
     }
 
     /// Call when a field is taken from a value by its name.
@@ -260,7 +309,6 @@ impl Binder<'_> {
 
     /// Call with the two columns that `USING` or `NATURAL` compares.
     pub(super) fn note_joined(&mut self, pair: &[Expr]) {
-        self.note_references(pair);
         if let Some(choices) = self.choices() {
             let columns = ColumnSet::default().and_read_by(pair);
             choices.reads.push(Read::Columns(columns.iter().collect()));

@@ -100,7 +100,9 @@ impl Deparser<'_> {
         }
         let mut binder = Binder { keeps_casts: true, ..binder.storing() };
         let node = parse_expression(sql).ok()?;
-        self.whole(&binder.lone_expr(&node, Some(self.table), "a definition").ok()?)
+        let bound = binder.lone_expr(&node, Some(self.table), "a definition").ok()?;
+        // `tableoid` is bound as a number, which would be wrong once the table is restored.
+        self.whole(&bound).filter(|_| binder.table_oids.is_empty())
     }
 
     fn whole(&self, expr: &Expr) -> Option<String> {
@@ -131,6 +133,9 @@ impl Deparser<'_> {
             return self.infix(expr, symbol);
         }
         match &expr.kind {
+            Kind::Column(_) if self.table.oid == ledgerline_catalog::Domain::VALUE_ROW => {
+                Some("VALUE".into())
+            }
             Kind::Column(id) => Some(quote_ident(&self.table.columns.get(id.0)?.name)),
             Kind::Const(value) => Some(self.constant(value, &expr.ty, -1)),
             Kind::And => self.infix(expr, "AND"),
@@ -148,7 +153,8 @@ impl Deparser<'_> {
                     if *all { "ALL" } else { "ANY" }
                 ))
             }
-            Kind::Cast(_) | Kind::Fit { .. } => self.cast(expr),
+            Kind::Domain(_) if expr.args[0].ty == expr.ty => self.bare(&expr.args[0]),
+            Kind::Cast(_) | Kind::Fit { .. } | Kind::Domain(_) => self.cast(expr),
             Kind::Case => {
                 let mut text = "\nCASE".to_owned();
                 for part in expr.args.chunks(2) {
@@ -168,6 +174,7 @@ impl Deparser<'_> {
             Kind::Coalesce => call("COALESCE"),
             Kind::Greatest => call("GREATEST"),
             Kind::Least => call("LEAST"),
+            Kind::Call(function) if function.name == "bit" && expr.typmod >= 0 => self.cast(expr),
             // The binder has given it an argument that cannot be written.
             Kind::Call(function) if function.name.contains("_populate_record") => None,
             Kind::Int(_, function) | Kind::Call(function) => call(&quote_ident(function.name)),

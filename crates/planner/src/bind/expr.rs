@@ -159,11 +159,19 @@ impl Binder<'_> {
                     Type::Numeric,
                 ),
             },
-            Some(a_const::Val::Bsval(_)) => return Err(SqlError::unsupported("type bit")),
+            Some(a_const::Val::Bsval(bits)) => {
+                Expr::constant(wire::parse_text(self.env.eval, &Type::Bit, &bits.bsval)?, Type::Bit)
+            }
         })
     }
 
     fn param(&mut self, number: i32) -> Result<Expr> {
+        // PL/pgSQL gives a function with a polymorphic result a variable of that type.
+        if number == 0
+            && let Some(result) = self.find_variable(&["$0"])
+        {
+            return Ok(result);
+        }
         let in_statement = self.forbids_subqueries.is_none_or(|place| place == CALL_ARGUMENT);
         let open = self.variables.is_none() && in_statement && !self.in_stored_sql;
         let most = if open { MAX_PARAMETERS } else { self.found.params.len() };
@@ -175,7 +183,10 @@ impl Binder<'_> {
         }
         let params = &mut self.found.params;
         params.resize(params.len().max(at + 1), None);
-        Ok(Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown)))
+        let value =
+            Expr::new(Kind::Param(at), Vec::new(), params[at].clone().unwrap_or(Type::Unknown));
+        // A routine's arguments and a foreign key's values have been tested already.
+        if open && self.reader.is_some() { self.tested_as_input(value) } else { Ok(value) }
     }
 
     fn logic(&mut self, logic: &BoolExpr) -> Result<Expr> {
@@ -217,16 +228,24 @@ impl Binder<'_> {
 
     fn cast(&mut self, cast: &TypeCast) -> Result<Expr> {
         let (ty, typmod) = self.env.catalog.resolve_type(&self.path, required(&cast.type_name)?)?;
-        if let Type::Enum(_) | Type::Composite(_) = ty.element().unwrap_or(&ty) {
+        if let Type::Enum(_) | Type::Composite(_) | Type::Domain(_) = ty.element().unwrap_or(&ty) {
             self.note_use(ty.element().unwrap_or(&ty).oid());
         }
         let arg = required(&cast.arg)?;
-        let arg = match (inner(arg)?, &ty) {
+        let (base, base_typmod) = ty.base_with(typmod);
+        let arg = match (inner(arg)?, base) {
             (NodeEnum::AArrayExpr(array), Type::Array(element)) => {
-                self.array(array, Some((element, typmod)))?
+                self.array(array, Some((element, base_typmod)))?
             }
-            (_, Type::Interval) => self.as_interval(arg, typmod)?,
+            (_, Type::Interval) => self.as_interval(arg, base_typmod)?,
             _ => self.expr(arg)?,
+        };
+        let arg = match (arg.ty.base(), base) {
+            (Type::Int4 | Type::Int8, Type::Bit) => {
+                let args = vec![arg, Expr::constant(base_typmod, Type::Int4)];
+                self.plain_call("pg_catalog", "bit", args, &[])?.with_typmod(base_typmod)
+            }
+            _ => arg,
         };
         let from = arg.ty.clone();
         let Some(mut converted) = self.try_coerce(arg, &ty, Coercion::Explicit)? else {
@@ -342,7 +361,7 @@ impl Binder<'_> {
             let subscripts: Vec<_> = subscripts.collect();
             steps = &steps[subscripts.len().max(1)..];
             value = match inner(step)? {
-                NodeEnum::AIndices(_) => self.subscript(value, &subscripts)?,
+                NodeEnum::AIndices(_) => self.subscript(value.into_base(), &subscripts)?,
                 NodeEnum::String(name) => {
                     self.note_named_field(&value.ty, &name.sval);
                     field_of(self.for_fields(&value), &name.sval)
@@ -368,7 +387,7 @@ impl Binder<'_> {
             .ok_or_else(|| error!(DATATYPE_MISMATCH, "jsonb subscript must be integer or text"))
     }
 
-    fn subscript(&mut self, value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
+    pub(super) fn subscript(&mut self, value: Expr, subscripts: &[&AIndices]) -> Result<Expr> {
         let is_slice = subscripts.iter().any(|indices| indices.is_slice);
         if value.ty == Type::Jsonb && !is_slice {
             let mut path = Vec::new();
@@ -467,7 +486,7 @@ impl Binder<'_> {
     /// Binds a `COLLATE` clause. It changes no order, since text always sorts by its bytes.
     fn collate(&mut self, clause: &CollateClause) -> Result<Expr> {
         let arg = self.operand(&clause.arg)?;
-        let ty = arg.ty.element().unwrap_or(&arg.ty);
+        let ty = arg.ty.innermost();
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", arg.ty);
         }

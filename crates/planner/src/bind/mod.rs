@@ -2,12 +2,15 @@
 //! chosen, and privileges are checked. Every clause is either bound or refused.
 
 mod aggregate;
+mod assign_part;
 mod before_sort;
 mod call;
 mod choices;
 mod coerce;
+mod column_privileges;
 mod const_errors;
 mod deparse;
+mod domain;
 mod expr;
 mod from;
 mod group;
@@ -19,23 +22,24 @@ mod operator;
 mod parameterize;
 mod partitions;
 mod pulled_up;
+mod row_security;
 mod scope;
 mod select;
 mod set_op;
 mod shared_keys;
 mod stored_sql;
 mod subquery;
+mod user_aggregate;
 mod window;
 mod with;
 mod write;
 mod write_rules;
+mod write_view;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ledgerline_catalog::{
-    ColumnId, FIRST_USER_OID, LockMode, Oid, Privileges, Relation, SearchPath,
-};
+use ledgerline_catalog::{ColumnId, FIRST_USER_OID, LockMode, Oid, SearchPath};
 use ledgerline_value::{Result, SqlError, Type, Value, error};
 use pg_query::NodeEnum;
 use pg_query::protobuf::Node;
@@ -45,9 +49,10 @@ use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{Table, Write};
 use crate::{PlanEnv, Variables};
 
-pub use choices::{Choices, Location, Read, RoutineCall};
+pub use choices::{Choices, ColumnSource, Location, Read, RoutineCall};
 pub use coerce::involves_time;
 pub use deparse::{deparse, deparse_stored};
+pub use domain::{bind_domain_tests, input_domain_tests};
 pub use naming::output_name;
 pub use parameterize::{Candidate, Parameterization};
 pub use partitions::bind_partition_check;
@@ -56,6 +61,7 @@ pub use select::Query;
 pub use stored_sql::{
     bind_default, bind_generated, bind_index, bind_stored, bind_trigger_condition,
 };
+pub use write_view::{is_simple_view, updatable_columns};
 
 pub use group::is_subquery;
 pub(crate) use shared_keys::varies;
@@ -75,6 +81,10 @@ pub struct Binder<'a> {
     checks_execute: bool,
     /// Whether a missing privilege is left in [`Found::denial`], and does not end the binding.
     defers_denials: bool,
+    /// The columns in `FROM` that may not be named, with the error for each relation's.
+    forbidden: Vec<(ColumnSet, SqlError)>,
+    /// The policies' conditions that enclose this point.
+    open_policies: Vec<(Oid, row_security::Clause)>,
     variables: Option<&'a dyn Variables>,
     /// The enclosing queries, the innermost last.
     levels: Vec<Level>,
@@ -86,7 +96,8 @@ pub struct Binder<'a> {
     /// so belong to that query: the column that stands for each, the query's level, and the call.
     outer_aggregates: Vec<(ColId, usize, Expr)>,
     usage: limits::Usage,
-    default_depth: usize,
+    /// How many defaults of parameters and checks of domains enclose this point.
+    stored_depth: usize,
     volatile_calls: usize,
     /// How many of those are no calls, but tables whose rows are locked.
     locked_tables: usize,
@@ -133,6 +144,8 @@ pub struct Found {
     pub modifies: Option<&'static str>,
     /// Whether it reads a view that a user defined.
     pub reads_views: bool,
+    /// The name of the first table whose policies limit it.
+    pub secured_table: Option<String>,
     pub calls_routines: bool,
     pub calls_stable_routines: bool,
     /// Set if binding stopped at something that a lone expression cannot hold.
@@ -184,13 +197,15 @@ impl<'a> Binder<'a> {
             reader: Some(env.path.role),
             checks_execute: true,
             defers_denials: false,
+            forbidden: Vec::new(),
+            open_policies: Vec::new(),
             variables,
             levels: Vec::new(),
             forbids_subqueries: None,
             nesting: with::Nesting::default(),
             outer_aggregates: Vec::new(),
             usage: limits::Usage::default(),
-            default_depth: 0,
+            stored_depth: 0,
             volatile_calls: 0,
             locked_tables: 0,
             pulled_up: ColumnSet::default(),
@@ -288,17 +303,6 @@ impl<'a> Binder<'a> {
             return Err(denial);
         }
         self.found.denial.get_or_insert(denial);
-        Ok(())
-    }
-
-    fn require(&mut self, relation: &Relation, needed: Privileges) -> Result<()> {
-        let Some(role) = self.reader else { return Ok(()) };
-        if let Err(denial) = self.env.catalog.require(role, relation, needed) {
-            return self.deny(denial);
-        }
-        if needed.contains(Privileges::SELECT) {
-            self.env.catalog.confirm_rights_apply(role, relation)?;
-        }
         Ok(())
     }
 

@@ -58,6 +58,10 @@ pub(super) struct Level {
     /// Whether PostgreSQL would keep this `SELECT` apart from a statement that reads it: its select list
     /// is volatile, or it has a clause other than `FROM` and `WHERE`.
     pub is_staged: bool,
+    /// Set if it is a write that goes through views to another relation.
+    pub written: Option<std::sync::Arc<super::write_view::WrittenViews>>,
+    /// Whether it is a write that reads a column of the relation that it writes.
+    pub reads_written: bool,
     /// Columns with lower ids belong to enclosing queries.
     first_id: usize,
 }
@@ -162,7 +166,7 @@ pub(super) fn field_of(record: &Expr, name: &str) -> Option<Expr> {
     Some(field_at(record, at, &ty.fields[at]))
 }
 
-fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
+pub(super) fn field_at(record: &Expr, at: usize, field: &Field) -> Expr {
     let value = || Expr::new(Kind::Field(at), vec![record.clone()], field.ty.clone());
     match record.kind {
         Kind::Row(_) => record.args[at].clone(),
@@ -220,6 +224,8 @@ impl Binder<'_> {
             whole_rows: Vec::new(),
             keeps_casts: false,
             is_staged: false,
+            written: None,
+            reads_written: false,
             first_id: self.found.names.len(),
         });
         let result = self.descend(bind);
@@ -311,7 +317,7 @@ impl Binder<'_> {
         Ok(self.find_item(&[name])?.map(Item::whole_row))
     }
 
-    fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
+    pub(super) fn find_variable(&self, parts: &[&str]) -> Option<Expr> {
         let read = |it: crate::Variable| {
             Expr::new(Kind::Param(it.slot), Vec::new(), it.ty).with_typmod(it.typmod)
         };
@@ -350,7 +356,7 @@ impl Binder<'_> {
 
     pub(super) fn column_ref(&mut self, reference: &ColumnRef) -> Result<Expr> {
         let found = self.resolve_column(reference)?;
-        self.note_references([&found]);
+        self.refer_to([&found])?;
         self.note_column(reference, [&found]);
         if let (Kind::Row(_) | Kind::Case, Some(level)) = (&found.kind, self.levels.last_mut()) {
             level.whole_rows.push(reference.location);
@@ -423,7 +429,7 @@ impl Binder<'_> {
     pub(super) fn expand_star(&mut self, reference: &ColumnRef) -> Result<Vec<(String, Expr)>> {
         let columns = self.resolve_star(reference)?;
         self.count_nodes(columns.len())?;
-        self.note_references(columns.iter().map(|(_, column)| column));
+        self.refer_to(columns.iter().map(|(_, column)| column))?;
         self.note_column(reference, columns.iter().map(|(_, column)| column));
         if let Some(choices) = self.choices() {
             let names = columns.iter().map(|(name, _)| name.clone());

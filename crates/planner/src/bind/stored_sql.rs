@@ -2,8 +2,8 @@
 
 use ledgerline_catalog::parse::{parse, parse_expression, too_deep};
 use ledgerline_catalog::{
-    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Relation, SearchPath, StoredSql,
-    View,
+    BOOTSTRAP_SUPERUSER, ColumnId, ColumnMap, Index, KeySource, Oid, Relation, SearchPath,
+    StoredSql, View,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{Coercion, Result, SqlError, Type};
@@ -17,7 +17,7 @@ use crate::PlanEnv;
 use crate::expr::{ColId, Expr};
 use crate::logical::{BoundIndex, Branch, Logical};
 
-const MAX_DEFAULT_DEPTH: usize = 16;
+const MAX_STORED_DEPTH: usize = 16;
 
 /// Returns the search path for stored SQL, which names all but built-in objects with their schemas,
 /// and was allowed to when it was stored.
@@ -27,7 +27,7 @@ pub(super) fn path() -> SearchPath {
 
 impl Binder<'_> {
     /// Binds SQL that can see nothing of the statement that uses it.
-    fn apart<T>(
+    pub(super) fn apart<T>(
         &mut self,
         stored: &StoredSql,
         bind: impl FnOnce(&mut Self) -> Result<T>,
@@ -57,14 +57,34 @@ impl Binder<'_> {
 
     /// Binds a parameter's default, which may call a function that has defaults, even the same one.
     pub fn default_argument(&mut self, stored: &StoredSql) -> Result<Expr> {
-        if self.default_depth == MAX_DEFAULT_DEPTH {
-            return Err(too_deep());
-        }
-        self.default_depth += 1;
+        self.stored_depth = self.deeper_in_stored_sql()?;
         let bound = self.stored_expr(stored, Vec::new());
-        self.default_depth -= 1;
+        self.stored_depth -= 1;
         // It is nowhere in the statement's text.
         bound.map(|it| it.at(-1))
+    }
+
+    pub(super) fn deeper_in_stored_sql(&self) -> Result<usize> {
+        if self.stored_depth == MAX_STORED_DEPTH {
+            return Err(too_deep());
+        }
+        Ok(self.stored_depth + 1)
+    }
+
+    /// Returns whose privileges count for what a view reads or writes.
+    pub(super) fn reader_within(&self, relation: &Relation, view: &View) -> Option<Oid> {
+        let role = if view.is_security_invoker() { self.env.path.role } else { relation.owner };
+        self.reader.and(Some(role))
+    }
+
+    /// Binds some of a view's query, with the privileges of `reader`.
+    pub(super) fn within_view<T>(
+        &mut self,
+        view: &View,
+        reader: Option<Oid>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.as_reader(reader, |binder| binder.apart(&view.query, bind))
     }
 
     pub(super) fn view(
@@ -73,10 +93,7 @@ impl Binder<'_> {
         view: &View,
         lock: Option<LockRequest>,
     ) -> Result<Branch> {
-        let reader = self.reader;
-        let role = if view.is_security_invoker() { self.env.path.role } else { relation.owner };
-        self.reader = reader.and(Some(role));
-        let branch = self.apart(&view.query, |binder| {
+        let mut branch = self.within_view(view, self.reader_within(relation, view), |binder| {
             let node = parse(&view.query.sql)?.pop().ok_or_else(malformed)?.node;
             let (mut query, is_staged) =
                 binder.staged_select_node(&Node { node: Some(node) }, lock)?;
@@ -90,9 +107,7 @@ impl Binder<'_> {
                 *output = binder.coerce(output.clone(), &column.ty, Coercion::Assignment)?;
             }
             Ok(binder.pulled_up_branch(query, is_staged)?.0)
-        });
-        self.reader = reader;
-        let mut branch = branch?;
+        })?;
         if view.is_security_barrier() {
             branch.query = Logical::Barrier { input: Box::new(branch.query) };
         }
@@ -110,8 +125,8 @@ impl Binder<'_> {
         let mut keys = Vec::new();
         for key in &index.keys {
             let value = match &key.source {
-                KeySource::Column(id) => Expr::column(ids[*id], key.ty.clone()),
-                KeySource::Expression(stored) => self.stored_expr(stored, items())?,
+                KeySource::Column(id) => Expr::column(ids[*id], key.ty.base().clone()),
+                KeySource::Expression(stored) => self.stored_expr(stored, items())?.into_base(),
             };
             keys.push((value, Order { descending: key.descending, nulls_first: key.nulls_first }));
         }
@@ -127,30 +142,51 @@ impl Binder<'_> {
             nulls_not_distinct: index.nulls_not_distinct,
             withheld: self.env.catalog.is_withheld(index),
             keys,
+            gin_keys: index.gin_keys(),
             predicate,
         })
     }
 
-    fn stored_condition(&mut self, stored: &StoredSql, items: Vec<Item>) -> Result<Expr> {
+    pub(super) fn stored_condition(
+        &mut self,
+        stored: &StoredSql,
+        items: Vec<Item>,
+    ) -> Result<Expr> {
         let condition = self.stored_expr(stored, items)?;
         self.coerce(condition, &Type::Bool, Coercion::Assignment)
+    }
+
+    /// For a binder that has bound nothing else.
+    pub(super) fn condition_over_row(
+        &mut self,
+        relation: &Relation,
+        stored: &StoredSql,
+    ) -> Result<Expr> {
+        self.forbids_subqueries = Some("a stored expression");
+        let ids = self.row_columns(relation);
+        self.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
     }
 
     /// Returns what a column gets when a write gives it no value. A generated one is computed
     /// later.
     pub(super) fn default(&mut self, relation: &Relation, id: ColumnId) -> Result<Expr> {
         let column = &relation.columns[id];
-        match column.default.as_ref().filter(|_| !column.generated && !column.dropped) {
+        if column.generated || column.dropped {
+            return Ok(Expr::null(column.ty.clone()));
+        }
+        let domain = self.env.catalog.domains_of(&column.ty).next();
+        match column.default.as_ref().or(domain.and_then(|it| it.default.as_ref())) {
             Some(stored) => {
                 let value = self.stored_expr(stored, Vec::new())?;
                 self.assign(value, column)
             }
+            None if domain.is_some() => self.assign(Expr::null(Type::Unknown), column),
             None => Ok(Expr::null(column.ty.clone())),
         }
     }
 
-    /// Numbers a table's columns by their places in its row. Must come before any other column.
-    fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
+    /// Gives ids to a relation's columns. Before any other column has one, they are their places in its row.
+    pub(super) fn row_columns(&mut self, relation: &Relation) -> Vec<ColId> {
         relation.columns.iter().map(|column| self.new_column(&column.name)).collect()
     }
 
@@ -191,9 +227,7 @@ fn over_row<T>(
 
 /// Binds a stored condition over a relation's row, such as a `CHECK`.
 pub fn bind_stored(env: PlanEnv<'_>, relation: &Relation, stored: &StoredSql) -> Result<Expr> {
-    over_row(env, relation, |binder, ids| {
-        binder.stored_condition(stored, vec![item_of(relation, &relation.name, &ids)])
-    })
+    Binder::new(env, &[], None).condition_over_row(relation, stored)
 }
 
 pub fn bind_generated(
@@ -226,7 +260,9 @@ pub(super) fn bind_partition_key(
     over_row(env, other, |binder, ids| {
         let parts = table.partition_key().into_iter().flat_map(|key| &key.parts);
         let parts = parts.map(|part| match &part.source {
-            KeySource::Column(id) => Ok(Expr::column(ids[columns.get(*id)], part.ty.clone())),
+            KeySource::Column(id) => {
+                Ok(Expr::column(ids[columns.get(*id)], part.ty.base().clone()))
+            }
             KeySource::Expression(stored) => {
                 binder.stored_expr(stored, vec![item_of(other, &table.name, &ids)])
             }

@@ -1,23 +1,28 @@
 //! Typed expressions. The binder makes them over [`ColId`]s, the planner turns those into
 //! positions in a row, and the executor evaluates the same tree.
 
+mod aggregate;
 mod alike;
 mod columns;
+mod domain;
 mod eval;
 mod fold;
 mod implication;
+mod leakproof;
 mod simplify;
 
 use std::sync::Arc;
 
+pub use aggregate::{AggregateCall, AggregateFunction, UserAggregate};
 pub use columns::{ColId, ColumnSet};
+pub use domain::{DomainRule, DomainRules};
 pub use eval::{Scope, call_scalar, compare_rows, set_json_path};
 pub use fold::lower_over_table;
 pub(crate) use fold::{LEAST_SEARCHED_ITEMS, folded};
 pub(crate) use implication::{implies, rejects_null};
-use ledgerline_value::key::Order;
+pub(crate) use leakproof::is_leakproof;
 use ledgerline_value::{
-    Accumulator, Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
+    Builtin, Cast, Comparison, Field, IntOp, NO_TYPMOD, Type, Value, Volatility, row,
 };
 pub(crate) use simplify::{cannot_fail, demanded_of, simplified};
 
@@ -92,6 +97,8 @@ pub enum Kind {
     Fit {
         explicit: bool,
     },
+    /// Gives its argument's value, or fails if that breaks a domain's constraint.
+    Domain(Arc<DomainRules>),
     Greatest,
     Least,
     Array,
@@ -121,62 +128,20 @@ pub enum Kind {
     Grouping,
 }
 
-/// A call of an aggregate function. Its expression's `args` are the arguments, then the sort keys,
-/// then the filter.
-#[derive(Clone)]
-pub struct AggregateCall {
-    pub function: &'static Builtin,
-    pub arguments: usize,
-    /// Each key's position in `args`. A volatile key that is also an earlier input has that one's,
-    /// so that it is computed once, and leaves a null in its own place.
-    pub order: Vec<(usize, Order)>,
-    pub distinct: bool,
-    pub filtered: bool,
-}
-
-impl AggregateCall {
-    pub fn start(&self) -> Accumulator {
-        match self.function.body {
-            ledgerline_value::Body::Aggregate(aggregate) => aggregate.start(),
-            _ => unreachable!("the binder makes these only of aggregates"),
-        }
-    }
-
-    /// Tells whether the aggregate takes a row into account. `inputs` begins with this call's
-    /// inputs.
-    #[inline]
-    pub fn takes(&self, inputs: &[Value]) -> bool {
-        (!self.filtered || inputs[self.width() - 1].is_true())
-            && !(self.function.strict && inputs[..self.arguments].iter().any(Value::is_null))
-    }
-
-    pub fn width(&self) -> usize {
-        self.arguments + self.order.len() + usize::from(self.filtered)
-    }
-
-    /// Whether a group's inputs must be sorted before they are accumulated.
-    pub fn sorts(&self) -> bool {
-        self.distinct || !self.order.is_empty()
-    }
-}
-
-impl PartialEq for AggregateCall {
-    fn eq(&self, other: &AggregateCall) -> bool {
-        std::ptr::eq(self.function, other.function)
-            && (&self.order, self.distinct, self.filtered)
-                == (&other.order, other.distinct, other.filtered)
-    }
-}
-
 impl Expr {
     pub fn new(kind: Kind, args: Vec<Expr>, ty: Type) -> Expr {
         let waits = args.iter().any(|arg| arg.waits)
             || matches!(
                 kind,
                 Kind::Routine(_) | Kind::System(_) | Kind::Subquery(_) | Kind::Subplan(_)
-            );
-        let subquery = if let Kind::Subquery(query) = &kind { query.depth } else { 0 };
-        let depth = args.iter().map(Expr::depth).fold(subquery, usize::max) + 1;
+            )
+            || matches!(&kind, Kind::Domain(rules) if rules.waits());
+        let within = match &kind {
+            Kind::Subquery(query) => query.depth,
+            Kind::Domain(rules) => rules.depth(),
+            _ => 0,
+        };
+        let depth = args.iter().map(Expr::depth).fold(within, usize::max) + 1;
         let depth = u16::try_from(depth).unwrap_or(u16::MAX);
         let size = args.iter().fold(1u32, |size, arg| size.saturating_add(arg.size));
         Expr {
@@ -232,6 +197,17 @@ impl Expr {
     /// Relabels the expression as another type, without converting its value.
     pub(crate) fn with_type(self, ty: Type) -> Expr {
         Expr { ty, typmod: NO_TYPMOD, ..self }
+    }
+
+    /// Relabels a value of a domain as one of its base type.
+    pub(crate) fn into_base(self) -> Expr {
+        let (ty, typmod) = self.ty.base_with(self.typmod);
+        Expr { ty: ty.clone(), typmod, ..self }
+    }
+
+    /// Whether it is a built-in that fills rows from JSON, and so knows nothing of their domains.
+    pub fn fills_rows(&self) -> bool {
+        matches!(self.kind, Kind::Call(it) if it.name.starts_with("json") && it.name.contains("_record"))
     }
 
     /// Returns a reference to a column that holds this expression's value.
@@ -333,6 +309,7 @@ impl Expr {
                 function.volatility
             }
             Kind::Cast(cast) => cast.volatility(),
+            Kind::Domain(rules) => rules.volatility(),
             Kind::System(function) => function.volatility,
             Kind::Routine(function) => function.volatility,
             // One that reads no outer column is run once for the statement.
@@ -384,6 +361,7 @@ impl Expr {
             (Column(a), Column(b)) | (Outer(a), Outer(b)) => a == b,
             (Is(a), Is(b)) => a == b,
             (Among(a), Among(b)) => a == b,
+            (Domain(a), Domain(b)) => a == b,
             (Partition(a), Partition(b)) => a == b,
             (AllFieldsNull(a), AllFieldsNull(b)) => a == b,
             (Compare(a), Compare(b)) | (CompareRows(a), CompareRows(b)) => a == b,

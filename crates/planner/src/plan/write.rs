@@ -7,7 +7,8 @@ use ledgerline_value::{Result, Volatility};
 use super::{Increments, KeyRange, KeyTerm, Need, Op, PlanNode, Planner, late, passed_on};
 use crate::expr::{ColId, ColumnSet, Expr};
 use crate::logical::{
-    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, Write,
+    Action, Assignments, ConflictUpdate, Logical, Merge, MergeClause, MergeStep, Table, ViewCheck,
+    Write,
 };
 use crate::write_rules::Target;
 use ledgerline_catalog::{FIRST_USER_OID, Relation};
@@ -21,6 +22,7 @@ pub struct WritePlan {
     pub returning: Option<Vec<Expr>>,
     /// Whether `returning` reads `xmax`, which then follows the table's columns.
     pub returns_xmax: bool,
+    pub view_checks: Vec<ViewCheck>,
 }
 
 impl WritePlan {
@@ -31,7 +33,7 @@ impl WritePlan {
         let named = [&self.target].into_iter().chain(self.other_targets());
         named.flat_map(|it| it.leaves().iter().chain([it])).any(|target| {
             target.moves.is_some()
-                || target.relation.table().is_some_and(|table| !table.triggers.is_empty())
+                || !target.relation.triggers().is_empty()
                 || target.children.iter().any(|key| acts(key.on_delete) || acts(key.on_update))
         })
     }
@@ -39,6 +41,12 @@ impl WritePlan {
     pub fn has_statement_triggers(&self) -> bool {
         let has = |target: &Target| target.has_statement_triggers;
         has(&self.target) || self.other_targets().iter().any(has)
+    }
+
+    /// Whether anything is computed from a row once that has been written.
+    #[inline]
+    pub fn reads_written_rows(&self) -> bool {
+        self.returning.is_some() || !self.view_checks.is_empty()
     }
 
     /// Whether it writes at most one row.
@@ -142,7 +150,7 @@ pub enum Victims {
 }
 
 /// The rows to change, as a query finds them. Each row of `source` is a row's key, its `tested`
-/// columns, and the other tables' columns.
+/// columns, and the other tables' columns. Unless [`Target::stores_rows`], it has no key.
 pub struct Found {
     pub source: PlanNode,
     /// The table's columns that the conditions read.
@@ -199,7 +207,8 @@ impl Planner<'_> {
     }
 
     pub(crate) fn plan_write(&mut self, write: Write, company: Company) -> Result<WritePlan> {
-        let Write { table, target, action, mut returning, xmax } = write;
+        let Write { table, mut target, action, mut returning, xmax, mut view_checks } = write;
+        self.lower_policy_checks(&table, &mut target)?;
         // The row that expressions will be evaluated over. Other tables may add their columns to it.
         let mut layout = table.columns.clone();
         let action = match action {
@@ -216,6 +225,7 @@ impl Planner<'_> {
                     .unwrap_or_default();
                 let leaf_arbiters = self.leaf_arbiters(&target, &arbiters, takes_any)?;
                 if let Some(update) = &mut update {
+                    self.lower_policy_checks(&table, &mut update.target)?;
                     let both = [&layout[..], &update.excluded].concat();
                     self.lower_assignments(&mut update.assignments, &both)?;
                     update.condition = self.lower_condition_once(update.condition.take(), &both)?;
@@ -237,33 +247,43 @@ impl Planner<'_> {
                 }))
             }
             Action::Change { source, mut recheck, mut assignments } => {
+                let policies = if target.stores_rows { source.policies_of_victims() } else { &[] };
                 // A whole primary key leads straight to the row. Otherwise a query finds the rows, and
                 // must also give whatever the assignments and `RETURNING` read.
-                let victims = match self.by_key(&table, &source)? {
+                let key = if target.stores_rows { self.by_key(&table, &source)? } else { None };
+                let victims = match key {
                     Some((key, rest)) => {
                         recheck = rest;
                         Victims::One(key)
                     }
                     None => {
                         let values = assignments.iter_mut().flatten().map(|(_, value)| value);
-                        for value in values.chain(returning.iter_mut().flatten()) {
+                        // A view's computed columns are returned as its triggers leave them.
+                        let returned =
+                            returning.iter_mut().flatten().filter(|_| target.stores_rows);
+                        for value in values.chain(returned) {
                             *value = late::within_branches(value, &source);
                         }
                         let values = assignments.iter().flatten().map(|(_, value)| value);
                         let later = ColumnSet::read_by(values.chain(returning.iter().flatten()));
-                        Victims::Found(self.find_victims(
-                            &table,
-                            &source,
-                            &recheck,
-                            &later,
-                            &mut layout,
-                        )?)
+                        Victims::Found(if target.stores_rows {
+                            self.find_victims(
+                                &table,
+                                &source,
+                                &[policies, &recheck].concat(),
+                                &later,
+                                &mut layout,
+                            )?
+                        } else {
+                            recheck.clear();
+                            self.find_whole_rows(&source, &later, &mut layout)?
+                        })
                     }
                 };
                 if let Some(assignments) = &mut assignments {
                     self.lower_assignments(assignments, &layout)?;
                 }
-                let recheck = self.lower_condition(&recheck, &layout)?;
+                let recheck = self.lower_guarded(policies, &recheck, &layout)?;
                 let is_alone =
                     !(company.other_reads || company.routines || target.has_statement_triggers);
                 let mut change = Change {
@@ -274,8 +294,8 @@ impl Planner<'_> {
                     leaf_increments: Vec::new(),
                     is_alone,
                 };
-                // An increment does not learn its row's new value, so it cannot serve `RETURNING`.
-                if returning.is_none() {
+                // An increment does not learn its row's new value, so it cannot serve `RETURNING` or a check.
+                if returning.is_none() && view_checks.is_empty() && target.stores_rows {
                     change.increments = Increments::of(&target, &change);
                     let leaves = target.leaves().iter();
                     change.leaf_increments =
@@ -287,9 +307,12 @@ impl Planner<'_> {
                 WriteAction::Merge(Box::new(self.plan_merge(&table, *merge, &mut layout)?))
             }
         };
+        for check in &mut view_checks {
+            check.condition = self.lower(&check.condition, &table.columns)?;
+        }
         layout.extend(xmax);
         let returning = returning.map(|exprs| self.lower_once(&exprs, &layout)).transpose()?;
-        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some() })
+        Ok(WritePlan { target, action, returning, returns_xmax: xmax.is_some(), view_checks })
     }
 
     fn plan_merge(
@@ -298,7 +321,18 @@ impl Planner<'_> {
         merge: Merge<Logical>,
         layout: &mut Vec<ColId>,
     ) -> Result<Merge<Found>> {
-        let Merge { source, on, mut clauses, targets } = merge;
+        let Merge { source, on, mut clauses, mut targets } = merge;
+        for target in &mut targets {
+            self.lower_policy_checks(table, target)?;
+        }
+        // These are tested in turn on a row that has changed, which may be hidden by now.
+        let policies = match &source {
+            Logical::Join { right: rows, .. } | Logical::Filter { input: rows, .. } => {
+                rows.policies_of_victims()
+            }
+            rows => rows.policies_of_victims(),
+        };
+        let on = [policies, &on].concat();
         // Each clause guards its own expressions, and those of the clauses after it.
         for MergeClause { condition, step, .. } in &mut clauses {
             let values: Vec<_> = match step {
@@ -335,7 +369,8 @@ impl Planner<'_> {
     /// Returns the key and the rest of the condition, if that fixes the whole primary key.
     fn by_key(&mut self, table: &Table, source: &Logical) -> Result<Option<(KeyRange, Vec<Expr>)>> {
         let Logical::Filter { input, terms } = source else { return Ok(None) };
-        if !matches!(**input, Logical::Scan(_)) || terms.iter().any(Expr::has_calls) {
+        let Some((_, policies)) = input.as_table() else { return Ok(None) };
+        if policies.iter().chain(terms).any(Expr::has_calls) {
             return Ok(None);
         }
         // With `ONLY`, the key must not lead to a partition.
@@ -346,11 +381,29 @@ impl Planner<'_> {
         if !super::gate::take(&mut filters, &[input]).is_empty() {
             return Ok(None);
         }
-        let access = self.choose_access(table, &Need { filters, ..Need::default() });
+        // A policy may give a part of the key. All of them are tested apart from the rest.
+        let policies = self.simplified(policies);
+        filters.extend_from_slice(&policies);
+        let mut access = self.choose_access(table, &Need { filters, ..Need::default() });
+        access.rest.retain(|it| !policies.contains(it));
         let one = access.index.is_some_and(|index| index.primary)
             && access.range.exact
             && access.range.equal.iter().all(|term| matches!(term, KeyTerm::Value(_)));
         Ok(if one { Some((self.lower_range(access.range)?, access.rest)) } else { None })
+    }
+
+    /// [`Planner::find_victims`] for rows that cannot be fetched by a key.
+    fn find_whole_rows(
+        &mut self,
+        source: &Logical,
+        later: &ColumnSet,
+        layout: &mut Vec<ColId>,
+    ) -> Result<Found> {
+        let tested = (0..layout.len()).collect();
+        layout.extend(later.without(&layout.iter().copied().collect()).iter());
+        let node = self.plan(source, Need::columns(layout.iter().copied().collect()))?;
+        let source = self.project(node, layout.iter().copied().map(passed_on).collect())?;
+        Ok(Found { source, tested, follows_calls: false })
     }
 
     /// Adds to `layout` the other tables' columns that the condition or `later` reads.

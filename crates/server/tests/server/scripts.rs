@@ -52,6 +52,12 @@ async fn scripts_print_the_same_when_every_scan_is_divided() {
         "with_writes",
         "routine_loops",
         "altering_tables",
+        "row_security",
+        "domains",
+        "composite_columns",
+        "writable_views",
+        "instead_of_triggers",
+        "user_aggregates",
     ] {
         let node = Node::writer();
         let force = format!("ALTER DATABASE ledgerline {}", crate::parallel::FORCE);
@@ -72,6 +78,8 @@ macro_rules! scripts {
 scripts!(owners_code name_capture privileges predefined_roles view_security advisories);
 scripts!(transactions settings cursors copy plpgsql routines triggers plans corners row_types);
 scripts!(loading);
+scripts!(gin text_search);
+scripts!(row_security row_security_leaks policy_definitions column_privileges grant_options);
 scripts!(effects select_lists arbiters trigger_columns routine_results with_writes);
 scripts!(stored_text stored_meaning);
 scripts!(inspection listen);
@@ -108,3 +116,9 @@ scripts!(lateral_batches);
 scripts!(volatile_exists);
 scripts!(null_guards);
 scripts!(partitions);
+scripts!(domains);
+scripts!(unlogged);
+scripts!(composite_columns);
+scripts!(bit_strings);
+scripts!(writable_views instead_of_triggers append_only_rules secured_views);
+scripts!(polymorphic user_aggregates);

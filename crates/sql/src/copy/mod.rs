@@ -55,6 +55,9 @@ fn resolve(
 ) -> Result<(Arc<Relation>, Vec<ColumnId>)> {
     let table = cx.catalog.resolve_relation(&cx.path, &name.schemaname, &name.relname)?;
     cx.refuse_foreign_temporary(table.schema)?;
+    if copy.is_from && table.triggers().iter().any(|it| it.instead && it.on_insert) {
+        return Err(SqlError::unsupported("COPY to a view").with_hint("Use INSERT."));
+    }
     if table.definition().is_some()
         || table.sequence().is_some()
         || (copy.is_from && table.table().is_none())
@@ -174,7 +177,18 @@ async fn lock_target(
     loop {
         cx.refresh_catalog().await?;
         let (table, ids) = resolve(cx, copy, name)?;
-        cx.catalog.require(cx.path.role, &*table, Privileges::INSERT)?;
+        cx.catalog.require_on_columns(
+            cx.path.role,
+            &table,
+            Privileges::INSERT,
+            ids.iter().copied(),
+        )?;
+        if cx.catalog.has_row_security(cx.path.role, &table)? {
+            cx.session.settings.admit_policies(&table.name)?;
+            let error =
+                error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");
+            return Err(error.with_hint("Use INSERT statements instead."));
+        }
         if cx.is_read_only(table.oid) {
             bail!(READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");
         }

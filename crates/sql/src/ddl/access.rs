@@ -60,12 +60,17 @@ impl Context {
         for claim in self.catalog.claims_for(self.catalog.object(object.oid()), Some(&object)) {
             self.take_claim(claim).await?;
         }
+        let reshaping = super::composite::Reshaping::prepare(self, &object)?;
         // Another reference to the catalog would have it copied whole for each object.
         self.env.names = None;
         let saved = self.catalog.put(&mut self.txn, object, is_exempt).await;
         self.resolve_path();
         saved?;
-        Ok(self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?)
+        self.session.catalog_memory.cover(self.catalog.uncommitted_bytes())?;
+        match reshaping {
+            Some(reshaping) => reshaping.finish(self).await,
+            None => Ok(()),
+        }
     }
 
     pub(super) async fn erase(&mut self, oid: Oid) -> Result<()> {
@@ -244,7 +249,7 @@ impl Context {
         if self.catalog.class_in(schema, name).is_some() {
             bail!(DUPLICATE_TABLE, "relation \"{name}\" already exists");
         }
-        if self.catalog.enum_in(schema, name).is_some() {
+        if self.catalog.type_in(schema, name).is_some() {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
         Ok(())
@@ -258,16 +263,25 @@ impl Context {
             let mut constraints = others.chain(table.table()).flat_map(Table::constraint_names);
             self.catalog.class_in(table.schema, name).is_some() || constraints.any(|c| c == name)
         };
-        let columns = columns.join("_");
-        let mut name = object_name(&table.name, &columns, label);
-        for attempt in 1.. {
-            if !taken(&name) {
-                break;
-            }
-            name = object_name(&table.name, &columns, &format!("{label}{attempt}"));
-        }
-        name
+        free_name(&table.name, &columns.join("_"), label, taken)
     }
+}
+
+/// Joins the parts into a name, with a number if it would be `taken` without.
+pub(super) fn free_name(
+    owner: &str,
+    columns: &str,
+    label: &str,
+    taken: impl Fn(&str) -> bool,
+) -> String {
+    let mut name = object_name(owner, columns, label);
+    for attempt in 1.. {
+        if !taken(&name) {
+            break;
+        }
+        name = object_name(owner, columns, &format!("{label}{attempt}"));
+    }
+    name
 }
 
 fn is_about_existence(error: &SqlError) -> bool {
@@ -335,4 +349,10 @@ pub(super) fn column_of(relation: &Relation, name: &str) -> Result<ColumnId> {
             "column \"{name}\" of relation \"{}\" does not exist", relation.name
         )
     })
+}
+
+pub(super) fn triggers_mut(
+    relation: &mut Relation,
+) -> Result<&mut Vec<ledgerline_catalog::Trigger>> {
+    relation.triggers_mut().ok_or_else(|| SqlError::internal("only tables and views have triggers"))
 }

@@ -1,7 +1,7 @@
 //! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
 
 use ledgerline_catalog::{
-    Check, ColumnId, ForeignKey, Index, Privileges, ReferentialAction, Relation,
+    Check, ColumnId, ForeignKey, Index, IndexMethod, Privileges, ReferentialAction, Relation,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::bind_stored;
@@ -152,7 +152,8 @@ async fn add_key(
 ) -> Result<()> {
     refuse(constraint.deferrable, "a deferrable unique constraint")?;
     refuse(constraint.without_overlaps, "WITHOUT OVERLAPS")?;
-    let options = index::storage_options(&constraint.indexspace, &constraint.options)?;
+    let options =
+        index::storage_options(IndexMethod::BTree, &constraint.indexspace, &constraint.options)?;
     let primary = constraint.contype() == ConstrType::ConstrPrimary;
     if !constraint.indexname.is_empty() {
         return adopt_index(cx, table, constraint, primary).await;
@@ -246,12 +247,18 @@ async fn add_foreign_key(
             "a foreign key cannot join a temporary and a permanent table"
         );
     }
+    super::unlogged::check_foreign_key(table, &parent)?;
     // Find the columns on both sides, and the parent's index that covers them.
     let role = "referenced in foreign key constraint";
     let columns = column_ids(table, &constraint.fk_attrs, role)?;
     let (parent_index, parent_columns) =
         referenced_key(&parent, column_ids(&parent, &constraint.pk_attrs, role)?)?;
-    cx.catalog.require(cx.path.role, &*parent, Privileges::REFERENCES)?;
+    cx.catalog.require_on_columns(
+        cx.path.role,
+        &parent,
+        Privileges::REFERENCES,
+        parent_columns.iter().copied(),
+    )?;
     cx.lock_object(parent.oid, LockMode::ShareRowExclusive).await?;
     // A running write to a partition does not look for keys that are newer than its plan.
     for partition in cx.catalog.partition_tree(parent.oid) {
@@ -335,8 +342,8 @@ pub(super) fn check_key_types(key: &ForeignKey, child: &Relation, parent: &Relat
     for (column, referenced) in key.columns.iter().zip(&key.parent_columns) {
         let column = &child.columns[*column];
         let referenced = &parent.columns[*referenced];
-        let a = &column.ty;
-        let b = &referenced.ty;
+        let a = column.ty.base();
+        let b = referenced.ty.base();
         if a == b || a.is_integer() && b.is_integer() || is_text(a) && is_text(b) {
             continue;
         }

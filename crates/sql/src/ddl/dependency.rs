@@ -2,8 +2,8 @@
 //! cannot fall out of step with them.
 
 use ledgerline_catalog::{
-    Catalog, ColumnId, DatabaseId, Function, Namer, Object, Oid, Relation, RelationKind, StoredSql,
-    Table,
+    Catalog, ColumnId, DatabaseId, Domain, Function, Namer, Object, Oid, Relation, RelationKind,
+    StoredSql, Table,
 };
 use ledgerline_value::Type;
 
@@ -16,6 +16,9 @@ pub(crate) enum Item {
     Subscription(Oid),
     Schema(Oid),
     Enum(Oid),
+    Domain(Oid),
+    /// A domain, and one of its checks.
+    DomainCheck(Oid, Oid),
     Function(Oid),
     Relation(Oid),
     Column(Oid, ColumnId),
@@ -25,6 +28,8 @@ pub(crate) enum Item {
     Check(Oid, Oid),
     ForeignKey(Oid, Oid),
     Trigger(Oid, Oid),
+    Policy(Oid, Oid),
+    Rule(Oid, Oid),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +55,9 @@ impl Item {
     pub fn relation(self) -> Option<Oid> {
         use Item::*;
         match self {
-            Relation(oid) | Column(oid, _) | Default(oid, _) => Some(oid),
+            Relation(oid) | Column(oid, _) | Default(oid, _) | Policy(oid, _) | Rule(oid, _) => {
+                Some(oid)
+            }
             Index(oid, _) | Check(oid, _) | ForeignKey(oid, _) | Trigger(oid, _) => Some(oid),
             _ => None,
         }
@@ -74,7 +81,13 @@ impl Item {
             Item::Publication(oid) => format!("publication {}", catalog.publication(oid)?.name),
             Item::Subscription(oid) => format!("subscription {}", catalog.subscription(oid)?.name),
             Item::Schema(oid) => format!("schema {}", catalog.schema(oid)?.name),
-            Item::Enum(oid) => format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1)),
+            Item::DomainCheck(domain, oid) => {
+                let check = catalog.domain(domain)?.checks.iter().find(|it| it.oid == oid)?;
+                format!("constraint {}", check.name)
+            }
+            Item::Enum(oid) | Item::Domain(oid) => {
+                format!("type {}", namer.ty(&catalog.type_by_oid(oid)?, -1))
+            }
             Item::Function(oid) => {
                 format!("function {}", namer.function_with_types(catalog.function(oid)?))
             }
@@ -98,10 +111,18 @@ impl Item {
                 let key = table?.foreign_keys.iter().find(|key| key.oid == oid)?;
                 format!("constraint {} on {}", key.name, whole?)
             }
+            Item::Policy(_, oid) => {
+                let policy = relation?.policies().iter().find(|it| it.oid == oid)?;
+                format!("policy {} on {}", policy.name, whole?)
+            }
+            Item::Rule(_, oid) => {
+                let rule = relation?.rules().iter().find(|it| it.oid == oid)?;
+                format!("rule {} on {}", rule.name, whole?)
+            }
             Item::Trigger(_, oid) => {
                 format!(
                     "trigger {} on {}",
-                    table?.triggers.iter().find(|t| t.oid == oid)?.name,
+                    relation?.triggers().iter().find(|t| t.oid == oid)?.name,
                     whole?
                 )
             }
@@ -147,6 +168,9 @@ pub(crate) fn edges(catalog: &Catalog) -> Vec<Edge> {
     for ty in catalog.enum_types() {
         graph.add(Item::Enum(ty.oid), Item::Schema(ty.schema), Link::Normal);
     }
+    for domain in catalog.domains() {
+        graph.domain(domain);
+    }
     for function in catalog.functions() {
         graph.function(function);
     }
@@ -170,6 +194,7 @@ impl Graph<'_> {
         let on = match self.catalog.object(oid) {
             Some(Object::Function(_)) => Item::Function(oid),
             Some(Object::Enum(_)) => Item::Enum(oid),
+            Some(Object::Domain(_)) => Item::Domain(oid),
             Some(_) => Item::Relation(oid),
             None => match self.catalog.index(oid) {
                 Some((table, _)) => Item::Index(table.oid, oid),
@@ -197,13 +222,29 @@ impl Graph<'_> {
         }
     }
 
+    fn domain(&mut self, domain: &Domain) {
+        let item = Item::Domain(domain.oid);
+        self.add(item, Item::Schema(domain.schema), Link::Normal);
+        self.ty(item, &domain.under);
+        if let Some(default) = &domain.default {
+            self.sql(item, default);
+        }
+        for check in &domain.checks {
+            let part = Item::DomainCheck(domain.oid, check.oid);
+            self.add(part, item, Link::Automatic);
+            self.sql(part, &check.expression);
+        }
+    }
+
     fn function(&mut self, function: &Function) {
         let item = Item::Function(function.oid);
         self.add(item, Item::Schema(function.schema), Link::Normal);
-        self.ty(item, &function.returns);
+        function.types().for_each(|ty| self.ty(item, ty));
+        for oid in function.aggregate.iter().flat_map(|it| it.routines()) {
+            self.object(item, oid);
+        }
         function.bound.iter().flat_map(|body| &body.uses).for_each(|oid| self.object(item, *oid));
         for parameter in &function.parameters {
-            self.ty(item, &parameter.ty);
             if let Some(default) = &parameter.default {
                 self.sql(item, default);
             }
@@ -259,7 +300,21 @@ impl Graph<'_> {
                 self.columns(item, source.relation, &source.read, Link::Normal);
             }
         }
-        // Each column, index, constraint and trigger of a table has dependencies of its own.
+        for trigger in relation.triggers() {
+            let item = Item::Trigger(oid, trigger.oid);
+            self.object(item, trigger.function);
+            self.columns(item, oid, &trigger.update_columns, Link::Normal);
+            if let Some(when) = &trigger.when {
+                self.sql(item, when);
+                self.columns(item, oid, &when.columns, Link::Normal);
+            }
+        }
+        for (id, column) in relation.live_columns().filter(|_| relation.view().is_some()) {
+            if let Some(default) = &column.default {
+                self.sql(Item::Default(oid, id), default);
+            }
+        }
+        // Each column, index and constraint of a table has dependencies of its own.
         let Some(table) = relation.table() else { return };
         self.partitioning(relation, table);
         for (id, column) in relation.live_columns() {
@@ -289,13 +344,13 @@ impl Graph<'_> {
             self.columns(item, oid, &key.columns, Link::Automatic);
             self.add(item, Item::Index(key.parent, key.parent_index), Link::Normal);
         }
-        for trigger in &table.triggers {
-            let item = Item::Trigger(oid, trigger.oid);
-            self.object(item, trigger.function);
-            self.columns(item, oid, &trigger.update_columns, Link::Normal);
-            if let Some(when) = &trigger.when {
-                self.sql(item, when);
-                self.columns(item, oid, &when.columns, Link::Normal);
+        for policy in relation.policies() {
+            let item = Item::Policy(oid, policy.oid);
+            for condition in policy.conditions() {
+                self.sql(item, &condition.text);
+                for &(relation, id) in &condition.reads {
+                    self.add(item, Item::Column(relation, id), Link::Normal);
+                }
             }
         }
     }

@@ -9,7 +9,7 @@ use ledgerline_value::{Result, SqlError, Type, bail, error, state};
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType, TruncateStmt};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of};
+use super::access::{plain_table_of, refuse_system_relation, table_mut, table_of, triggers_mut};
 use super::dependency::{Edge, Item, Link, edges};
 use super::syntax::{Name, each, parts, required};
 use super::{
@@ -32,7 +32,10 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
             cx.look_up(|cx| target::find_or_miss(cx, kind, object, statement.missing_ok));
         if let Err(error) = &mut found
             && error.state == state::UNDEFINED_TABLE
-            && kind != ObjectType::ObjectTrigger
+            && !matches!(
+                kind,
+                ObjectType::ObjectTrigger | ObjectType::ObjectPolicy | ObjectType::ObjectRule
+            )
         {
             let noun = target::keywords(kind).to_lowercase();
             let name = parts(object).pop();
@@ -56,6 +59,9 @@ pub(super) async fn drop(cx: &mut Context, statement: &DropStmt) -> Result<()> {
 }
 
 fn check_droppable(cx: &Context, kind: ObjectType, item: Item) -> Result<()> {
+    if let (Item::Function(oid), ObjectType::ObjectFunction) = (item, kind) {
+        required(&cx.catalog.function(oid))?.require_plain()?;
+    }
     if let Item::Function(oid) = item
         && let Some(name) = &required(&cx.catalog.function(oid))?.extension
     {
@@ -104,6 +110,7 @@ fn owns_schema_of(cx: &Context, item: Item) -> bool {
         Item::Relation(oid) | Item::Index(oid, _) => catalog.relation(oid).map(|r| r.schema),
         Item::Function(oid) => catalog.function(oid).map(|function| function.schema),
         Item::Enum(oid) => catalog.enum_type(oid).map(|ty| ty.schema),
+        Item::Domain(oid) => catalog.domain(oid).map(|domain| domain.schema),
         _ => None,
     };
     let schema = schema.and_then(|schema| catalog.schema(schema));
@@ -261,7 +268,11 @@ async fn remove_all(cx: &mut Context, mut doomed: Vec<Item>) -> Result<()> {
                 catalog.relation(table).and_then(|table| table.table()?.primary_key.as_ref());
             u8::from(first.is_some_and(|key| key.oid == oid))
         }
-        Item::Default(..) | Item::Check(..) | Item::ForeignKey(..) | Item::Trigger(..) => 0,
+        Item::DomainCheck(..)
+        | Item::Default(..)
+        | Item::Check(..)
+        | Item::ForeignKey(..)
+        | Item::Trigger(..) => 0,
         _ => 2,
     });
     for item in &doomed {
@@ -310,7 +321,10 @@ async fn remove(cx: &mut Context, item: Item) -> Result<()> {
             publication::forget_member(cx, oid).await?;
             cx.erase(oid).await
         }
-        Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => cx.erase(oid).await,
+        Item::DomainCheck(domain, check) => super::domain::drop_check(cx, domain, check).await,
+        Item::Domain(oid) | Item::Enum(oid) | Item::Function(oid) | Item::Publication(oid) => {
+            cx.erase(oid).await
+        }
         Item::Subscription(oid) => super::subscription::remove_if_slotless(cx, oid).await,
         Item::Relation(oid) => {
             // A statement may name a relation twice.
@@ -348,7 +362,9 @@ async fn remove_part(cx: &mut Context, relation: &mut Relation, part: Item) -> R
         }
         Item::Check(_, oid) => table_mut(relation)?.checks.retain(|check| check.oid != oid),
         Item::ForeignKey(_, oid) => table_mut(relation)?.foreign_keys.retain(|key| key.oid != oid),
-        Item::Trigger(_, oid) => table_mut(relation)?.triggers.retain(|trigger| trigger.oid != oid),
+        Item::Policy(_, oid) => _ = super::policy::remove(relation, oid)?,
+        Item::Trigger(_, oid) => triggers_mut(relation)?.retain(|trigger| trigger.oid != oid),
+        Item::Rule(_, oid) => table_mut(relation)?.rules.retain(|rule| rule.oid != oid),
         Item::Index(_, oid) => {
             let old = relation.clone();
             let table = table_mut(relation)?;

@@ -1,108 +1,48 @@
 //! `GRANT` and `REVOKE` on objects, and `ALTER DEFAULT PRIVILEGES`.
 
 use ledgerline_catalog::{
-    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind, denied,
+    Database, DefaultGrants, Grant, Object, ObjectClass, Oid, Privileges, RelationKind,
 };
-use ledgerline_value::{Result, SqlError, SqlState, bail, error};
+use ledgerline_value::{Result, SqlError, SqlState, bail};
 use pg_query::NodeEnum;
 use pg_query::protobuf::{AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType};
 
 use super::access::{refuse_system_relation, refuse_system_schema};
+use super::access_list::{Change, revoke_dependents, warn_of_rest};
 use super::owner::object_of;
 use super::syntax::{argument, each, options, refuse, required, strings};
 use super::target;
 use crate::Context;
-use crate::session::Severity;
-
-/// What a statement does to each access list.
-struct Change {
-    is_grant: bool,
-    grantees: Vec<Oid>,
-    /// `None` for `ALL`.
-    privileges: Option<Privileges>,
-}
-
-impl Change {
-    fn of(cx: &Context, statement: &GrantStmt) -> Result<Change> {
-        refuse(statement.grant_option, "GRANT OPTION")?;
-        if let Some(grantor) = &statement.grantor {
-            refuse(cx.specified_role(grantor)? != cx.path.role, "GRANTED BY another role")?;
-        }
-        let mut privileges = None;
-        for named in each!(statement.privileges, AccessPriv) {
-            refuse(!named.cols.is_empty(), "a privilege on columns")?;
-            let Some(privilege) = Privileges::from_keyword(&named.priv_name) else {
-                bail!(SYNTAX_ERROR, "unrecognized privilege type \"{}\"", named.priv_name);
-            };
-            privileges = Some(privilege.with(privileges.unwrap_or_default()));
-        }
-        let grantees = each!(statement.grantees, RoleSpec).map(|spec| cx.grantee(spec));
-        Ok(Change {
-            is_grant: statement.is_grant,
-            grantees: grantees.collect::<Result<_>>()?,
-            privileges,
-        })
-    }
-
-    fn apply(&self, grants: &mut Vec<Grant>, possible: Privileges, noun: &str) -> Result<()> {
-        let privileges = self.privileges.unwrap_or(possible);
-        if let Some(keyword) = privileges.without(possible).keywords().next() {
-            return Err(invalid_grant(format!("invalid privilege type {keyword} for {noun}")));
-        }
-        for &grantee in &self.grantees {
-            if self.is_grant {
-                Grant { grantee, privileges }.add_to(grants);
-            } else if let Some(grant) = grants.iter_mut().find(|grant| grant.grantee == grantee) {
-                grant.privileges = grant.privileges.without(privileges);
-            }
-        }
-        grants.retain(|grant| grant.privileges != Privileges::NONE);
-        Ok(())
-    }
-}
 
 /// Makes the error 0LP01, `invalid_grant_operation`.
 pub(super) fn invalid_grant(message: String) -> SqlError {
     SqlError::new(SqlState::parse("0LP01").expect("a well-formed code"), message)
 }
 
-/// Returns the warning for a role that has some privilege on an object, but does not own it.
-fn left_unchanged(name: &str, is_grant: bool) -> SqlError {
-    match is_grant {
-        true => error!(PRIVILEGE_NOT_GRANTED, "no privileges were granted for \"{name}\""),
-        false => error!(PRIVILEGE_NOT_REVOKED, "no privileges could be revoked for \"{name}\""),
-    }
-}
-
 pub(super) async fn grant(cx: &mut Context, statement: &GrantStmt) -> Result<()> {
     let change = Change::of(cx, statement)?;
-    for mut object in cx.look_up_objects(|cx| objects(cx, statement))? {
+    for object in cx.look_up_objects(|cx| objects(cx, statement))? {
         match &object {
             Object::Relation(relation) => {
                 refuse(relation.kind == RelationKind::Composite, "a privilege on a type")?;
                 refuse_system_relation(relation)?
             }
             Object::Schema(schema) => refuse_system_schema(schema)?,
-            Object::Enum(_) => return Err(SqlError::unsupported("a privilege on a type")),
+            Object::Enum(_) | Object::Domain(_) => {
+                return Err(SqlError::unsupported("a privilege on a type"));
+            }
             _ => {}
         }
-        let secured = *required(&object.secured())?;
-        let (noun, name) = secured.noun_and_name();
-        if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
-            if cx.catalog.privileges(cx.path.role, secured) == Privileges::NONE {
-                return Err(denied(secured));
-            }
-            cx.session.notice(Severity::Warning, left_unchanged(name, change.is_grant));
+        let changed = change.apply(cx, &object)?;
+        // A role that may change nothing takes no lock.
+        if changed == object
+            && !cx.catalog.acts_as(cx.path.role, required(&object.secured())?.owner())
+        {
             continue;
         }
-        let mut grants = secured.grants();
-        change.apply(&mut grants, secured.all_privileges(), noun)?;
-        if let Some((_, acl)) = object.owner_and_acl_mut() {
-            *acl = Some(grants);
-        }
-        match change.is_grant {
-            true => cx.save(object).await?,
-            false => cx.save_revoked(object).await?,
+        match statement.is_grant {
+            true => cx.save(changed).await?,
+            false => cx.save_revoked(changed).await?,
         }
     }
     Ok(())
@@ -139,21 +79,24 @@ fn objects(cx: &Context, statement: &GrantStmt) -> Result<Vec<Object>> {
 
 /// Takes these roles off every access list that the current role may change.
 pub(super) async fn revoke_everything(cx: &mut Context, roles: &[Oid]) -> Result<()> {
-    let listed = |grant: &Grant| roles.contains(&grant.grantee);
-    let grants_to_them = |object: &&Object| {
-        object.secured().is_some_and(|secured| secured.acl().iter().flatten().any(listed))
-    };
+    let listed = |grant: &Grant| grant.roles().any(|role| roles.contains(&role));
+    let grants_to_them = |object: &&Object| object.roles_in_grants().any(|it| roles.contains(&it));
     let find = |cx: &Context| Ok(cx.catalog.objects().filter(grants_to_them).cloned().collect());
     for mut object in cx.look_up_objects(find)? {
         let secured = *required(&object.secured())?;
         if !cx.catalog.acts_as(cx.path.role, secured.owner()) {
             let (_, name) = secured.noun_and_name();
-            cx.session.notice(Severity::Warning, left_unchanged(name, false));
+            warn_of_rest(cx, &format!("\"{name}\""), false, Privileges::NONE);
             continue;
         }
+        let old = object.clone();
         if let Some((_, Some(grants))) = object.owner_and_acl_mut() {
             grants.retain(|grant| !listed(grant));
         }
+        for grants in object.column_grants_mut() {
+            grants.retain(|grant| !listed(grant));
+        }
+        revoke_dependents(&cx.catalog, &old, &mut object);
         cx.save(object).await?;
     }
     let mut database = Database::clone(cx.catalog.database());
@@ -221,7 +164,7 @@ pub(super) async fn alter_defaults(
                 Some(at) => all.remove(at),
                 None => DefaultGrants::new(0, role, schema, class),
             };
-            change.apply(&mut defaults.grants, class.all_privileges(), "this kind of object")?;
+            change.apply_to_defaults(&mut defaults.grants, class.all_privileges())?;
             if defaults.changes_nothing() {
                 continue;
             }

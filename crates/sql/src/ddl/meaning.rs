@@ -85,6 +85,7 @@ fn name(object: &Object) -> (Option<Oid>, &str) {
         Object::Relation(it) => (Some(it.schema), &it.name),
         Object::Function(it) => (Some(it.schema), &it.name),
         Object::Enum(it) => (Some(it.schema), &it.name),
+        Object::Domain(it) => (Some(it.schema), &it.name),
     }
 }
 
@@ -95,19 +96,26 @@ fn texts(object: &Object) -> Vec<(Item, &StoredSql)> {
         let defaults = function.parameters.iter().filter_map(|it| it.default.as_ref());
         all.extend(defaults.map(|it| (Item::Function(oid), it)));
     }
+    if let Object::Domain(domain) = object {
+        all.extend(domain.default.iter().map(|it| (Item::Domain(oid), it)));
+        all.extend(domain.checks.iter().map(|it| (Item::DomainCheck(oid, it.oid), &it.expression)));
+    }
     let Object::Relation(relation) = object else { return all };
     all.extend(relation.definition().map(|view| (Item::Relation(oid), &view.query)));
     for (id, column) in relation.live_columns() {
         let item = if column.generated { Item::Column(oid, id) } else { Item::Default(oid, id) };
         all.extend(column.default.as_ref().map(|it| (item, it)));
     }
+    for trigger in relation.triggers() {
+        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
+    }
     let Some(table) = relation.table() else { return all };
     all.extend(table.checks.iter().map(|it| (Item::Check(oid, it.oid), &it.expression)));
     for index in table.all_indexes() {
         all.extend(index.expressions().map(|it| (Item::Index(oid, index.oid), it)));
     }
-    for trigger in &table.triggers {
-        all.extend(trigger.when.as_ref().map(|it| (Item::Trigger(oid, trigger.oid), it)));
+    for policy in relation.policies() {
+        all.extend(policy.conditions().map(|it| (Item::Policy(oid, policy.oid), &it.text)));
     }
     all
 }
@@ -122,6 +130,9 @@ struct Sense {
 
 fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
     let (choices, outputs) = bind_text(cx, item, stored)?;
+    if let Item::Policy(..) = item {
+        return Ok(Sense { reads: choices.traced_reads(), outputs });
+    }
     if !matches!(item, Item::Relation(_)) {
         return Ok(Sense { reads: choices.reads, outputs });
     }
@@ -133,6 +144,9 @@ fn sense(cx: &Context, item: Item, stored: &StoredSql) -> Result<Sense> {
 
 /// Binds a text as its readers will. Returns the binder's choices, and the types of a query's outputs.
 fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choices>, Vec<Oid>)> {
+    if let Item::Policy(table, _) = item {
+        return Ok((super::policy::bind_stored(cx, table, stored)?, Vec::new()));
+    }
     let unnoted = || SqlError::internal("the binder noted no choices");
     let table = item.relation().and_then(|oid| cx.catalog.relation(oid)).map(|it| &**it);
     let versions =
@@ -146,6 +160,11 @@ fn bind_text(cx: &Context, item: Item, stored: &StoredSql) -> Result<(Box<Choice
         return Ok((plan.choices.ok_or_else(unnoted)?, outputs));
     }
     let row = table.filter(|_| !matches!(item, Item::Trigger(..) | Item::Default(..)));
+    let value_row = match item {
+        Item::DomainCheck(oid, _) => cx.catalog.domain(oid).map(|it| it.value_row()),
+        _ => None,
+    };
+    let row = row.or(value_row.as_ref());
     let node = parse_expression(&stored.sql)?;
     let scalar = Scalar::compile_over(cx, binder, &node, row, "a stored expression")?;
     Ok((scalar.choices.ok_or_else(unnoted)?, Vec::new()))

@@ -5,20 +5,25 @@
 //! and survives failover exactly as any other write does. `catalog/README.md` has the argument.
 
 mod access;
+mod access_list;
+mod aggregate;
 mod alter;
 mod attempt;
 pub(crate) mod bound_body;
 pub(crate) mod captured;
 mod column;
+mod composite;
 mod concurrently;
 mod constraint;
 mod database;
 mod deparse;
 pub(crate) mod dependency;
+mod domain;
 mod drop;
 mod enums;
 pub(crate) mod extension;
 mod function;
+mod gin;
 mod grant;
 pub(crate) mod index;
 pub(crate) mod large_load;
@@ -30,11 +35,13 @@ mod old_snapshot;
 mod owner;
 mod partition;
 mod pin;
+mod policy;
 mod publication;
 mod rename;
 mod retype;
 mod rewrite;
 mod role;
+mod rule;
 mod schema;
 mod sequence;
 mod stored_sql;
@@ -44,6 +51,7 @@ mod table;
 mod target;
 pub(crate) mod temporary;
 mod trigger;
+mod unlogged;
 pub(crate) mod upgrade;
 mod vacuum_full;
 mod view;
@@ -173,9 +181,17 @@ async fn change(
         AlterSeqStmt(it) => Box::pin(sequence::alter(cx, it)),
         CreateEnumStmt(it) => Box::pin(enums::create(cx, it)),
         AlterEnumStmt(it) => Box::pin(enums::alter(cx, it)),
+        CreateDomainStmt(it) => Box::pin(domain::create(cx, it)),
+        AlterDomainStmt(it) => Box::pin(domain::alter(cx, it)),
         CreateFunctionStmt(it) => Box::pin(function::create(cx, it, None)),
+        DefineStmt(it) if it.kind() == ObjectType::ObjectAggregate => {
+            Box::pin(aggregate::create(cx, it))
+        }
         AlterFunctionStmt(it) => Box::pin(function::alter(cx, it)),
         CreateTrigStmt(it) => Box::pin(trigger::create(cx, it)),
+        CreatePolicyStmt(it) => Box::pin(policy::create(cx, it)),
+        AlterPolicyStmt(it) => Box::pin(policy::alter(cx, it)),
+        RuleStmt(it) => Box::pin(rule::create(cx, it)),
         CreateSchemaStmt(it) => Box::pin(schema::create(cx, it)),
         DropStmt(it) => Box::pin(drop::drop(cx, it)),
         TruncateStmt(it) => Box::pin(drop::truncate(cx, it)),
@@ -219,6 +235,8 @@ fn tag(statement: &NodeEnum) -> String {
         RenameStmt(it) => match it.rename_type() {
             ObjectType::ObjectColumn => return of("ALTER", it.relation_type()),
             ObjectType::ObjectTabconstraint => "ALTER TABLE",
+            ObjectType::ObjectAttribute => "ALTER TYPE",
+            ObjectType::ObjectDomconstraint => "ALTER DOMAIN",
             kind => return of("ALTER", kind),
         },
         DefineStmt(it) => return of("CREATE", it.kind()),

@@ -67,6 +67,7 @@ pub(super) fn object_of(catalog: &Catalog, item: Item) -> Result<Object> {
         Item::Database(id) => id.0,
         Item::Schema(oid)
         | Item::Enum(oid)
+        | Item::Domain(oid)
         | Item::Function(oid)
         | Item::Relation(oid)
         | Item::Publication(oid)
@@ -83,6 +84,7 @@ pub(super) fn item_of(object: &Object) -> Item {
         Object::Relation(relation) => Item::Relation(relation.oid),
         Object::Function(function) => Item::Function(function.oid),
         Object::Enum(ty) => Item::Enum(ty.oid),
+        Object::Domain(domain) => Item::Domain(domain.oid),
         Object::Publication(publication) => Item::Publication(publication.oid),
         Object::Subscription(subscription) => Item::Subscription(subscription.oid),
         Object::Role(role) => Item::Role(role.oid),
@@ -94,7 +96,11 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
         bail!(INSUFFICIENT_PRIVILEGE, "the owner of a subscription must be a superuser");
     }
     if let Some((owner, acl)) = object.owner_and_acl_mut() {
+        let former = *owner;
         give(owner, acl, role);
+        for grants in object.column_grants_mut() {
+            replace_owner(grants, former, role);
+        }
     }
     cx.save(object).await
 }
@@ -102,12 +108,16 @@ async fn set_owner(cx: &mut Context, mut object: Object, role: Oid) -> Result<()
 /// Makes `role` the owner. The new owner takes the old one's place in the access list too.
 pub(super) fn give(owner: &mut Oid, acl: &mut Acl, role: Oid) {
     if let Some(grants) = acl {
-        for Grant { grantee, privileges } in std::mem::take(grants) {
-            let grantee = if grantee == *owner { role } else { grantee };
-            Grant { grantee, privileges }.add_to(grants);
-        }
+        replace_owner(grants, *owner, role);
     }
     *owner = role;
+}
+
+fn replace_owner(grants: &mut Vec<Grant>, old: Oid, new: Oid) {
+    for grant in std::mem::take(grants) {
+        let grantee = if grant.grantee == old { new } else { grant.grantee };
+        Grant { grantee, grantor: grant.grantor.filter(|it| *it != new), ..grant }.add_to(grants);
+    }
 }
 
 /// Returns the listed roles, which the current role must be able to act as.
@@ -152,5 +162,6 @@ pub(super) async fn drop_owned(cx: &mut Context, statement: &DropOwnedStmt) -> R
     let mut items: Vec<Item> = owned_by(cx, &roles)?.iter().map(item_of).collect();
     items.retain(|item| !matches!(item, Item::Database(_)));
     drop::items(cx, items, statement.behavior() == DropBehavior::DropCascade).await?;
+    super::policy::forget_roles(cx, &roles).await?;
     grant::revoke_everything(cx, &roles).await
 }

@@ -1,8 +1,8 @@
 //! `ALTER … RENAME`, `ALTER … SET SCHEMA` and `COMMENT ON`.
 
 use ledgerline_catalog::{
-    Database, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role, Schema,
-    Subscription,
+    Database, Domain, EnumType, Function, Index, Oid, Privileges, Publication, Relation, Role,
+    Schema, Subscription,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_value::{Result, SqlError, bail};
@@ -10,13 +10,13 @@ use pg_query::protobuf::{
     AlterObjectSchemaStmt, CommentStmt, Node, ObjectType, RangeVar, RenameStmt,
 };
 
-use super::access::{table_mut, table_of};
+use super::access::{table_mut, table_of, triggers_mut};
 use super::dependency::Item;
 use super::syntax::{Name, parts, refuse, required};
 use super::table::check_column_name;
 use super::{
-    extension, function, partition, publication, role, schema, stored_sql, subscription, target,
-    view,
+    domain, extension, function, partition, publication, role, schema, stored_sql, subscription,
+    target, view,
 };
 use crate::Context;
 
@@ -39,13 +39,18 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
     let kind = statement.rename_type();
     let old = &statement.subname;
     let new = &statement.newname;
-    refuse(kind == ObjectAttribute, "changing the fields of a type")?;
+
     // Find what is to be renamed.
     let item = match kind {
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
+        ObjectAttribute | ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy
+        | ObjectRule => {
             let table = cx.look_up_relation(Name::of(cx, required(&statement.relation)?)?);
             let Some(table) = cx.or_skip(statement.missing_ok, table)? else { return Ok(()) };
             target::member(&table, kind, old)?
+        }
+        ObjectDomconstraint => {
+            let name = parts(required(&statement.object)?);
+            cx.look_up(|cx| domain::find_check(cx, &name, old))?
         }
         ObjectDatabase => return super::database::rename(cx, old, new).await,
         ObjectSchema => Item::Schema(cx.find_schema(old)?.oid),
@@ -89,7 +94,8 @@ pub(super) async fn rename(cx: &mut Context, statement: &RenameStmt) -> Result<(
             subscription::check_new_name(cx, new)?;
             cx.save(Subscription { name: new.clone(), ..subscription::draft(cx, oid)? }).await?;
         }
-        Item::Relation(_) | Item::Function(_) | Item::Enum(_) => {
+        Item::DomainCheck(oid, check) => domain::rename_check(cx, oid, check, new).await?,
+        Item::Relation(_) | Item::Function(_) | Item::Enum(_) | Item::Domain(_) => {
             relocate(cx, item, None, Some(new)).await?;
         }
         part => {
@@ -126,10 +132,12 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         stored_sql::rename_column(relation, &old, new)?;
         return view::rename_outputs(relation);
     }
+    if let Item::Policy(_, oid) = part {
+        return super::policy::rename(relation, oid, new);
+    }
     let (noun, taken) = match part {
-        Item::Trigger(..) => {
-            ("trigger", table_of(relation)?.triggers.iter().any(|t| t.name == new))
-        }
+        Item::Trigger(..) => ("trigger", relation.triggers().iter().any(|t| t.name == new)),
+        Item::Rule(..) => ("rule", relation.rules().iter().any(|it| it.name == new)),
         Item::Index(..) => ("constraint", cx.require_free(schema, new).map(|()| false)?),
         _ => ("constraint", table_of(relation)?.constraint_names().any(|name| name == new)),
     };
@@ -137,9 +145,10 @@ fn rename_part(cx: &Context, relation: &mut Relation, part: Item, new: &str) -> 
         bail!(DUPLICATE_OBJECT, "{noun} \"{new}\" for relation \"{table_name}\" already exists");
     }
     *name_and_comment(relation, part, true)?.0 = new.to_owned();
-    let table = table_mut(relation)?;
-    table.checks.sort_by(|a, b| a.name.cmp(&b.name));
-    table.triggers.sort_by(|a, b| a.name.cmp(&b.name));
+    if let Some(table) = relation.table_mut() {
+        table.checks.sort_by(|a, b| a.name.cmp(&b.name));
+    }
+    triggers_mut(relation)?.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(())
 }
 
@@ -167,9 +176,16 @@ fn name_and_comment(
             let key = table_mut(relation)?.foreign_keys.iter_mut().find(|key| key.oid == oid);
             key.map(|key| (&mut key.name, &mut key.comment))
         }
+        Item::Policy(_, oid) => {
+            let mut policies = table_mut(relation)?.row_security.policies.iter_mut();
+            policies.find(|it| it.oid == oid).map(|it| (&mut it.name, &mut it.comment))
+        }
+        Item::Rule(_, oid) => {
+            let rule = table_mut(relation)?.rules.iter_mut().find(|rule| rule.oid == oid);
+            rule.map(|rule| (&mut rule.name, &mut rule.comment))
+        }
         Item::Trigger(_, oid) => {
-            let trigger =
-                table_mut(relation)?.triggers.iter_mut().find(|trigger| trigger.oid == oid);
+            let trigger = triggers_mut(relation)?.iter_mut().find(|trigger| trigger.oid == oid);
             trigger.map(|trigger| (&mut trigger.name, &mut trigger.comment))
         }
         _ => None,
@@ -240,6 +256,12 @@ async fn relocate(
             super::enums::check_new_name(cx, schema, &name)?;
             cx.save(EnumType { schema, name, ..old }).await
         }
+        Item::Domain(oid) => {
+            let old = domain::draft(cx, oid)?;
+            let Some((schema, name)) = place(old.schema, &old.name)? else { return Ok(()) };
+            super::enums::check_new_name(cx, schema, &name)?;
+            cx.save(Domain { schema, name, ..old }).await
+        }
         _ => bail!(WRONG_OBJECT_TYPE, "cannot change schema of {}", item.describe(&cx.namer())),
     }
 }
@@ -273,6 +295,10 @@ pub(super) async fn comment(cx: &mut Context, statement: &CommentStmt) -> Result
         }
         Item::Schema(oid) => {
             cx.save(Schema { comment, ..Schema::clone(required(&catalog.schema(oid))?) }).await
+        }
+        Item::Domain(oid) => cx.save(Domain { comment, ..domain::draft(cx, oid)? }).await,
+        Item::DomainCheck(oid, check) => {
+            domain::change_check(cx, oid, check, |it| it.comment = comment).await
         }
         Item::Enum(oid) => {
             cx.save(EnumType { comment, ..EnumType::clone(required(&catalog.enum_type(oid))?) })

@@ -50,7 +50,6 @@ pub(super) async fn new_table(
     storage: &[Node],
     on_commit: OnCommitAction,
 ) -> Result<Option<Relation>> {
-    refuse(target.relpersistence == "u", "an unlogged table")?;
     let name = Name::of(cx, target)?;
     let schema = cx.relation_schema(name.schema, target.relpersistence == "t").await?;
     let on_commit = match on_commit {
@@ -66,7 +65,9 @@ pub(super) async fn new_table(
         return Ok(None);
     }
     let options = storage_options(storage)?;
-    let table = Table { options, on_commit, ..Table::new(cx.txn.create_tree().await.sql()?) };
+    let unlogged = super::unlogged::is_declared(cx, target, schema)?;
+    let table =
+        Table { options, on_commit, unlogged, ..Table::new(cx.txn.create_tree().await.sql()?) };
     new_relation(cx, schema, name.name, Vec::new(), RelationKind::Table(table)).map(Some)
 }
 
@@ -172,11 +173,15 @@ pub(super) async fn create_type(cx: &mut Context, statement: &CompositeTypeStmt)
         ..new_relation(cx, schema, name, Vec::new(), RelationKind::Composite)?
     };
     for definition in each!(statement.coldeflist, ColumnDef) {
-        // Unlike a column, a field cannot be a serial.
-        cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
-        declare_column(cx, &mut ty, definition)?;
+        declare_field(cx, &mut ty, definition)?;
     }
     cx.save(ty).await
+}
+
+pub(super) fn declare_field(cx: &Context, ty: &mut Relation, definition: &ColumnDef) -> Result<()> {
+    // Unlike a column, a field cannot be a serial.
+    cx.catalog.resolve_type(&cx.path, required(&definition.type_name)?)?;
+    declare_column(cx, ty, definition).map(drop)
 }
 
 /// Returns the type of a column, and whether it was spelt as a serial.
@@ -204,9 +209,13 @@ pub(super) fn column_type(
 }
 
 pub(super) fn check_storable(column: &str, ty: &Type) -> Result<()> {
-    let element = ty.element().unwrap_or(ty);
-    refuse(element.category() == Category::Composite, "a column of a composite type")?;
-    refuse(element.is_reg(), "a column of an object identifier type")?;
+    let element = ty.innermost();
+    refuse(element.oid() == Type::Record.oid(), "a column of an unnamed row type")?;
+    // Only configurations have oids and names that never change.
+    refuse(
+        ty.any_part(&mut |part| part.is_reg() && *part != Type::RegConfig),
+        "a column of an object identifier type",
+    )?;
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         bail!(INVALID_TABLE_DEFINITION, "column \"{column}\" has pseudo-type {ty}");
     }
@@ -374,6 +383,7 @@ fn copy_columns(
             statistics: -1,
             commutative: None,
             identity: None,
+            grants: Vec::new(),
             default: column.default.clone().filter(|_| keeps_default),
             comment: column.comment.clone().filter(|_| includes(including::COMMENTS)),
             ..column.clone()
@@ -447,8 +457,7 @@ pub(super) fn columns_of_query(plan: &Plan, names: &[&str]) -> Result<Vec<Column
     let mut columns = Vec::new();
     for (position, output) in outputs.iter().enumerate() {
         let name = names.get(position).copied().unwrap_or(&output.name);
-        let element = output.ty.element().unwrap_or(&output.ty);
-        if !element.is_reg() {
+        if !output.ty.innermost().is_reg() {
             check_storable(name, &output.ty)?;
         }
         push_column(&mut columns, Column::new(name, output.ty.clone(), output.typmod))?;

@@ -37,11 +37,11 @@ pub(super) fn find_or_miss(
         ObjectMatview | ObjectTable | ObjectView | ObjectSequence | ObjectIndex => {
             class(cx, Name::from_parts(cx, &parts)?, kind)
         }
-        ObjectColumn | ObjectTabconstraint | ObjectTrigger => {
+        ObjectColumn | ObjectTabconstraint | ObjectTrigger | ObjectPolicy | ObjectRule => {
             let (table, name) = Name::with_member(cx, &parts)?;
             member(&*cx.find_relation(table)?, kind, name)
         }
-        ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
+        ObjectAggregate | ObjectFunction | ObjectProcedure | ObjectRoutine => match &object.node {
             Some(NodeEnum::ObjectWithArgs(function)) => routine(cx, kind, function),
             _ => Err(SqlError::internal("a function without its arguments")),
         },
@@ -49,12 +49,18 @@ pub(super) fn find_or_miss(
             let name = Name::from_parts(cx, &parts)?;
             let item = match cx.find_relation(name) {
                 Ok(it) if relation_kind(&it) == kind => Item::Relation(it.oid),
-                _ => enum_type(cx, name, kind)?,
+                _ => enum_or_domain(cx, name, kind)?,
             };
             let is_array =
                 matches!(&object.node, Some(NodeEnum::TypeName(it)) if !it.array_bounds.is_empty());
             refuse(is_array, "an array type apart from its element").map(|()| item)
         }
+        ObjectDomconstraint => match &object.node {
+            Some(NodeEnum::List(list)) if list.items.len() == 2 => {
+                super::domain::find_check(cx, &self::parts(&list.items[0]), &parts.concat())
+            }
+            _ => Err(SqlError::internal("a constraint without its domain")),
+        },
         ObjectSchema => Ok(Item::Schema(cx.find_schema(&parts.concat())?.oid)),
         ObjectPublication => {
             Ok(Item::Publication(cx.catalog.find_publication(&parts.concat())?.oid))
@@ -65,10 +71,7 @@ pub(super) fn find_or_miss(
         ObjectRole => Ok(Item::Role(cx.find_role(&parts.concat())?)),
         ObjectDatabase => Ok(Item::Database(cx.catalog.find_database(&parts.concat())?.id)),
         // None of these can be created.
-        ObjectAggregate | ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectPolicy
-        | ObjectRule | ObjectStatisticExt
-            if is_lenient =>
-        {
+        ObjectCast | ObjectEventTrigger | ObjectForeignTable | ObjectStatisticExt if is_lenient => {
             bail!(UNDEFINED_OBJECT, "{} does not exist", keywords(kind).to_lowercase())
         }
         _ => Err(SqlError::unsupported(format_args!("an object of kind {}", keywords(kind)))),
@@ -105,14 +108,19 @@ pub(super) fn relation_kind(relation: &Relation) -> ObjectType {
     }
 }
 
-/// Finds a table's column, constraint or trigger by its name.
+/// Finds a table's column, constraint, policy, rule or trigger by its name.
 pub(super) fn member(table: &Relation, kind: ObjectType, name: &str) -> Result<Item> {
     match kind {
-        ObjectType::ObjectColumn => column(table, name),
+        ObjectType::ObjectColumn | ObjectType::ObjectAttribute => column(table, name),
+        ObjectType::ObjectPolicy => {
+            Ok(Item::Policy(table.oid, super::policy::find(table, name)?.oid))
+        }
         ObjectType::ObjectTabconstraint => constraint(table, name),
+        ObjectType::ObjectRule => {
+            Ok(Item::Rule(table.oid, table.rules()[super::rule::position(table, name)?].oid))
+        }
         _ => {
-            let mut triggers = table.table().into_iter().flat_map(|table| &table.triggers);
-            let trigger = triggers.find(|trigger| trigger.name == name);
+            let trigger = table.triggers().iter().find(|trigger| trigger.name == name);
             Ok(Item::Trigger(table.oid, trigger.ok_or_else(|| no_trigger(table, name))?.oid))
         }
     }
@@ -139,15 +147,16 @@ pub(super) fn no_trigger(table: &Relation, name: &str) -> SqlError {
     error!(UNDEFINED_OBJECT, "trigger \"{name}\" for table \"{}\" does not exist", table.name)
 }
 
-pub(super) fn enum_type(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> {
+pub(super) fn enum_or_domain(cx: &Context, name: Name, kind: ObjectType) -> Result<Item> {
     let Name { schema, name } = name;
-    match cx.catalog.find_enum(&cx.path, schema, name)? {
+    match cx.catalog.find_enum_or_domain(&cx.path, schema, name)? {
+        Some(ledgerline_catalog::Object::Domain(domain)) => Ok(Item::Domain(domain.oid)),
         Some(_) if kind == ObjectType::ObjectDomain => {
             bail!(WRONG_OBJECT_TYPE, "\"{name}\" is not a domain")
         }
-        Some(ty) => Ok(Item::Enum(ty.oid)),
+        Some(ty) => Ok(Item::Enum(ty.oid())),
         None if cx.catalog.find_type(&cx.path, schema, name)?.is_some() => {
-            bail!(WRONG_OBJECT_TYPE, "{name} is not an enum")
+            bail!(WRONG_OBJECT_TYPE, "{name} is not an enum or a domain")
         }
         None => bail!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
     }
@@ -168,6 +177,9 @@ pub(super) fn routine(cx: &Context, kind: ObjectType, object: &ObjectWithArgs) -
     }
     match found[..] {
         [] => bail!(UNDEFINED_FUNCTION, "{noun} {shown} does not exist"),
+        [function] if kind == ObjectType::ObjectAggregate && function.aggregate.is_none() => {
+            bail!(WRONG_OBJECT_TYPE, "function {shown} is not an aggregate")
+        }
         [function] if kind == ObjectType::ObjectRoutine || function.noun() == noun => {
             Ok(Item::Function(function.oid))
         }
@@ -191,6 +203,9 @@ pub(super) async fn claim(cx: &mut Context, item: Item, mode: LockMode) -> Resul
         Item::Publication(oid) => cx.require_owner(&***required(&catalog.publication(oid))?),
         Item::Subscription(oid) => cx.require_owner(&***required(&catalog.subscription(oid))?),
         Item::Enum(oid) => cx.require_owner(&***required(&catalog.enum_type(oid))?),
+        Item::Domain(oid) | Item::DomainCheck(oid, _) => {
+            cx.require_owner(&***required(&catalog.domain(oid))?)
+        }
         part => cx.claim(&cx.draft(*required(&part.relation())?)?, mode).await,
     }
 }

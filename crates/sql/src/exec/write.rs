@@ -23,8 +23,8 @@ use super::sweep::{Swept, can_sweep_inserts, sweepable_assignments};
 use super::unfenced::EarlyWrites;
 use super::{BATCH_ROWS, Reader, Run, Spool};
 use crate::exec::modify::{
-    AfterQueue, Conflict, Writing, delete_row, fire_before_statement, insert_row, may_change,
-    prepare_row, queue_after_statement, route, spill_load, update_row,
+    AfterQueue, Checked, Conflict, Writing, check_policies, delete_row, fire_before_statement,
+    insert_row, may_change, prepare_row, queue_after_statement, route, spill_load, update_row,
 };
 use crate::session::TreeEvent;
 
@@ -275,6 +275,9 @@ impl<'a> Writer<'a> {
         if !prepare_row(target, run, None, &mut self.scratch.new).await? {
             return Ok(());
         }
+        if !target.stores_rows {
+            return Box::pin(self.wrote(run, true)).await;
+        }
         // An upsert may well meet its row, and then wants none of the other keys.
         if run.cx.txn.expects_misses()
             && target.has_dependents()
@@ -375,7 +378,9 @@ impl<'a> Writer<'a> {
         old.resize(layout.width, Value::Null);
         layout.decode(&writing.key, &value, old)?;
         old.extend_from_slice(new);
+        check_policies(target, run, Checked::Conflicting, old).await?;
         if run.passes(condition.as_ref(), old).await? {
+            check_policies(target, run, Checked::Upserted, old).await?;
             self.update(run, target, assignments).await?;
         } else {
             run.cx.note_skipped_row();
@@ -470,6 +475,9 @@ impl<'a> Writer<'a> {
         found: &mut FoundRows<'_>,
     ) -> Result<()> {
         let named = &self.plan.target;
+        if !named.stores_rows {
+            return Box::pin(self.change_by_triggers(run, change, found)).await;
+        }
         let sweepable = sweepable_assignments(self.plan, change).filter(|_| !self.pauses);
         let mut foreseen = Foreseen::default();
         while !self.is_paused() && found.has_row(run).await? {
@@ -590,7 +598,7 @@ impl<'a> Writer<'a> {
             };
             update_row(target, run, writing, &old[..width], new, computed).await?;
         }
-        if self.plan.returning.is_some() {
+        if self.plan.reads_written_rows() {
             self.scratch.old[..width].swap_with_slice(&mut self.scratch.new);
         }
         self.wrote(run, false).await
@@ -601,6 +609,9 @@ impl<'a> Writer<'a> {
     #[inline]
     pub(super) async fn wrote(&mut self, run: &mut Run<'_>, inserted: bool) -> Result<()> {
         self.count += 1;
+        if !self.plan.view_checks.is_empty() {
+            Box::pin(self.check_views(run, inserted)).await?;
+        }
         if let Some(shared) = &mut run.state.after {
             shared.take_steps(run.cx, &mut self.scratch.writing.after)?;
         }

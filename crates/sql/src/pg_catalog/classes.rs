@@ -6,7 +6,7 @@ use ledgerline_catalog::{
 };
 use ledgerline_value::{Type, Value};
 
-use super::rights::acl;
+use super::rights::{acl, acl_items};
 use super::types::{self, Physical};
 use crate::Context;
 use crate::ddl::index::column_names;
@@ -15,9 +15,7 @@ use crate::system_object::{SystemRelation, row};
 
 pub(super) const PG_CLASS: Oid = 1259;
 pub(super) const PG_ATTRDEF: Oid = 2604;
-pub(super) const PG_REWRITE: Oid = 2618;
 pub(super) const HEAP: Oid = 2;
-pub(super) const BTREE: Oid = 403;
 
 pub(super) fn relations() -> Vec<SystemRelation> {
     vec![
@@ -28,8 +26,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              relam oid, relfilenode oid, reltablespace oid=0, relpages int4=0, reltuples float4=-1, \
              relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, \
              relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
-             relhastriggers bool, relhassubclass bool, relrowsecurity bool=f, \
-             relforcerowsecurity bool=f, relispopulated bool, relreplident char, \
+             relhastriggers bool, relhassubclass bool, relrowsecurity bool, \
+             relforcerowsecurity bool, relispopulated bool, relreplident char, \
              relispartition bool, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, \
              relacl _aclitem, reloptions _text, relpartbound pg_node_tree",
             classes,
@@ -41,7 +39,7 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              attnum int2, attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool, \
              attalign char, attstorage char, attcompression char=, attnotnull bool, atthasdef bool, \
              atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, \
-             attislocal bool, attinhcount int4, attcollation oid, attacl _aclitem=null, \
+             attislocal bool, attinhcount int4, attcollation oid, attacl _aclitem, \
              attoptions _text, attfdwoptions _text=null, attmissingval _text=null",
             attributes,
         ),
@@ -69,13 +67,6 @@ pub(super) fn relations() -> Vec<SystemRelation> {
              seqmin int8, seqcache int8, seqcycle bool",
             sequences,
         ),
-        SystemRelation::new(
-            PG_REWRITE,
-            "pg_rewrite",
-            "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, \
-             is_instead bool=t, ev_qual pg_node_tree=<>, ev_action pg_node_tree",
-            rules,
-        ),
     ]
 }
 
@@ -101,12 +92,10 @@ pub(super) fn is_primary(table: &Relation, index: &Index) -> bool {
 /// Returns the relation's `relhastriggers`. PostgreSQL enforces foreign keys with triggers, and
 /// psql lists them only if this is true.
 pub(super) fn has_triggers(cx: &Context, relation: &Relation) -> bool {
-    relation.table().is_some_and(|table| {
-        table.triggers.len()
-            + table.foreign_keys.len()
-            + cx.catalog.references_to(relation.oid).len()
-            > 0
-    })
+    !relation.triggers().is_empty()
+        || relation.table().is_some_and(|table| {
+            !table.foreign_keys.is_empty() || !cx.catalog.references_to(relation.oid).is_empty()
+        })
 }
 
 fn classes(cx: &Context) -> Vec<Row> {
@@ -114,7 +103,13 @@ fn classes(cx: &Context) -> Vec<Row> {
     for relation in cx.catalog.relations() {
         let table = relation.table();
         let kind = relkind(relation);
-        let persistence = if cx.catalog.is_temporary(relation.schema) { "t" } else { "p" };
+        let persistence = if cx.catalog.is_temporary(relation.schema) {
+            "t"
+        } else if relation.is_unlogged() {
+            "u"
+        } else {
+            "p"
+        };
         let has_row_type = relation.oid >= FIRST_USER_OID && kind != "S";
         let options = table.map(|it| &it.options).or(relation.view().map(|it| &it.options));
         let partitions = || cx.catalog.partitions(relation.oid);
@@ -131,9 +126,11 @@ fn classes(cx: &Context) -> Vec<Row> {
             kind,
             relation.columns.len() as i64,
             table.map_or(0, |table| table.checks.len() as i64),
-            relation.definition().is_some(),
+            relation.definition().is_some() || !relation.rules().is_empty(),
             has_triggers(cx, relation),
             partitions().next().is_some(),
+            relation.row_security().enabled,
+            relation.row_security().forced,
             relation.require_populated().is_ok(),
             relation.replica_identity().code(),
             relation.partition_of().is_some(),
@@ -153,7 +150,7 @@ fn classes(cx: &Context) -> Vec<Row> {
                 schema,
                 0,
                 owner,
-                BTREE,
+                index.method.oid(),
                 oid,
                 false,
                 persistence,
@@ -163,6 +160,8 @@ fn classes(cx: &Context) -> Vec<Row> {
                 false,
                 false,
                 partitions().any(|it| cx.catalog.attached_index(it, oid).is_some()),
+                false,
+                false,
                 true,
                 "n",
                 index.inherits.is_some(),
@@ -192,26 +191,47 @@ fn attributes(cx: &Context) -> Vec<Row> {
         let columns = relation.columns.iter().enumerate();
         rows.extend(columns.map(|(id, column)| {
             attribute(
+                cx,
                 relation.oid,
                 id,
                 column,
                 relation.partition_of().is_some() && !column.dropped,
+                (!column.grants.is_empty())
+                    .then(|| acl_items(&cx.catalog, relation.owner, &column.grants)),
             )
         }));
         for index in relation.indexes() {
-            let sources = index.keys.iter().map(|key| (key.column(), &key.ty));
+            let sources =
+                index.keys.iter().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
+                    Some(class) => (None, types::gin_term_type(class, &key.ty)),
+                    None => (key.column(), &key.ty),
+                });
             let included = index.include.iter().map(|id| (Some(*id), &relation.columns[*id].ty));
             let columns = column_names(relation, index).into_iter().zip(sources.chain(included));
             rows.extend(columns.enumerate().map(|(position, (name, (id, ty)))| {
                 let typmod = id.map_or(-1, |id| relation.columns[id].typmod);
-                attribute(index.oid, position, &Column::new(name, ty.clone(), typmod), false)
+                attribute(
+                    cx,
+                    index.oid,
+                    position,
+                    &Column::new(name, ty.clone(), typmod),
+                    false,
+                    None,
+                )
             }));
         }
     }
     rows
 }
 
-fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -> Row {
+fn attribute(
+    cx: &Context,
+    relation: Oid,
+    id: ColumnId,
+    column: &Column,
+    is_inherited: bool,
+    acl: Option<Value>,
+) -> Row {
     let Physical { by_value, alignment, storage, collation } = Physical::of(&column.ty);
     let option =
         column.commutative.filter(|_| !column.dropped).map(|it| format!("commutative={it}"));
@@ -238,7 +258,11 @@ fn attribute(relation: Oid, id: ColumnId, column: &Column, is_inherited: bool) -
         column.dropped,
         !is_inherited,
         i32::from(is_inherited),
-        column.collation.map_or(collation, Collation::oid),
+        column
+            .collation
+            .or(cx.catalog.domain_collation(&column.ty))
+            .map_or(collation, Collation::oid),
+        acl,
         list(option.as_deref()),
     ]
 }
@@ -281,7 +305,10 @@ fn indexes(cx: &Context) -> Vec<Row> {
                 let named = key.collation.or_else(|| table.columns[key.column()?].collation);
                 named.map_or(Physical::of(&key.ty).collation, Collation::oid)
             })),
-            vector(keys().map(types::operator_class)),
+            vector(keys().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
+                Some(class) => types::gin_class_oid(class),
+                None => types::operator_class(key),
+            })),
             vector(keys().map(|key| i32::from(key.descending) | i32::from(key.nulls_first) << 1)),
             (!expressions.is_empty()).then(|| expressions.join(", ")),
             index.predicate.as_ref().map(|predicate| predicate.shown(&namer)),
@@ -296,12 +323,4 @@ fn sequences(cx: &Context) -> Vec<Row> {
         row![oid, it.ty.oid(), it.start, it.increment, it.max, it.min, it.cache, it.cycle]
     };
     cx.catalog.relations().filter_map(|it| Some(describe(it.oid, it.sequence()?))).collect()
-}
-
-/// Lists the rows of `pg_rewrite`. A view's rule has the view's own oid.
-fn rules(cx: &Context) -> Vec<Row> {
-    cx.catalog
-        .relations()
-        .filter_map(|it| Some(row![it.oid, it.oid, &*it.definition()?.query.sql]))
-        .collect()
 }

@@ -2,8 +2,8 @@
 
 use ledgerline_catalog::parse::{Mode, parse_expression};
 use ledgerline_catalog::{
-    Advice, ColumnId, Function, Index, IndexKey, KeySource, Language, Namer, Oid, Parallel,
-    Parameter, ParameterMode, ReferentialAction, Relation, Trigger,
+    Advice, Check, ColumnId, Domain, Function, Index, IndexKey, KeySource, Language, Namer, Oid,
+    Parallel, Parameter, ParameterMode, ReferentialAction, Relation, Trigger, mentions,
 };
 use ledgerline_planner::bind::deparse;
 use ledgerline_value::builtin::{quote_ident, quote_literal};
@@ -38,7 +38,7 @@ pub(super) fn functions() -> Vec<Builtin> {
             constraints::triggers(&cx.catalog).find(|(_, it)| it.oid == oid(&args[0]))
                 .map(|(table, it)| trigger(&cx.namer(), table, it, pretty(args)));
         Stable "pg_get_functiondef" [(Oid)] -> Text =
-            cx.catalog.function(oid(&args[0])).map(|it| function(&cx.namer(), it));
+            cx.catalog.function(oid(&args[0])).map(|it| it.require_plain().map(|()| function(&cx.namer(), it))).transpose()?;
         Stable "pg_get_function_arguments" [(Oid)] -> Text =
             routines::find(cx, oid(&args[0])).map(|it| arguments(&cx.namer(), it, true));
         Stable "pg_get_function_identity_arguments" [(Oid)] -> Text =
@@ -47,8 +47,9 @@ pub(super) fn functions() -> Vec<Builtin> {
             routines::find(cx, oid(&args[0])).and_then(|it| result(&cx.namer(), it));
         Stable "pg_get_function_sqlbody" [(Oid)] -> Text =
             cx.catalog.function(oid(&args[0])).and_then(|it| bound_body(it));
+        Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text =
+            super::rules::definition_with_oid(cx, oid(&args[0]), pretty(args));
         // No object has any of these.
-        Stable "pg_get_ruledef" [(Oid) (Oid, Bool)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef" [(Oid)] -> Text = Value::Null;
         Stable "pg_get_statisticsobjdef_columns" [(Oid)] -> Text = Value::Null;
     }
@@ -59,6 +60,21 @@ pub(super) fn expression(cx: &Context, table: Oid, sql: &str, pretty: bool) -> S
     let spelt =
         cx.catalog.relation(table).and_then(|table| deparse(cx.plan_env(), table, sql, pretty));
     spelt.unwrap_or_else(|| as_written(sql, pretty))
+}
+
+pub(super) fn domain_condition(
+    cx: &Context,
+    domain: &Domain,
+    check: &Check,
+    pretty: bool,
+) -> String {
+    let sql = check.expression.shown(&cx.namer());
+    deparse(cx.plan_env(), &domain.value_row(), &sql, pretty).unwrap_or_else(|| {
+        let in_capitals = mentions::rewrite(&sql, Mode::Expression, |it| {
+            Ok((it.kind == mentions::Kind::Column).then(|| "VALUE".into()))
+        });
+        as_written(in_capitals.as_ref().unwrap_or(&sql), pretty)
+    })
 }
 
 /// Unless `pretty`, in parentheses if it has an operator, so that it can stand anywhere.
@@ -92,7 +108,7 @@ fn column_list(table: &Relation, columns: &[ColumnId]) -> String {
     columns.iter().map(|id| quote_ident(&table.columns[*id].name)).collect::<Vec<_>>().join(", ")
 }
 
-fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
+pub(super) fn table_name(namer: &Namer, table: &Relation, pretty: bool) -> String {
     if pretty { namer.relation(table) } else { namer.qualified(table.schema, &table.name) }
 }
 
@@ -169,11 +185,12 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
         .as_ref()
         .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
-        "CREATE {}INDEX {} ON {}{} USING btree ({}){}{}{}{}",
+        "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
         when(index.unique, "UNIQUE "),
         quote_ident(&index.name),
         when(table.is_partitioned(), "ONLY "),
         table_name(namer, table, pretty),
+        index.method.name(),
         keys.collect::<Vec<_>>().join(", "),
         included(table, index),
         when(index.nulls_not_distinct, " NULLS NOT DISTINCT"),
@@ -186,6 +203,10 @@ fn constraint_with_oid(cx: &Context, oid: Oid, pretty: bool) -> Option<String> {
     let of_table = cx.catalog.table_of_constraint(oid).map(|table| constraints::of(table));
     if let Some(found) = of_table.iter().flatten().find(|it| it.oid == oid) {
         return Some(constraint(cx, found, pretty));
+    }
+    if let Some((domain, check)) = cx.catalog.domain_checks().find(|(_, it)| it.oid == oid) {
+        let condition = domain_condition(cx, domain, check, pretty);
+        return Some(format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID")));
     }
     let mut triggers = constraints::triggers(&cx.catalog).filter_map(|(_, it)| it.constraint);
     let it = triggers.find(|it| it.oid == oid)?;
@@ -261,7 +282,7 @@ fn trigger(namer: &Namer, table: &Relation, trigger: &Trigger, pretty: bool) -> 
         "CREATE {}TRIGGER {} {} {events} ON {} {}FOR EACH {} {}{}",
         when(timing.is_some(), "CONSTRAINT "),
         quote_ident(&trigger.name),
-        if trigger.before { "BEFORE" } else { "AFTER" },
+        trigger.timing(),
         table_name(namer, table, pretty),
         timing.unwrap_or_default(),
         if trigger.for_each_row { "ROW" } else { "STATEMENT" },

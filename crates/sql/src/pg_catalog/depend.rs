@@ -2,10 +2,12 @@
 
 use ledgerline_catalog::{Catalog, Oid, RelationKind};
 
-use super::classes::{PG_ATTRDEF, PG_CLASS, PG_REWRITE, default_oid};
+use super::classes::{PG_ATTRDEF, PG_CLASS, default_oid};
 use super::constraints::{self, Kind, PG_CONSTRAINT, PG_TRIGGER};
 use super::objects::{PG_AUTHID, PG_DATABASE, PG_NAMESPACE, PG_PROC};
+use super::policies::{self, PG_POLICY};
 use super::routines::PG_EXTENSION;
+use super::rules::PG_REWRITE;
 use super::types::PG_TYPE;
 use crate::Context;
 use crate::ddl::dependency::{Edge, Item, Link, edges};
@@ -29,12 +31,16 @@ fn address(item: Item) -> Address {
         Item::Publication(oid) => (super::publications::PG_PUBLICATION, oid, 0),
         Item::Subscription(oid) => (crate::session::subscriber::PG_SUBSCRIPTION, oid, 0),
         Item::Schema(oid) => (PG_NAMESPACE, oid, 0),
-        Item::Enum(oid) => (PG_TYPE, oid, 0),
+        Item::Enum(oid) | Item::Domain(oid) => (PG_TYPE, oid, 0),
         Item::Function(oid) => (PG_PROC, oid, 0),
         Item::Relation(oid) | Item::Index(_, oid) => (PG_CLASS, oid, 0),
         Item::Column(table, id) => (PG_CLASS, table, attnum(id)),
         Item::Default(table, id) => (PG_ATTRDEF, default_oid(table, id), 0),
-        Item::Check(_, oid) | Item::ForeignKey(_, oid) => (PG_CONSTRAINT, oid, 0),
+        Item::Check(_, oid) | Item::DomainCheck(_, oid) | Item::ForeignKey(_, oid) => {
+            (PG_CONSTRAINT, oid, 0)
+        }
+        Item::Policy(_, oid) => (PG_POLICY, oid, 0),
+        Item::Rule(_, oid) => (PG_REWRITE, oid, 0),
         Item::Trigger(_, oid) => (PG_TRIGGER, oid, 0),
     }
 }
@@ -82,6 +88,9 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         edges(catalog).into_iter().filter_map(|e| translate(catalog, e)).collect();
     // Add those on which PostgreSQL's catalogs rely as well: of array types, row types, views'
     // rules, defaults, the indexes of keys, extensions and triggers.
+    for domain in catalog.domains() {
+        all.push(((PG_TYPE, domain.oid + 1, 0), (PG_TYPE, domain.oid, 0), "i"));
+    }
     for ty in catalog.enum_types() {
         all.push(((PG_TYPE, ty.array_oid, 0), (PG_TYPE, ty.oid, 0), "i"));
     }
@@ -92,7 +101,13 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         let is_type = relation.kind == RelationKind::Composite;
         all.push(if is_type { (class, row_type, "i") } else { (row_type, class, "i") });
         all.push(((PG_TYPE, oid + 2, 0), row_type, "i"));
+        for (id, column) in relation.live_columns() {
+            if let ledgerline_value::Type::Composite(_) = column.ty.innermost() {
+                all.push((address(Item::Column(oid, id)), (PG_TYPE, column.ty.oid(), 0), "n"));
+            }
+        }
         all.extend(relation.definition().map(|_| ((PG_REWRITE, oid, 0), (PG_CLASS, oid, 0), "i")));
+        all.extend(relation.rules().iter().map(|rule| ((PG_REWRITE, rule.oid, 0), class, "a")));
         let defaults =
             relation.live_columns().filter(|(_, c)| c.default.is_some() && c.identity.is_none());
         all.extend(
@@ -115,6 +130,9 @@ fn dependencies(cx: &Context) -> Vec<Row> {
     }
     for (table, trigger) in constraints::triggers(catalog) {
         all.push(((PG_TRIGGER, trigger.oid, 0), (PG_CLASS, table.oid, 0), "a"));
+    }
+    for (table, policy) in policies::all(catalog) {
+        all.push(((PG_POLICY, policy.oid, 0), (PG_CLASS, table.oid, 0), "a"));
     }
     all.sort_unstable();
     all.dedup();

@@ -6,12 +6,6 @@ use crate::system_object::SystemRelation;
 
 #[rustfmt::skip]
 const ABSENT: &[(Oid, &str, &str)] = &[
-    (2600, "pg_aggregate", "aggfnoid regproc, aggkind char, aggnumdirectargs int2, \
-        aggtransfn regproc, aggfinalfn regproc, aggcombinefn regproc, aggserialfn regproc, \
-        aggdeserialfn regproc, aggmtransfn regproc, aggminvtransfn regproc, aggmfinalfn regproc, \
-        aggfinalextra bool, aggmfinalextra bool, aggfinalmodify char, aggmfinalmodify char, \
-        aggsortop oid, aggtranstype oid, aggtransspace int4, aggmtranstype oid, \
-        aggmtransspace int4, agginitval text, aggminitval text"),
     (2602, "pg_amop", "oid oid, amopfamily oid, amoplefttype oid, amoprighttype oid, \
         amopstrategy int2, amoppurpose char, amopopr oid, amopmethod oid, amopsortfamily oid"),
     (2603, "pg_amproc", "oid oid, amprocfamily oid, amproclefttype oid, amprocrighttype oid, \
@@ -22,11 +16,8 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool"),
     (3466, "pg_event_trigger", "oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, \
         evtenabled char, evttags _text"),
-    (12018, "pg_policies", "schemaname name, tablename name, policyname name, permissive text, \
-        roles _name, cmd text, qual text, with_check text"),
     (12090, "pg_prepared_xacts", "transaction xid, gid text, prepared timestamptz, owner name, \
         database name"),
-    (12023, "pg_rules", "schemaname name, tablename name, rulename name, definition text"),
     (2328, "pg_foreign_data_wrapper", "oid oid, fdwname name, fdwowner oid, fdwhandler oid, \
         fdwvalidator oid, fdwacl _aclitem, fdwoptions _text"),
     (1417, "pg_foreign_server", "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, \
@@ -41,8 +32,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
     (2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, \
         opfowner oid"),
     (6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"),
-    (3256, "pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, \
-        polroles _oid, polqual pg_node_tree, polwithcheck pg_node_tree"),
     (3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, \
         rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
     (3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"),
@@ -54,8 +43,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
         stxexprs pg_node_tree"),
     (3576, "pg_transform", "oid oid, trftype oid, trflang oid, trffromsql regproc, \
         trftosql regproc"),
-    (3602, "pg_ts_config", "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, \
-        cfgparser oid"),
     (3600, "pg_ts_dict", "oid oid, dictname name, dictnamespace oid, dictowner oid, \
         dicttemplate oid, dictinitoption text"),
     (3601, "pg_ts_parser", "oid oid, prsname name, prsnamespace oid, prsstart regproc, \

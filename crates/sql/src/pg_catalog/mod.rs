@@ -3,6 +3,7 @@
 //! Nothing here is stored. Each scan builds its rows from the statement's catalog, in the shape of
 //! PostgreSQL 15's, so they cannot disagree with it.
 
+mod aggregates;
 mod classes;
 mod constraints;
 mod definitions;
@@ -13,12 +14,15 @@ mod info_functions;
 mod information_schema;
 mod objects;
 pub(crate) mod partitions;
+mod policies;
 mod publications;
 mod rights;
 mod routines;
+mod rules;
 mod sets;
 mod summaries;
 mod support_functions;
+mod text_search;
 mod types;
 
 use std::sync::LazyLock;
@@ -40,19 +44,23 @@ use crate::system_object::{SystemRelation, row};
 static RELATIONS: LazyLock<FxHashMap<Oid, SystemRelation>> = LazyLock::new(|| {
     let all = [
         empty::relations(),
+        aggregates::relations(),
         classes::relations(),
         constraints::relations(),
         depend::relations(),
         information_schema::relations(),
         objects::relations(),
         partitions::relations(),
+        policies::relations(),
         publications::relations(),
+        text_search::relations(),
         crate::progress::relations(),
         crate::session::relations(),
         crate::session::replication::relations(),
         crate::statistics::relations(),
         crate::session::subscriber::relations(),
         routines::relations(),
+        rules::relations(),
         summaries::relations(),
         types::relations(),
     ];
@@ -67,6 +75,7 @@ static FUNCTIONS: LazyLock<FunctionTable> = LazyLock::new(|| {
         info_functions::functions(),
         information_schema::functions(),
         partitions::functions(),
+        policies::functions(),
         publications::functions(),
         rights::functions(),
         sets::functions(),
@@ -86,8 +95,8 @@ static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
     let owner = BOOTSTRAP_SUPERUSER;
     let acl = Some(vec![
-        Grant { grantee: owner, privileges: Privileges::ALL_ON_SCHEMA },
-        Grant { grantee: PUBLIC, privileges: Privileges::USAGE },
+        Grant::new(owner, Privileges::ALL_ON_SCHEMA),
+        Grant::new(PUBLIC, Privileges::USAGE),
     ]);
     for (oid, name) in [(PG_CATALOG, "pg_catalog"), (INFORMATION_SCHEMA, "information_schema")] {
         let schema = Schema { oid, name: name.into(), owner, acl: acl.clone(), comment: None };

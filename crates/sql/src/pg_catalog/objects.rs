@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use ledgerline_catalog::{
-    Catalog, Function, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG, Parallel,
-    ParameterMode, Role, Schema,
+    Catalog, Function, IndexMethod, Language, Namer, Object, ObjectClass, Oid, PG_CATALOG,
+    Parallel, ParameterMode, Role, Schema,
 };
 use ledgerline_value::{Value, Volatility};
 
-use super::classes::{BTREE, HEAP, PG_CLASS};
+use super::classes::{HEAP, PG_CLASS};
 use super::constraints::{self, PG_CONSTRAINT, PG_TRIGGER};
 use super::definitions;
+use super::policies::{self, PG_POLICY};
 use super::rights::{acl, acl_items};
 use super::routines::{BUILT_IN, PG_EXTENSION};
+use super::rules::PG_REWRITE;
 use super::types::PG_TYPE;
 use crate::Context;
 use crate::ddl::extension::AVAILABLE;
@@ -59,8 +61,11 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             |cx| {
                 let namer = cx.namer();
                 let built_in = BUILT_IN.iter().map(|(function, aggregate)| (function, *aggregate));
-                let all =
-                    built_in.chain(cx.catalog.functions().map(|function| (&**function, false)));
+                let all = built_in.chain(
+                    cx.catalog
+                        .functions()
+                        .map(|function| (&**function, function.aggregate.is_some())),
+                );
                 all.map(|(function, aggregate)| describe_function(&namer, function, aggregate))
                     .chain(super::support_functions::rows())
                     .collect()
@@ -83,7 +88,10 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             2601,
             "pg_am",
             "oid oid, amname name, amhandler regproc=-, amtype char",
-            |_| vec![row![HEAP, "heap", "t"], row![BTREE, "btree", "i"]],
+            |_| {
+                let of_indexes = IndexMethod::ALL.map(|it| row![it.oid(), it.name(), "i"]);
+                [row![HEAP, "heap", "t"]].into_iter().chain(of_indexes).collect()
+            },
         ),
         SystemRelation::new(
             1213,
@@ -169,12 +177,17 @@ fn role_relations() -> Vec<SystemRelation> {
             PG_AUTHID,
             "pg_authid",
             "oid oid, rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, \
-             rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool=f, \
+             rolcreatedb bool, rolcanlogin bool, rolreplication bool, rolbypassrls bool, \
              rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz",
             |cx| {
                 let verifier = |role: &Role| {
                     let text = role.verifier.as_ref().map(|it| it.to_text());
-                    row![shown_limit(role.connection_limit), text, valid_until(role)]
+                    row![
+                        role.bypass_row_security,
+                        shown_limit(role.connection_limit),
+                        text,
+                        valid_until(role)
+                    ]
                 };
                 cx.catalog
                     .roles()
@@ -188,13 +201,14 @@ fn role_relations() -> Vec<SystemRelation> {
             "pg_roles",
             "rolname name, rolsuper bool, rolinherit bool, rolcreaterole bool, rolcreatedb bool, \
              rolcanlogin bool, rolreplication bool, rolconnlimit int4, \
-             rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool=f, \
+             rolpassword text=********, rolvaliduntil timestamptz, rolbypassrls bool, \
              rolconfig _text, oid oid",
             |cx| {
                 let rest = |it: &Role| {
                     row![
                         shown_limit(it.connection_limit),
                         valid_until(it),
+                        it.bypass_row_security,
                         settings(&it.settings),
                         it.oid
                     ]
@@ -206,7 +220,7 @@ fn role_relations() -> Vec<SystemRelation> {
             12014,
             "pg_user",
             "usename name, usesysid oid, usecreatedb bool, usesuper bool, userepl bool, \
-             usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text",
+             usebypassrls bool, passwd text=********, valuntil timestamptz, useconfig _text",
             |cx| {
                 let users = cx.catalog.roles().filter(|role| role.login);
                 let describe = |it: &Role| {
@@ -216,6 +230,7 @@ fn role_relations() -> Vec<SystemRelation> {
                         it.create_db,
                         it.superuser,
                         it.replication,
+                        it.bypass_row_security,
                         valid_until(it),
                         settings(&it.settings)
                     ]
@@ -274,7 +289,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         function.schema,
         function.owner,
         match function.language {
-            _ if function.schema == PG_CATALOG => INTERNAL,
+            _ if function.schema == PG_CATALOG || is_aggregate => INTERNAL,
             Language::Sql => SQL,
             Language::PlPgSql => PLPGSQL,
         },
@@ -283,7 +298,7 @@ fn describe_function(namer: &Namer, function: &Function, is_aggregate: bool) -> 
         function
             .inputs()
             .find(|it| function.is_variadic(it))
-            .and_then(|it| it.ty.element())
+            .and_then(|it| it.ty.variadic_element())
             .map_or(0, |ty| ty.oid()),
         if function.is_procedure {
             "p"
@@ -371,6 +386,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
             Object::Schema(it) => (PG_NAMESPACE, &it.comment),
             Object::Function(it) => (PG_PROC, &it.comment),
             Object::Enum(it) => (PG_TYPE, &it.comment),
+            Object::Domain(it) => (PG_TYPE, &it.comment),
             Object::Relation(it) => (PG_CLASS, &it.comment),
         };
         all.push((object.oid(), class, 0, comment.as_deref()));
@@ -380,9 +396,12 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
         all.extend(
             columns.map(|(id, it)| (table.oid, PG_CLASS, attnum(id), it.comment.as_deref())),
         );
+        all.extend(table.rules().iter().map(|it| (it.oid, PG_REWRITE, 0, it.comment.as_deref())));
         all.extend(table.indexes().map(|it| (it.oid, PG_CLASS, 0, it.comment.as_deref())));
     }
     all.extend(constraints::all(catalog).iter().map(|it| (it.oid, PG_CONSTRAINT, 0, it.comment())));
+    let checks = catalog.domain_checks();
+    all.extend(checks.map(|(_, it)| (it.oid, PG_CONSTRAINT, 0, it.comment.as_deref())));
     for extension in &AVAILABLE {
         all.extend(
             extension
@@ -390,6 +409,7 @@ pub(super) fn comments(catalog: &Catalog) -> Vec<Comment<'_>> {
                 .map(|(oid, _)| (oid, PG_EXTENSION, 0, Some(extension.comment))),
         );
     }
+    all.extend(policies::all(catalog).map(|(_, it)| (it.oid, PG_POLICY, 0, it.comment.as_deref())));
     let triggers = constraints::triggers(catalog);
     all.extend(triggers.map(|(_, it)| (it.oid, PG_TRIGGER, 0, it.comment.as_deref())));
     all.into_iter()

@@ -3,6 +3,7 @@
 mod assign;
 pub(crate) mod built_in;
 mod compiled;
+mod domains;
 mod extra_checks;
 mod fragment;
 mod interpreter;
@@ -19,15 +20,18 @@ mod trigger_rows;
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use ledgerline_catalog::built_in_oids::SUPPRESS_REDUNDANT_UPDATES;
+use ledgerline_catalog::built_in_oids::{
+    SUPPRESS_REDUNDANT_UPDATES, TSVECTOR_UPDATE, TSVECTOR_UPDATE_BY_COLUMN,
+};
 use ledgerline_catalog::{Function, Language, Relation, Trigger};
 use ledgerline_engine::Snapshot;
 use ledgerline_planner::Command;
 use ledgerline_value::{
-    Array, Dimension, Result, SqlError, Type, Value, Volatility, bail, error, stack,
+    Array, Dimension, Result, SqlError, Type, TypeBindings, Value, Volatility, bail, error, stack,
 };
 use pg_query::NodeEnum;
 use pg_query::protobuf::DoStmt;
@@ -80,6 +84,9 @@ pub async fn fire_trigger(
     if trigger.function == SUPPRESS_REDUNDANT_UPDATES {
         return built_in::suppress_redundant_update(table, trigger, event, [old, new]);
     }
+    if matches!(trigger.function, TSVECTOR_UPDATE | TSVECTOR_UPDATE_BY_COLUMN) {
+        return built_in::update_tsvector(table, trigger, new).map(Some);
+    }
     let Some(function) = cx.catalog.function(trigger.function).cloned() else {
         bail!(UNDEFINED_FUNCTION, "the function of trigger \"{}\" does not exist", trigger.name);
     };
@@ -104,7 +111,7 @@ pub async fn fire_trigger(
         record(new, !trigger.before || event == Command::Insert),
         record(old, true),
         Value::text(&trigger.name),
-        Value::text(if trigger.before { "BEFORE" } else { "AFTER" }),
+        Value::text(trigger.timing()),
         Value::text(if trigger.for_each_row { "ROW" } else { "STATEMENT" }),
         Value::text(crate::session::verb(event)),
         table.oid.into(),
@@ -161,9 +168,15 @@ pub fn validate(cx: &mut Context, function: &Function) -> Result<()> {
         bail!(INVALID_FUNCTION_DEFINITION, "SQL functions cannot return type trigger");
     }
     if cx.session.settings.is_on("check_function_bodies") {
-        let routine = Routine::compile(cx, function, is_trigger.then_some(Type::Record))?;
+        // As in PostgreSQL, a polymorphic body is read as if for integers, and its statements are not bound.
+        let integers = TypeBindings { element: Some(Type::Int4), compatible: Type::Int4 };
+        let instance = Arc::new(function.clone()).instantiate(&integers)?;
+        let routine = Routine::compile(cx, &instance, is_trigger.then_some(Type::Record))?;
         // A function's own settings could give its names another meaning than they have now.
-        if function.language == Language::Sql && function.settings.is_empty() {
+        if function.language == Language::Sql
+            && function.settings.is_empty()
+            && !function.is_polymorphic()
+        {
             routine.bind_statements(cx)?;
         }
         for name in &routine.program.shadowed {

@@ -266,8 +266,13 @@ fn to_record(
 fn to_type(context: &Context, node: Node, ty: &Type, typmod: i32) -> Result<Value> {
     let text = match (node.kind(), ty) {
         ("null", _) => return Ok(Value::Null),
-        ("object", Type::Composite(_)) => {
-            return Err(SqlError::unsupported("a nested record from JSON"));
+        (_, Type::Domain(domain)) => {
+            let value = to_type(context, node, &domain.under, domain.typmod)?;
+            return apply_typmod(value, &domain.under, domain.typmod, false);
+        }
+        ("object", Type::Composite(row)) => {
+            let shape = Value::record(row.fields.clone(), Vec::new());
+            return to_record(context, node, Some(&shape), &Value::Null);
         }
         ("array", Type::Array(element)) => {
             let items = node.members("array")?.into_iter().map(|(_, item)| match item.kind() {

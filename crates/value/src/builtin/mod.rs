@@ -5,6 +5,7 @@
 
 mod args;
 mod array;
+mod bits;
 mod bytes;
 mod compare;
 mod crypto;
@@ -18,6 +19,7 @@ mod lsn;
 mod missing;
 mod network;
 mod number_format;
+mod operator_functions;
 mod partition_hash;
 mod pattern;
 mod regex;
@@ -26,6 +28,7 @@ mod registry;
 mod send;
 mod series;
 mod text;
+mod text_search;
 mod time;
 mod time_combine;
 mod time_fields;
@@ -189,13 +192,16 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         time_scan::register,
         number_format::register,
         lsn::register,
+        bits::register,
         xid_snapshot::register,
         network::register,
         json_read::register,
         json_build::register,
         array::register,
+        text_search::register,
         send::register,
         series::register,
+        operator_functions::register,
         missing::register,
         crate::aggregate::register,
     ] {
@@ -231,5 +237,15 @@ pub fn operator(name: &str, args: &[Type]) -> Result<Resolved<&'static Builtin>>
     // An exact match always wins, and weighing all of `=`'s overloads is a large part of binding.
     let all = operators(name);
     let exact = all.iter().find(|f| f.signature.params == args).map(std::slice::from_ref);
-    crate::resolve_operator(name, exact.unwrap_or(all).iter().map(|f| (f, &f.signature)), args)
+    let found = crate::resolve_operator(
+        name,
+        exact.unwrap_or(all).iter().map(|f| (f, &f.signature)),
+        args,
+    )?;
+    if found.target.refused {
+        return Err(crate::SqlError::unsupported(format_args!(
+            "operator {name} with these operands"
+        )));
+    }
+    Ok(found)
 }

@@ -2,6 +2,7 @@
 
 use super::{char_byte, char_value, check_text, parse_text, reg_value, show};
 use crate::numeric::Digits;
+use crate::text_search::{Query, Vector};
 use crate::{
     Array, Context, Dimension, Interval, Numeric, Result, SqlError, Type, Value, bail, datetime,
     error,
@@ -31,6 +32,8 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::PgSnapshot | Type::TxidSnapshot => {
             crate::XidSnapshot::from_binary(std::mem::take(input)).ok_or_else(malformed)?.into()
         }
+        Type::TsVector => Vector::read_binary(input).ok_or_else(malformed)?.to_value()?,
+        Type::TsQuery => Query::read_binary(input).ok_or_else(malformed)?.to_value()?,
         Type::Bool => Value::Bool(take(input)? != [0]),
         Type::Char => char_value(u8::from_be_bytes(take(input)?))?,
         Type::Float4 => f32::from_be_bytes(take(input)?).into(),
@@ -38,6 +41,9 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Numeric => read_numeric(input)?.into(),
         Type::Bytea => Value::Bytea(std::mem::take(input).into()),
         Type::PgLsn => Value::Lsn(crate::PgLsn(u64::from_be_bytes(take(input)?))),
+        Type::Bit | Type::VarBit => {
+            crate::bits::from_bytes(take_i32(input)?, std::mem::take(input))?
+        }
         Type::Uuid => Value::Uuid(take(input)?),
         Type::Inet => match crate::Inet::from_bytes(std::mem::take(input)) {
             Some(address) => Value::Inet(address),
@@ -63,6 +69,10 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
         Type::Int2Vector | Type::OidVector => {
             Array::vector(read_array(context, ty.element().unwrap_or(ty), input)?.items().into())
                 .into()
+        }
+        Type::Domain(domain) => {
+            let value = read(context, &domain.under, input)?;
+            crate::apply_typmod(value, &domain.under, domain.typmod, false)?
         }
         Type::Composite(composite) => {
             if take_i32(input)? as usize != composite.fields.len() {
@@ -150,6 +160,7 @@ fn malformed() -> SqlError {
 
 /// Appends the binary form, without a length; nothing for a null.
 pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
+    let ty = ty.base();
     match value {
         Value::Null => {}
         Value::Int(value) => match ty.length() {
@@ -158,10 +169,16 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
             _ => out.extend((*value as i32).to_be_bytes()),
         },
         Value::Bool(value) => out.push(u8::from(*value)),
+        Value::Text(bits) if matches!(ty, Type::Bit | Type::VarBit) => {
+            out.extend((bits.len() as i32).to_be_bytes());
+            out.extend(crate::bits::to_bytes(bits));
+        }
         Value::Text(text) if *ty == Type::Char => out.push(char_byte(text)),
         Value::Text(text) if matches!(ty, Type::PgSnapshot | Type::TxidSnapshot) => {
             crate::XidSnapshot::parse(text).ok_or_else(|| value.mistyped())?.write_binary(out);
         }
+        Value::Text(text) if *ty == Type::TsVector => Vector::parse(text)?.write_binary(out),
+        Value::Text(text) if *ty == Type::TsQuery => Query::parse(text, None)?.write_binary(out),
         Value::Text(text) => out.extend_from_slice(text.as_bytes()),
         Value::BpChar(text) | Value::Json(text) => out.extend_from_slice(text.as_bytes()),
         Value::Enum(label) => out.extend_from_slice(label.name.as_bytes()),

@@ -9,7 +9,9 @@ mod capture;
 mod deferred;
 mod entry_sums;
 pub mod foreign_key;
+mod gin;
 mod in_use;
+mod policy;
 mod replicated;
 mod row;
 mod violation;
@@ -25,6 +27,7 @@ pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
+pub use policy::{Checked, check_policies};
 pub use replicated::ReplicatedTable;
 pub use row::{
     Conflict, Entry, Writing, can_insert_at_once, delete_row, fire_before_row,
@@ -32,3 +35,4 @@ pub use row::{
     may_change, move_row_out, prepare_row, prepare_row_at_once, queue_after_statement, route,
     row_of_entry, update_row,
 };
+pub use violation::outside_view;
