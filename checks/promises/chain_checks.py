@@ -49,6 +49,7 @@ def violations(ops: list[Op], tokens: list[int]) -> Iterator[Problem]:
     writes, states = {op["token"]: op for op in ops if "token" in op}, digests(tokens)
     yield from check_writes(writes, tokens)
     yield from (("verify", f"{describe(op)} found {op['findings']}") for op in ops if op.get("findings"))
+    yield from (("constraint", f"{describe(op)} was allowed to {op['allowed']}") for op in ops if "allowed" in op)
     acks = sorted((op["end"], op["step"]) for op in writes.values() if op["outcome"] == "ok")
     acked_steps = list(accumulate((step for _, step in acks), max, initial=0))
     latest: dict[tuple[str, int], int] = {}

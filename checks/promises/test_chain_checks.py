@@ -80,6 +80,10 @@ class Doctored(unittest.TestCase):
                     self.read.update(follows=True, sums=[[table, "", digests(applied)[-1][table]]])
                     self.expect("stream-torn")
 
+    def test_forbidden_write_is_allowed(self) -> None:
+        self.read["allowed"] = "UPDATE"
+        self.expect("constraint")
+
     def test_index_differs_from_its_table(self) -> None:
         self.read["findings"] = [["missing_entry"]]
         self.expect("verify")

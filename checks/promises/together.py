@@ -72,6 +72,7 @@ class Together:
     def subscribe(self) -> None:
         writes, postgres = self.places["writes"], self.postgres
         for server, names in (writes, ["outward", "inward", "unchanged"]), (postgres, ["outward", "inward", "echo"]):
+            self.execute(server, "CREATE ROLE tenant")
             for name in names:
                 self.execute(server, f"CREATE DATABASE {name}")
                 self.execute(database(server, name), SCHEMA, PUBLISH)
@@ -128,6 +129,7 @@ class Together:
         for name, follows in ("outward", False), ("inward", True):
             chain = Chain(name, follows)
             add(chain.maintain, "writes", database(writes, name), least=5, think=2)
+            add(chain.trespass, "writes", database(writes, name), least=20, think=0.5)
             for node, dsn in self.run.load.dsns.items():
                 add(chain.scan, node, database(dsn, name), least=15, think=0.7)
                 add(chain.scan_late, node, database(dsn, name), least=0)
