@@ -20,6 +20,7 @@ SCHEMA = f"""
     CREATE TABLE cells_rest PARTITION OF cells DEFAULT;
     CREATE INDEX cells_value ON cells (value);
     CREATE INDEX cells_tags ON cells USING gin (tags);
+    CREATE VIEW sound_cells AS SELECT * FROM cells WHERE bucket = value % {BUCKETS} WITH CHECK OPTION;
     ALTER TABLE cells ENABLE ROW LEVEL SECURITY;
     CREATE POLICY below_cut ON cells USING (bucket < (SELECT token % {BUCKETS} FROM head));
     GRANT SELECT ON head, cells TO tenant"""
@@ -41,6 +42,7 @@ WAYS = {
 }
 FORBIDDEN = {  # each with the error that it must get
     "UPDATE cells SET value = -1 WHERE id = {}": "23514",
+    "UPDATE sound_cells SET bucket = bucket + 50 WHERE id = {}": "44000",
     "SET LOCAL ROLE tenant; DELETE FROM cells WHERE id = {}": "42501",
 }
 PLANS = {"in parallel": "Workers Launched", "by index": "Index Scan", "by GIN": "Index Scan"}  # what EXPLAIN must show
@@ -58,7 +60,7 @@ class Chain:
         cells, value = cells_of(token), f"(value * 31 + {token}) % {PRIME}"
         op.update(self.labels, token=token)
         (op["step"],), = client.sql(f"BEGIN; UPDATE head SET step = step + 1, token = {token} RETURNING step")
-        client.sql(f"UPDATE cells SET value = {value}, bucket = {value} % {BUCKETS}, pad = {PAD.format(value)}"
+        client.sql(f"UPDATE {client.random.choice(['cells', 'sound_cells'])} SET value = {value}, bucket = {value} % {BUCKETS}, pad = {PAD.format(value)}"
                    f" WHERE id BETWEEN {cells[0]} AND {cells[-1]}")
         client.sql(f"SAVEPOINT undone; DELETE FROM cells WHERE id = {cells[0]}; INSERT INTO trail VALUES (1, 1, 1); ROLLBACK TO undone")
         client.sql(f"INSERT INTO trail SELECT {op['step']}, {token}, generate_series({cells[0]}, {cells[-1]})")
