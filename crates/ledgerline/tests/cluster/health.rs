@@ -3,7 +3,7 @@
 
 use ledgerline_host::Stage;
 use ledgerline_testbed::{
-    Cluster, Node, Signal, Site, Status, complaint, connect, http, ledgerline, metric, query, run,
+    Cluster, Node, Signal, Site, Status, complaint, connect, http, ledgerline, metric, query,
     succeed, until,
 };
 use tokio::time::timeout;
@@ -31,21 +31,15 @@ async fn a_replica_that_cannot_reach_storage_sends_clients_to_the_next_host() {
     let replica = cluster.until_healthy().await.node("db-1").clone();
     proxies.cut_between(&["db-1".to_owned()], &cluster.names(|it| it.role == "storage").await);
 
-    let is_told = |status: &Status| {
-        status.health == "degraded" && status.complaints().contains("Cannot reach storage: db-1")
-    };
-    cluster.until_status("the replica's trouble shows", is_told).await;
+    assert_eq!(until_told(&cluster, "Cannot reach storage: db-1").await.health, "degraded");
     assert_eq!(check(&replica, "replica").await, 503);
     let refusal = until("a login fails", async || connect(replica.dsn.as_ref()?).await.err()).await;
     assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
-    // On a busy machine the writer's lease may lapse for a moment, and so may a replica's freshness.
-    let select = async || run(cluster.psql().args(["-c", "SELECT 1"])).await.stdout;
-    until("psql finds the writer", async || (select().await == b"1\n").then_some(())).await;
+    assert_eq!(succeed(cluster.psql().args(["-c", "SELECT 1"])).await, "1\n");
 
     proxies.heal();
     cluster.until_healthy().await;
-    let select = async || query(&cluster.session(&replica).await, "SELECT 1").await.ok();
-    assert_eq!(until("the replica answers", select).await, "1");
+    assert_eq!(query(&cluster.session(&replica).await, "SELECT 1").await.unwrap(), "1");
 }
 
 #[tokio::test(flavor = "multi_thread")]
