@@ -38,7 +38,7 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | Testing | [The simulator](simulator.md); [old disks in its seeds](old-disks-in-the-seeds.md); [the model check](model-check.md); [fuzzing](fuzzing.md); [generated schedules](generated-schedules.md); [making the audit able to fail](audit-traps.md); [one testbed](testbed.md) |
 
 ## Designs that are not in the product
-The code of each is in commit 75bfca7.
+[Eight changes](left-out-of-0.2.0.md) were left out of 0.2.0. The code of those below is in commit 75bfca7.
 
 | Design | Why it was left out |
 |---|---|
