@@ -51,16 +51,6 @@ and ended at 75bfca7. The present tree [merges the two](merging-the-lines.md).
 | [Copying by pages](copying-by-pages.md), and [trial copies](trial-copies.md) | They reserve no room, and missed their target in four runs of four |
 | [A thread for each large call](cancelling-large-calls.md), and [busy polling](round-trips.md) | The other line had its own scheme for statements that compute |
 
-## Features that are written but not in the product
-Nobody but their authors has tried them, and their stored forms are not pinned.
-
-| Feature | Commits |
-|---|---|
-| GIN indexes and text search | 34d68465..87e6a91a |
-| Row security, column privileges and grant options | 34d68465..c7cd896f |
-| Domains, unlogged tables, composite columns and `bit` | 211244d7..57cbf7d5 |
-| Writable views, `INSTEAD OF` triggers, polymorphic functions, aggregates and append-only rules | 0ad73d65..226bb646 |
-
 ## Records
 | Subject | Entries |
 |---|---|
