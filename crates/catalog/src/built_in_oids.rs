@@ -61,6 +61,7 @@ pub fn family(ty: &Type) -> String {
         Enum(_) => "enum_".into(),
         Domain(domain) => family(&domain.under),
         Composite(_) => "record_".into(),
+        _ if ty.subtype().is_some() => "range_".into(),
         Json | Jsonb | Numeric | Uuid | Inet | PgLsn | PgNodeTree | PgSnapshot | TxidSnapshot => {
             ty.name() + "_"
         }

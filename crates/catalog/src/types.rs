@@ -17,12 +17,12 @@ use crate::{
 /// Types that PostgreSQL has and we do not, so that naming one is 0A000 and not "does not exist".
 const REFUSED_TYPES: &str = "anycompatiblemultirange anycompatiblenonarray \
     anycompatiblerange anymultirange anyrange box cid cidr circle cstring datemultirange \
-    daterange event_trigger fdw_handler gtsvector index_am_handler int4multirange int4range \
-    int8multirange int8range internal jsonpath language_handler line lseg macaddr macaddr8 money \
-    nummultirange numrange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
+    event_trigger fdw_handler gtsvector index_am_handler int4multirange \
+    int8multirange internal jsonpath language_handler line lseg macaddr macaddr8 money \
+    nummultirange path pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command \
     pg_dependencies pg_mcv_list pg_ndistinct point polygon refcursor \
     regcollation regdictionary table_am_handler tid timetz tsm_handler tsmultirange \
-    tsrange tstzmultirange tstzrange xml";
+    tstzmultirange xml";
 
 pub(crate) fn serialize<S: Serializer>(ty: &Type, serializer: S) -> Result<S::Ok, S::Error> {
     ty.oid().serialize(serializer)

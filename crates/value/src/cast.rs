@@ -92,7 +92,10 @@ impl Cast {
             Method::Text => either(|ty| {
                 use Category::*;
                 ty.is_reg()
-                    || matches!(ty.category(), DateTime | Timespan | Array | Composite | Enum)
+                    || matches!(
+                        ty.category(),
+                        DateTime | Timespan | Array | Composite | Enum | Range
+                    )
             }),
             Method::Items(cast) | Method::Fit { cast, .. } => return cast.volatility(),
             Method::Fields(..) => true,

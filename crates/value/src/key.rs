@@ -5,6 +5,7 @@
 //! flipped, which reverses the order because no encoding is a prefix of another.
 
 use crate::json::Jsonb;
+use crate::range::Cut;
 use crate::value::{float_order, unpadded};
 use crate::{Numeric, Result, SqlError, Type, Value, error};
 
@@ -170,6 +171,9 @@ fn put(out: &mut Vec<u8>, value: &Value) {
                 put_int(out, number.into());
             }
         }),
+        Value::Range(range) => put_list(out, |out| {
+            range.ends().into_iter().flatten().for_each(|end| put_cut(out, end))
+        }),
         Value::Record(record) => {
             put_list(out, |out| record.values.iter().for_each(|field| put(out, field)))
         }
@@ -230,6 +234,17 @@ fn put_list(out: &mut Vec<u8>, items: impl FnOnce(&mut Vec<u8>)) {
     out.push(LIST);
     items(out);
     out.push(END);
+}
+
+fn put_cut(out: &mut Vec<u8>, cut: &Cut) {
+    match cut {
+        Cut::BelowAll => out.push(NULL_LOW),
+        Cut::AboveAll => out.push(NULL_HIGH),
+        Cut::Beside(value, side) => put_list(out, |out| {
+            put(out, value);
+            put_int(out, *side as i64);
+        }),
+    }
 }
 
 /// Writes a number as its sign, its exponent and then pairs of digits. For a negative number, all

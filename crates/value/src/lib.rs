@@ -24,6 +24,7 @@ mod nesting;
 mod numeric;
 pub mod panics;
 pub mod pause;
+mod range;
 mod resolve;
 pub mod row;
 pub mod stack;
@@ -48,6 +49,7 @@ pub use json::{Document, Jsonb};
 pub use lsn::PgLsn;
 pub use nesting::DomainType;
 pub use numeric::Numeric;
+pub use range::Range;
 pub use resolve::{
     Resolved, Signature, TypeBindings, common_type, resolve_function, resolve_operator,
 };

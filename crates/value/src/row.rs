@@ -71,6 +71,12 @@ fn encode_other(out: &mut Vec<u8>, value: &Value) {
                 .into_iter()
                 .for_each(|n| put_int(out, n));
         }),
+        Value::Range(range) => put_nested(out, |out| {
+            for (value, is_included) in range.bounds().into_iter().flatten() {
+                encode_untyped(out, value);
+                put_int(out, is_included.into());
+            }
+        }),
         Value::Reg(oid, name) => put_named(out, i64::from(*oid), name),
         Value::Array(array) => put_nested(out, |out| put_array(out, array, encode)),
         Value::Record(record) => put_nested(out, |out| {
@@ -112,6 +118,16 @@ fn take_numeric(mut bytes: &[u8]) -> Result<Numeric> {
     }
 }
 
+/// A range's bounds carry their own kinds, so every range type is read alike.
+fn take_range(input: &mut &[u8]) -> Result<crate::Range> {
+    if input.is_empty() {
+        return Ok(crate::Range::EMPTY);
+    }
+    let mut bound =
+        || -> Result<_> { Ok((decode_untyped(input)?, decode(input, &Type::Bool)?.is_true())) };
+    Ok(crate::Range::of_bounds(bound()?, bound()?))
+}
+
 /// Passes over one column of any type, and returns its bytes, to copy into a changed row.
 #[inline]
 pub fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
@@ -121,7 +137,7 @@ pub fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
 }
 
 /// What [`encode_untyped`] writes first, by position. Values of one variant share an entry.
-static KINDS: [Type; 22] = {
+static KINDS: [Type; 23] = {
     use Type::*;
     [
         Int8,
@@ -146,6 +162,7 @@ static KINDS: [Type; 22] = {
         AnyArray,
         Inet,
         PgLsn,
+        Int8Range,
     ]
 };
 
@@ -175,6 +192,7 @@ pub fn encode_untyped(out: &mut Vec<u8>, value: &Value) {
         Value::Array(_) => 19,
         Value::Inet(_) => 20,
         Value::Lsn(_) => 21,
+        Value::Range(_) => 22,
     });
     match value {
         Value::Enum(label) => put_nested(out, |out| {
@@ -257,6 +275,7 @@ pub(crate) fn from_bytes(mut bytes: &[u8], ty: &Type) -> Result<Value> {
             let values = fields.iter().map(|_| decode_untyped(input)).collect::<Result<_>>()?;
             Value::record(fields, values)
         }
+        _ if ty.subtype().is_some() => take_range(input)?.into(),
         _ if ty.is_reg() => Value::Reg(take_int(input)?, Arc::new(utf8(input)?.into())),
         _ => take_array(input, |input| decode(input, ty.element().ok_or_else(damaged)?))?,
     })

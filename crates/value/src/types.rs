@@ -21,6 +21,7 @@ pub enum Category {
     Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
+    Range = b'R',
     String = b'S',
     Timespan = b'T',
     User = b'U',
@@ -195,6 +196,12 @@ types! {
     RegConfig 3734 3735 "regconfig" "regconfig" 4 Numeric,
     Bit 1560 1561 "bit" "bit" -1 BitString,
     VarBit 1562 1563 "varbit" "bit varying" -1 BitString,
+    Int4Range 3904 3905 "int4range" "int4range" -1 Range,
+    NumRange 3906 3907 "numrange" "numrange" -1 Range,
+    TsRange 3908 3909 "tsrange" "tsrange" -1 Range,
+    TsTzRange 3910 3911 "tstzrange" "tstzrange" -1 Range,
+    DateRange 3912 3913 "daterange" "daterange" -1 Range,
+    Int8Range 3926 3927 "int8range" "int8range" -1 Range,
 }
 
 impl Type {

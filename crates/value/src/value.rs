@@ -58,6 +58,7 @@ pub enum Value {
     /// An array, or a value of `int2vector` or `oidvector`.
     Array(Arc<Array>),
     Record(Arc<Record>),
+    Range(Arc<crate::Range>),
 }
 
 const _: () = assert!(size_of::<Value>() == 24 && size_of::<Result<Value>>() == 24);
@@ -143,7 +144,9 @@ impl Value {
             Value::BpChar(text) | Value::Json(text) => 16 + text.len(),
             Value::Bytea(bytes) => 16 + bytes.len(),
             Value::Numeric(number) => number.heap_bytes(),
-            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) => self.nested_heap_bytes(),
+            Value::Jsonb(_) | Value::Array(_) | Value::Record(_) | Value::Range(_) => {
+                self.nested_heap_bytes()
+            }
             _ => 0,
         }
     }
@@ -160,6 +163,7 @@ impl Value {
             Value::Jsonb(json) => json.heap_bytes(),
             Value::Array(array) => all(array.items()),
             Value::Record(record) => all(&record.values),
+            Value::Range(range) => range.heap_bytes(),
             _ => 0,
         }
     }
@@ -180,6 +184,7 @@ impl Value {
             Value::Jsonb(json) => json.room_left(room),
             Value::Array(array) => Value::room_left_by_all(array.items(), room),
             Value::Record(record) => Value::room_left_by_all(&record.values, room),
+            Value::Range(range) => room.checked_sub(range.heap_bytes()),
             _ => Some(room),
         }
     }
@@ -210,6 +215,7 @@ impl Value {
             (Jsonb(a), Jsonb(b)) => a.cmp_document(b),
             (Enum(a), Enum(b)) => a.rank.cmp(&b.rank),
             (Array(a), Array(b)) => a.cmp(b),
+            (Range(a), Range(b)) => a.cmp(b),
             (Record(a), Record(b)) => a.values.cmp(&b.values),
             _ => match (self.as_float(), other.as_float()) {
                 (Some(a), Some(b)) => float_order(a).cmp(&float_order(b)),
@@ -242,7 +248,8 @@ impl Value {
             Record(_) => 17,
             Inet(_) => 18,
             Lsn(_) => 19,
-            Null => 20,
+            Range(_) => 20,
+            Null => 21,
         }
     }
 
@@ -328,6 +335,7 @@ impl Hash for Value {
             Enum(label) => label.rank.hash(state),
             Array(array) => array.items().hash(state),
             Record(record) => record.values.hash(state),
+            Range(range) => range.hash(state),
         }
     }
 }

@@ -16,7 +16,7 @@ pub fn involves_time(ty: &Type) -> bool {
     match ty.base() {
         Type::Array(element) => involves_time(element),
         Type::Composite(ty) => ty.fields.iter().any(|field| involves_time(&field.ty)),
-        ty => ty.category() == Category::DateTime,
+        ty => ty.subtype().unwrap_or(ty).category() == Category::DateTime,
     }
 }
 

@@ -122,3 +122,4 @@ scripts!(composite_columns);
 scripts!(bit_strings);
 scripts!(writable_views instead_of_triggers append_only_rules secured_views);
 scripts!(polymorphic user_aggregates);
+scripts!(ranges);

@@ -32,8 +32,6 @@ const ABSENT: &[(Oid, &str, &str)] = &[
     (2753, "pg_opfamily", "oid oid, opfmethod oid, opfname name, opfnamespace oid, \
         opfowner oid"),
     (6243, "pg_parameter_acl", "oid oid, parname text, paracl _aclitem"),
-    (3541, "pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, \
-        rngsubopc oid, rngcanonical regproc, rngsubdiff regproc"),
     (3596, "pg_seclabel", "objoid oid, classoid oid, objsubid int4, provider text, label text"),
     (12099, "pg_seclabels", "objoid oid, classoid oid, objsubid int4, objtype text, \
         objnamespace oid, objname text, provider text, label text"),

@@ -40,6 +40,13 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             labels,
         ),
         SystemRelation::new(
+            3541,
+            "pg_range",
+            "rngtypid oid, rngsubtype oid, rngmultitypid oid=0, rngcollation oid=0, \
+             rngsubopc oid, rngcanonical regproc=-, rngsubdiff regproc=-",
+            ranges,
+        ),
+        SystemRelation::new(
             3456,
             "pg_collation",
             "oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char, \
@@ -81,6 +88,7 @@ impl Physical {
                 (1, _) => "c",
                 (2, _) => "s",
                 (_, 8) => "d",
+                _ if element.subtype().is_some_and(|it| it.length() == 8) => "d",
                 _ if matches!(element, Type::Interval | Type::Composite(_)) => "d",
                 _ => "i",
             },
@@ -121,6 +129,7 @@ fn describe(cx: &Context, ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> 
     let kind = match ty.category() {
         _ if domain.is_some() => "d",
         Category::Enum => "e",
+        Category::Range => "r",
         Category::Composite => "c",
         Category::Pseudo | Category::Unknown => "p",
         _ => "b",
@@ -161,6 +170,12 @@ fn describe(cx: &Context, ty: &Type, schema: Oid, owner: Oid, relation: Oid) -> 
         default.as_deref(),
         default.as_deref().map(|sql| super::definitions::expression(cx, PG_TYPE, sql, false)),
     ]
+}
+
+fn ranges(_: &Context) -> Vec<Row> {
+    let describe =
+        |ty: &Type| ty.subtype().map(|sub| row![ty.oid(), sub.oid(), default_class(sub)]);
+    Type::BUILTIN.iter().filter_map(describe).collect()
 }
 
 fn labels(cx: &Context) -> Vec<Row> {

@@ -46,5 +46,6 @@ accessors! {
     lsn -> crate::PgLsn { Value::Lsn(position) => *position }
     inet -> crate::Inet { Value::Inet(address) => *address }
     jsonb -> &Jsonb { Value::Jsonb(json) => json }
+    range -> &crate::Range { Value::Range(range) => range }
     array -> &Array { Value::Array(array) => array }
 }

@@ -4,7 +4,7 @@ use super::{Comparison, Registry, ScalarFn};
 use crate::Value;
 
 /// The families of comparable types. Within a family, any two types compare without a cast.
-const FAMILIES: [&[&str]; 27] = [
+const FAMILIES: &[&[&str]] = &[
     &["int2", "int4", "int8"],
     &["float4", "float8"],
     &["text", "name"],
@@ -28,6 +28,12 @@ const FAMILIES: [&[&str]; 27] = [
     &["jsonb"],
     &["tsvector"],
     &["tsquery"],
+    &["int4range"],
+    &["int8range"],
+    &["numrange"],
+    &["daterange"],
+    &["tsrange"],
+    &["tstzrange"],
     &["anyenum"],
     &["anyarray"],
     &["record"],

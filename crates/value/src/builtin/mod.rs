@@ -22,6 +22,7 @@ mod number_format;
 mod operator_functions;
 mod partition_hash;
 mod pattern;
+mod range;
 mod regex;
 mod regex_choice;
 mod registry;
@@ -193,6 +194,7 @@ static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
         number_format::register,
         lsn::register,
         bits::register,
+        range::register,
         xid_snapshot::register,
         network::register,
         json_read::register,

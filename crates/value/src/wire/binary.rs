@@ -84,6 +84,9 @@ fn read(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
             });
             composite.record(values.collect::<Result<_>>()?, false)?
         }
+        _ if let Some(subtype) = ty.subtype() => {
+            super::range::read(context, subtype, input)?.into()
+        }
         _ if ty.is_reg() => reg_value(context, ty, u32::from_be_bytes(take(input)?)),
         // For the remaining types, the rest of the input is the value's text.
         _ => parse_text(context, ty, check_text(std::mem::take(input))?)?,
@@ -126,7 +129,7 @@ fn read_array(context: &Context, element: &Type, input: &mut &[u8]) -> Result<Ar
     Array::shaped(dimensions, items.collect::<Result<_>>()?)
 }
 
-fn read_item(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
+pub(super) fn read_item(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
     match take_i32(input)? {
         -1 => Ok(Value::Null),
         length => {
@@ -135,7 +138,7 @@ fn read_item(context: &Context, ty: &Type, input: &mut &[u8]) -> Result<Value> {
     }
 }
 
-fn take<const N: usize>(input: &mut &[u8]) -> Result<[u8; N]> {
+pub(super) fn take<const N: usize>(input: &mut &[u8]) -> Result<[u8; N]> {
     let Some((bytes, rest)) = input.split_first_chunk() else {
         bail!(PROTOCOL_VIOLATION, "insufficient data left in message");
     };
@@ -154,7 +157,7 @@ fn take_oid(input: &mut &[u8], expected: &Type) -> Result<()> {
     }
 }
 
-fn malformed() -> SqlError {
+pub(super) fn malformed() -> SqlError {
     error!(INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
 }
 
@@ -201,6 +204,9 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
             out.push(JSONB_VERSION);
             show(out, json);
         }
+        Value::Range(range) => {
+            super::range::write_binary(ty.subtype().ok_or_else(|| value.mistyped())?, range, out)?;
+        }
         Value::Array(array) => {
             // An array has a header, each dimension's length and lower bound, and then its items.
             let element = ty.element().ok_or_else(|| value.mistyped())?;
@@ -222,7 +228,7 @@ pub fn write_binary(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
     Ok(())
 }
 
-fn write_item(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
+pub(super) fn write_item(ty: &Type, value: &Value, out: &mut Vec<u8>) -> Result<()> {
     out.extend((-1i32).to_be_bytes());
     if !value.is_null() {
         let start = out.len();

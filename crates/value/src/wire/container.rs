@@ -196,7 +196,8 @@ pub(super) fn write_record(context: &Context, record: &Record, out: &mut Vec<u8>
 
 pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) -> Result<Value> {
     let fields = &ty.fields;
-    let Some(parts) = split_record(trim(text), fields.len()) else {
+    let rest = trim(text).strip_prefix('(');
+    let Some(parts) = rest.and_then(|rest| split_fields(rest, fields.len(), &[')'])) else {
         bail!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"");
     };
     let values = parts.iter().zip(fields.iter()).map(|(part, field)| match part {
@@ -206,17 +207,22 @@ pub(super) fn parse_record(context: &Context, ty: &CompositeType, text: &str) ->
     ty.record(values.collect::<Result<_>>()?, false)
 }
 
-fn split_record(text: &str, count: usize) -> Option<Vec<Option<String>>> {
-    let mut chars = text.strip_prefix('(')?.chars().peekable();
+/// Splits what follows the opening bracket of a record or a range, which must end with one of `closers`.
+pub(super) fn split_fields(
+    text: &str,
+    count: usize,
+    closers: &[char],
+) -> Option<Vec<Option<String>>> {
+    let mut chars = text.chars().peekable();
     let mut parts = Vec::new();
     let mut part = None::<String>;
     let mut quoted = false;
     while parts.len() < count {
         checkpoint();
         match chars.next()? {
-            end @ (',' | ')') if !quoted => {
+            end if !quoted && (end == ',' || closers.contains(&end)) => {
                 parts.push(part.take());
-                ((end == ')') == (parts.len() == count)).then_some(())?;
+                ((end != ',') == (parts.len() == count)).then_some(())?;
             }
             '\\' => part.get_or_insert_default().push(chars.next()?),
             '"' if quoted && chars.next_if_eq(&'"').is_some() => {

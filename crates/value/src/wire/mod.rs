@@ -3,6 +3,7 @@
 mod binary;
 mod container;
 mod float;
+mod range;
 mod scalar;
 
 use std::fmt::Display;
@@ -64,6 +65,7 @@ pub fn parse_text(context: &Context, ty: &Type, text: &str) -> Result<Value> {
             crate::Array::vector(items.collect::<Result<_>>()?).into()
         }
         Void => Value::VOID,
+        _ if let Some(subtype) = ty.subtype() => range::parse(context, subtype, text)?.into(),
         _ if ty.is_reg() => reg_value(context, ty, parse_reg(context, ty, text)?),
         _ => return Err(SqlError::unsupported(format_args!("input of type {ty}"))),
     })
@@ -151,6 +153,7 @@ pub fn write_text(context: &Context, value: &Value, out: &mut Vec<u8>) {
         Value::Jsonb(json) => show(out, json),
         Value::Inet(address) => show(out, address),
         Value::Lsn(position) => show(out, position),
+        Value::Range(range) => range::write_text(context, range, out),
         Value::Array(array) => container::write_array(context, array, out),
         Value::Record(record) => container::write_record(context, record, out),
     }
