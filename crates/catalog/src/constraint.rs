@@ -31,7 +31,7 @@ pub struct Index {
     /// The condition of a partial index. Only rows for which it is true are in the index.
     #[serde(default, skip_serializing_if = "is_default")]
     pub predicate: Option<StoredSql>,
-    /// The PRIMARY KEY or UNIQUE constraint that it enforces.
+    /// The PRIMARY KEY, UNIQUE or EXCLUDE constraint that it enforces.
     pub constraint: Option<Oid>,
     /// `WITH (fillfactor = …)` and the like, which are only kept for dumps.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -45,6 +45,9 @@ pub struct Index {
     pub inherits: Option<Oid>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub method: IndexMethod,
+    /// Set for an exclusion constraint or a deferrable unique one. `unique` is then false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub exclusion: Option<crate::Exclusion>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,15 +57,18 @@ pub enum IndexMethod {
     BTree,
     /// A row has an entry for each of its keys' [terms](gin::Term).
     Gin,
+    /// Its entries are those of a B-tree. An exclusion constraint can compare a range in it with `&&`.
+    Gist,
 }
 
 impl IndexMethod {
-    pub const ALL: [IndexMethod; 2] = [IndexMethod::BTree, IndexMethod::Gin];
+    pub const ALL: [IndexMethod; 3] = [IndexMethod::BTree, IndexMethod::Gin, IndexMethod::Gist];
 
     pub fn name(self) -> &'static str {
         match self {
             IndexMethod::BTree => "btree",
             IndexMethod::Gin => "gin",
+            IndexMethod::Gist => "gist",
         }
     }
 
@@ -70,6 +76,7 @@ impl IndexMethod {
         match self {
             IndexMethod::BTree => 403,
             IndexMethod::Gin => 2742,
+            IndexMethod::Gist => 783,
         }
     }
 }

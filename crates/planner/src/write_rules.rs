@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_catalog::row_format::{Layout, split_leaf_key};
 use ledgerline_catalog::{
-    ColumnId, ColumnMap, Description, ForeignKey, Relation, RowLock, TreeId, Trigger,
+    ColumnId, ColumnMap, Description, ExclusionRule, ForeignKey, Relation, RowLock, TreeId, Trigger,
 };
 use ledgerline_value::key::Order;
 use ledgerline_value::{Type, Value};
@@ -132,6 +132,7 @@ pub struct IndexRule {
     /// One for each of `keys` if this is a GIN index, and otherwise none.
     pub gin_keys: Vec<ledgerline_value::gin::Key>,
     pub predicate: Option<Expr>,
+    pub exclusion: Option<ExclusionRule>,
 }
 
 impl IndexRule {
@@ -185,6 +186,10 @@ impl Target {
         (self.parents, self.children) = Default::default();
         (self.before_row, self.after_row, self.per_statement) = Default::default();
         self.has_statement_triggers = false;
+        // In PostgreSQL a deferrable constraint's check is a trigger too.
+        for index in &mut self.indexes {
+            index.exclusion.take_if(|rule| rule.deferrable);
+        }
         for leaf in self.routes.iter_mut().flat_map(|routes| &mut routes.leaves) {
             leaf.drop_triggers_and_foreign_keys();
         }

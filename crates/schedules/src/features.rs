@@ -403,7 +403,7 @@ fn index_with(draw: &mut Draw, option: &str) -> Action {
 
 fn constraint(draw: &mut Draw) -> Action {
     let table = draw.table();
-    let change = match draw.below(8) {
+    let change = match draw.below(11) {
         0 => format!("add constraint {table}_check check (k < 2)"),
         1 => format!("add constraint {table}_check check (k < 2) not valid"),
         2 => format!("validate constraint {table}_check"),
@@ -411,6 +411,13 @@ fn constraint(draw: &mut Draw) -> Action {
         4 => format!("add constraint {table}_unique unique (u)"),
         5 => format!("drop constraint if exists {table}_unique"),
         6 => "alter u set not null".to_owned(),
+        7 => format!("add constraint {table}_apart unique (u) deferrable"),
+        // Rows with equal keys always overlap, so that PostgreSQL has them wait for one another too.
+        8 => format!(
+            "add constraint {table}_apart exclude using gist \
+             (int8range(u, u + 1) with =, int8range(k, null) with &&) where (u is not null)"
+        ),
+        9 => format!("drop constraint if exists {table}_apart"),
         _ => "alter u drop not null".to_owned(),
     };
     draw.action(format!("alter table {table} {change}"), Effect::Defines).not_replayed()

@@ -104,6 +104,19 @@ pub fn first_column(key: &[u8]) -> Option<usize> {
     try_skip(&mut rest, Order::ASC.mask()).map(|()| key.len() - rest.len())
 }
 
+/// Whether a column, which is in the default order, is null.
+pub fn is_null(column: &[u8]) -> bool {
+    column == [NULL_HIGH]
+}
+
+/// For a key that begins with an ascending range, returns one that is above the ranges that begin before
+/// that one ends, and below the others. `None` if the range is null or empty.
+pub fn beyond_range(key: &[u8]) -> Option<Vec<u8>> {
+    let ends = key.strip_prefix(&[LIST]).filter(|ends| !ends.starts_with(&[END]))?;
+    let upper = &ends[first_column(ends)?..];
+    Some([&[LIST], &upper[..first_column(upper)?]].concat())
+}
+
 /// Passes over one column of any type.
 #[inline]
 pub fn skip(input: &mut &[u8], order: Order) -> Result<()> {

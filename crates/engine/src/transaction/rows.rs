@@ -273,6 +273,16 @@ impl Transaction {
         self.with_own_increments(row, value, u32::MAX)
     }
 
+    /// Locks a key, which need have no row, against all other transactions.
+    pub async fn lock_key(&mut self, tree: TreeId, key: &[u8]) -> Result<()> {
+        if self.is_spill_due {
+            Box::pin(self.spill_to_disk()).await?;
+        }
+        self.take_lock(RowKey::new(tree, key), RowLock::NoKeyUpdate, Wait::Block, None)
+            .await
+            .map(drop)
+    }
+
     /// Returns the newest value of a row that is locked with `KeyShare`. Above READ COMMITTED, that
     /// lock gives the snapshot's value, and only the caller can tell whether the two have the same
     /// unique keys.

@@ -652,9 +652,14 @@ impl Binder<'_> {
                 .at(clause.location));
             }
             None => {
-                table.indexes.iter().filter(|index| index.unique).map(|index| index.tree).collect()
+                let unique = table.indexes.iter().filter(|it| it.unique).map(|it| it.tree);
+                let others = table.relation.indexes().filter(|it| it.exclusion.is_some());
+                unique.chain(others.map(|it| it.tree)).collect()
             }
         };
+        for index in table.relation.indexes().filter(|it| arbiters.contains(&it.tree)) {
+            index.check_as_arbiter(updates)?;
+        }
         if !updates {
             return Ok(OnConflict { arbiters, takes_any: clause.infer.is_none(), update: None });
         }
@@ -729,7 +734,7 @@ impl Binder<'_> {
         // An arbiter is a unique index with exactly those keys, whose predicate the `WHERE`
         // implies.
         let fits = |index: &&BoundIndex| {
-            index.unique
+            relation.indexes().any(|it| it.tree == index.tree && it.is_declared_unique())
                 && index.keys.iter().all(|(key, _)| keys.contains(key))
                 && keys.iter().all(|key| index.keys.iter().any(|(other, _)| other == key))
                 && index.predicate.iter().all(|term| implies(self.env, &terms, term))

@@ -297,6 +297,7 @@ impl IndexRule {
             takes_entries: index.valid || !index.deletes_only,
             keys: keys.collect(),
             gin_keys: bound.gin_keys,
+            exclusion: index.exclusion_rule(),
             predicate: Expr::all_of(bound.predicate).map(|all| lower_over_table(env, &all)),
         })
     }

@@ -239,9 +239,11 @@ impl Planner<'_> {
         takes_any: bool,
     ) -> Result<Vec<Vec<TreeId>>> {
         let of_leaf = |Target { relation: leaf, .. }: &Target| match takes_any {
-            true => {
-                Ok(leaf.indexes().filter(|it| it.unique && it.valid).map(|it| it.tree).collect())
-            }
+            true => leaf
+                .indexes()
+                .filter(|it| it.unique && it.valid || it.exclusion.is_some())
+                .map(|it| it.check_as_arbiter(false).map(|()| it.tree))
+                .collect(),
             false => arbiters
                 .iter()
                 .map(|&tree| Ok(self.leaf_index(&target.relation, tree, leaf)?.tree))

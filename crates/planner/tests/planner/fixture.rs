@@ -236,6 +236,7 @@ impl TableBuilder {
         };
         Index {
             deletes_only: false,
+            exclusion: None,
             method: Default::default(),
             oid: self.next_oid,
             name: name.into(),

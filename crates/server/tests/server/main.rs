@@ -10,6 +10,7 @@ mod databases;
 mod earlier_builds;
 mod early_key_checks;
 mod element_assignments;
+mod exclusion;
 mod explain;
 mod extended;
 mod generated_calls;

@@ -33,7 +33,14 @@ async fn prints_what_postgresql_prints(node: Node, name: &str) {
 
 #[tokio::test]
 async fn checks_and_triggers_that_are_queued_on_disk_keep_their_order() {
-    for name in ["deferred_order", "deferred_batches", "removed_parents", "triggers"] {
+    for name in [
+        "deferred_order",
+        "deferred_batches",
+        "removed_parents",
+        "triggers",
+        "exclusion",
+        "deferrable_unique",
+    ] {
         let node = Node::writer();
         node.engine.set_spill_bytes(0);
         prints_what_postgresql_prints(node, name).await;
@@ -122,4 +129,4 @@ scripts!(composite_columns);
 scripts!(bit_strings);
 scripts!(writable_views instead_of_triggers append_only_rules secured_views);
 scripts!(polymorphic user_aggregates);
-scripts!(ranges);
+scripts!(ranges exclusion deferrable_unique);

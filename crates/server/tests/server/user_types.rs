@@ -81,7 +81,19 @@ async fn a_driver_sends_a_domain_and_is_sent_its_base_type() {
     assert_eq!(code(client.query(&insert, &[&id(3), &basket, &cut_short]).await), "22P03");
 }
 
-async fn dump(node: &Node) -> String {
+pub async fn restore(node: &Node, dumped: &str) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, dumped).unwrap();
+    let restore = psql(&node.dsn())
+        .args(["--set=ON_ERROR_STOP=1", "-f"])
+        .arg(file.path())
+        .output()
+        .await
+        .unwrap();
+    assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
+}
+
+pub async fn dump(node: &Node) -> String {
     let dumped =
         Command::new("pg_dump").args(["--no-password", &node.dsn()]).output().await.unwrap();
     assert!(dumped.status.success(), "{}", String::from_utf8_lossy(&dumped.stderr));
@@ -98,15 +110,7 @@ async fn a_restored_dump_dumps_the_same() {
     {
         assert!(dumped.contains(part), "{part} is not in {dumped}");
     }
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, &dumped).unwrap();
-    let restore = psql(&restored.dsn())
-        .args(["--set=ON_ERROR_STOP=1", "-f"])
-        .arg(file.path())
-        .output()
-        .await
-        .unwrap();
-    assert!(restore.status.success(), "{}", String::from_utf8_lossy(&restore.stderr));
+    restore(&restored, &dumped).await;
     assert_eq!(dump(&restored).await, dumped);
     assert_eq!(ask(&restored.client().await, READ).await, WRITTEN);
 }

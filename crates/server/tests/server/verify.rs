@@ -316,3 +316,19 @@ async fn each_entry_of_a_gin_index_is_checked() {
         ]
     );
 }
+
+#[tokio::test]
+async fn rows_that_break_an_exclusion_constraint_are_found() {
+    let damaged = Damaged::with(
+        "CREATE TABLE t (id int PRIMARY KEY, r int4range, EXCLUDE USING gist (r WITH &&));
+         CREATE TABLE forged (id int PRIMARY KEY, r int4range);
+         CREATE INDEX ON forged (r);
+         INSERT INTO t VALUES (1, '[1,5)'), (2, '[5,9)')",
+    )
+    .await;
+    assert!(damaged.problems().await.is_empty());
+    damaged.forge("3, '[8,10)'").await;
+    let (key, value) = damaged.entries("forged_r_idx").await.remove(0);
+    damaged.write("t_r_excl", &key, Some(&value)).await;
+    assert_eq!(damaged.problems().await, ["duplicate t_r_excl (id)=(3)"]);
+}

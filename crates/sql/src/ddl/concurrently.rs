@@ -153,6 +153,7 @@ async fn add_twin(cx: &mut Context, original: Oid) -> Result<Option<Oid>> {
         valid: false,
         deletes_only: true,
         constraint: None,
+        exclusion: None,
         inherits: None,
         ..original.clone()
     };

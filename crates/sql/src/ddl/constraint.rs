@@ -1,7 +1,8 @@
 //! Adding and validating CHECK, PRIMARY KEY, UNIQUE and FOREIGN KEY constraints.
 
 use ledgerline_catalog::{
-    Check, ColumnId, ForeignKey, Index, IndexMethod, Privileges, ReferentialAction, Relation,
+    Check, ColumnId, Exclusion, ForeignKey, Index, IndexMethod, Privileges, ReferentialAction,
+    Relation,
 };
 use ledgerline_engine::LockMode;
 use ledgerline_planner::bind::bind_stored;
@@ -11,7 +12,7 @@ use pg_query::protobuf::{ConstrType, Constraint, Node};
 use super::access::{refuse_system_relation, table_mut, table_of};
 use super::rewrite::{self, Rule};
 use super::syntax::{Name, refuse, required, strings};
-use super::{index, stored_sql};
+use super::{exclusion, index, stored_sql};
 use crate::Context;
 use crate::exec::modify::validate_foreign_key;
 use crate::scalar::Scalar;
@@ -35,7 +36,7 @@ pub(super) async fn add_all(
     constraints.sort_by_key(|constraint| constraint.contype());
     for constraint in &merge_like_keys(constraints) {
         let name = &constraint.conname;
-        if matches!(constraint.contype(), ConstrPrimary | ConstrUnique)
+        if matches!(constraint.contype(), ConstrPrimary | ConstrUnique | ConstrExclusion)
             && constraint.indexname.is_empty()
         {
             cx.require_free(table.schema, name)?;
@@ -51,7 +52,7 @@ pub(super) async fn add_all(
             ConstrCheck => add_check(cx, table, constraint, contents).await?,
             ConstrPrimary | ConstrUnique => add_key(cx, table, constraint, contents).await?,
             ConstrForeign => add_foreign_key(cx, table, constraint, contents).await?,
-            ConstrExclusion => return Err(SqlError::unsupported("an exclusion constraint")),
+            ConstrExclusion => Box::pin(exclusion::add(cx, table, constraint, contents)).await?,
             _ => return Err(SqlError::unsupported("this kind of table constraint")),
         }
         cx.save(table.clone()).await?;
@@ -64,7 +65,9 @@ pub(super) async fn add_all(
 fn merge_like_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
     use ConstrType::*;
     let is_key = |it: &Constraint| matches!(it.contype(), ConstrPrimary | ConstrUnique);
-    let traits = |it: &Constraint| (it.nulls_not_distinct, it.deferrable, it.without_overlaps);
+    let traits = |it: &Constraint| {
+        (it.nulls_not_distinct, it.deferrable, it.initdeferred, it.without_overlaps)
+    };
     let mut merged: Vec<Constraint> = Vec::new();
     for constraint in constraints {
         let is_repeated = |earlier: &&mut Constraint| {
@@ -150,12 +153,13 @@ async fn add_key(
     constraint: &Constraint,
     contents: Contents,
 ) -> Result<()> {
-    refuse(constraint.deferrable, "a deferrable unique constraint")?;
     refuse(constraint.without_overlaps, "WITHOUT OVERLAPS")?;
     let options =
         index::storage_options(IndexMethod::BTree, &constraint.indexspace, &constraint.options)?;
     let primary = constraint.contype() == ConstrType::ConstrPrimary;
+    refuse(primary && constraint.deferrable, "a deferrable primary key")?;
     if !constraint.indexname.is_empty() {
+        refuse(constraint.deferrable, "DEFERRABLE with USING INDEX")?;
         return adopt_index(cx, table, constraint, primary).await;
     }
     cx.require_create_in(table.schema)?;
@@ -168,7 +172,13 @@ async fn add_key(
     let keys = columns.iter().map(|id| index::column_key(table, *id)).collect();
     let index = Index {
         include: column_ids(table, &constraint.including, "named in key")?,
-        unique: true,
+        unique: !constraint.deferrable,
+        exclusion: constraint.deferrable.then_some(Exclusion {
+            is_unique: true,
+            range_position: None,
+            deferrable: true,
+            initially_deferred: constraint.initdeferred,
+        }),
         nulls_not_distinct: constraint.nulls_not_distinct,
         constraint: Some(0),
         options,
@@ -217,7 +227,7 @@ pub(super) fn is_key(index: &Index) -> bool {
     index.unique && index.valid && index.predicate.is_none() && index.key_columns().is_some()
 }
 
-fn column_ids(table: &Relation, names: &[Node], role: &str) -> Result<Vec<ColumnId>> {
+pub(super) fn column_ids(table: &Relation, names: &[Node], role: &str) -> Result<Vec<ColumnId>> {
     let id = |name| {
         let id = table.column_id(name);
         id.ok_or_else(|| error!(UNDEFINED_COLUMN, "column \"{name}\" {role} does not exist"))

@@ -21,7 +21,7 @@ pub(crate) struct Extension {
 }
 
 /// The first is always installed.
-pub(crate) const AVAILABLE: [Extension; 4] = [
+pub(crate) const AVAILABLE: [Extension; 5] = [
     Extension {
         name: "plpgsql",
         version: "1.0",
@@ -34,6 +34,13 @@ pub(crate) const AVAILABLE: [Extension; 4] = [
         version: "1.10",
         comment: "track planning and execution statistics of all SQL statements executed",
         script: include_str!("extensions/pg_stat_statements.sql"),
+    },
+    // A GiST index takes its types whether or not it is installed.
+    Extension {
+        name: "btree_gist",
+        version: "1.7",
+        comment: "support for indexing common datatypes in GiST",
+        script: include_str!("extensions/btree_gist.sql"),
     },
     Extension {
         name: "pgcrypto",

@@ -13,7 +13,7 @@ use pg_query::protobuf::{IndexElem, IndexStmt, Node, SortByDir, SortByNulls};
 use super::access::{table_mut, table_of};
 use super::constraint::Contents;
 use super::syntax::{Name, each, options, refuse, required, strings, text_option};
-use super::{concurrently, gin, partition, rewrite, stored_sql};
+use super::{concurrently, exclusion, gin, partition, rewrite, stored_sql};
 use crate::Context;
 use crate::exec::modify::build_index;
 use crate::scalar::Scalar;
@@ -41,6 +41,7 @@ pub(super) fn unbuilt(name: &str, keys: Vec<IndexKey>) -> Index {
         constraint_comment: None,
         inherits: None,
         method: IndexMethod::BTree,
+        exclusion: None,
     }
 }
 
@@ -72,7 +73,7 @@ pub(super) fn storage_options(
         let name = &option.defname;
         let value = text_option(option).unwrap_or("true".into());
         match (method, name.as_str()) {
-            (IndexMethod::BTree, "fillfactor") => check_fillfactor(&value)?,
+            (IndexMethod::BTree | IndexMethod::Gist, "fillfactor") => check_fillfactor(&value)?,
             (IndexMethod::BTree, "deduplicate_items") | (IndexMethod::Gin, "fastupdate") => refuse(
                 !matches!(&*value.to_lowercase(), "on" | "off" | "true" | "false" | "1" | "0"),
                 &format!("this value of {name}"),
@@ -265,6 +266,8 @@ pub(super) fn expression_key(cx: &Context, table: &Relation, node: &Node) -> Res
 pub(super) fn check_key_types(index: &Index) -> Result<()> {
     if index.is_gin() {
         return index.keys.iter().try_for_each(gin::check_key_type);
+    } else if index.method == IndexMethod::Gist {
+        exclusion::check_gist_index(index)?;
     }
     match index.keys.iter().find(|key| !key.ty.is_ordered() || key.ty == Type::Unknown) {
         Some(IndexKey { ty, .. }) => bail!(
@@ -334,9 +337,14 @@ fn default_name(cx: &Context, table: &Relation, index: &Index, primary: bool) ->
     if primary {
         return cx.choose_name(table, &[], "pkey");
     }
-    let names = column_names(table, index);
+    let names = column_names(table, &index.as_declared());
     let names: Vec<&str> = names.iter().map(String::as_str).collect();
-    cx.choose_name(table, &names, if index.constraint.is_some() { "key" } else { "idx" })
+    let label = match index.constraint {
+        Some(_) if index.is_exclusion() => "excl",
+        Some(_) => "key",
+        None => "idx",
+    };
+    cx.choose_name(table, &names, label)
 }
 
 /// Returns what PostgreSQL calls the columns of an index.

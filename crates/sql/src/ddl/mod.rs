@@ -21,6 +21,7 @@ pub(crate) mod dependency;
 mod domain;
 mod drop;
 mod enums;
+mod exclusion;
 pub(crate) mod extension;
 mod function;
 mod gin;

@@ -53,8 +53,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
             2610,
             "pg_index",
             "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, \
-             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, \
-             indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
+             indnullsnotdistinct bool, indisprimary bool, indisexclusion bool, \
+             indimmediate bool, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, \
              indisready bool=t, indislive bool=t, indisreplident bool, indkey int2vector, \
              indcollation oidvector, indclass oidvector, indoption int2vector, \
              indexprs pg_node_tree, indpred pg_node_tree",
@@ -201,6 +201,7 @@ fn attributes(cx: &Context) -> Vec<Row> {
             )
         }));
         for index in relation.indexes() {
+            let index = &*index.as_declared();
             let sources =
                 index.keys.iter().map(|key| match key.gin_class().filter(|_| index.is_gin()) {
                     Some(class) => (None, types::gin_term_type(class, &key.ty)),
@@ -282,7 +283,8 @@ fn defaults(cx: &Context) -> Vec<Row> {
 fn indexes(cx: &Context) -> Vec<Row> {
     let namer = cx.namer();
     let describe = |table: &Relation, index: &Index| {
-        let keys = || index.keys.iter();
+        let declared = index.as_declared();
+        let keys = || declared.keys.iter();
         let columns = keys().map(|key| key.column().map_or(0, attnum));
         let expressions: Vec<String> = keys()
             .filter_map(|key| match &key.source {
@@ -295,9 +297,11 @@ fn indexes(cx: &Context) -> Vec<Row> {
             table.oid,
             (index.keys.len() + index.include.len()) as i64,
             index.keys.len() as i64,
-            index.unique,
+            index.is_declared_unique(),
             index.nulls_not_distinct,
             is_primary(table, index),
+            index.is_exclusion(),
+            !index.is_deferrable(),
             index.valid,
             table.replica_identity() == ledgerline_catalog::ReplicaIdentity::Index(index.oid),
             vector(columns.chain(index.include.iter().map(|id| attnum(*id)))),

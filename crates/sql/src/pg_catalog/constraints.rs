@@ -55,6 +55,7 @@ pub(super) struct Constraint<'a> {
 pub(super) enum Kind<'a> {
     Primary(&'a Index),
     Unique(&'a Index),
+    Exclusion(&'a Index),
     Check(&'a Check),
     Foreign(&'a ForeignKey),
 }
@@ -68,8 +69,13 @@ pub(super) fn of(table: &Relation) -> Vec<Constraint<'_>> {
     if let Some(parts) = table.table() {
         let mut add = |oid, name, kind| all.push(Constraint { table, oid, name, kind });
         for index in parts.all_indexes() {
-            let kind =
-                if is_primary(table, index) { Kind::Primary(index) } else { Kind::Unique(index) };
+            let kind = if is_primary(table, index) {
+                Kind::Primary(index)
+            } else if index.is_exclusion() {
+                Kind::Exclusion(index)
+            } else {
+                Kind::Unique(index)
+            };
             if let Some(oid) = index.constraint {
                 add(oid, &index.name, kind);
             }
@@ -93,9 +99,22 @@ pub(super) fn triggers(catalog: &Catalog) -> impl Iterator<Item = (&Relation, &T
 impl<'a> Constraint<'a> {
     pub fn columns(&self) -> Vec<ColumnId> {
         match self.kind {
-            Kind::Primary(index) | Kind::Unique(index) => index.key_columns().unwrap_or_default(),
+            Kind::Primary(index) | Kind::Unique(index) | Kind::Exclusion(index) => {
+                index.key_columns().unwrap_or_default()
+            }
             Kind::Check(check) => check.expression.columns.clone(),
             Kind::Foreign(key) => key.columns.clone(),
+        }
+    }
+
+    /// Whether it is deferrable, and whether it is initially deferred.
+    pub fn timing(&self) -> [bool; 2] {
+        match self.kind {
+            Kind::Unique(index) | Kind::Exclusion(index) => {
+                [index.is_deferrable(), index.is_initially_deferred()]
+            }
+            Kind::Foreign(key) => [key.deferrable, key.initially_deferred],
+            Kind::Primary(_) | Kind::Check(_) => [false; 2],
         }
     }
 
@@ -105,7 +124,9 @@ impl<'a> Constraint<'a> {
 
     pub fn comment(&self) -> Option<&'a str> {
         let comment = match self.kind {
-            Kind::Primary(index) | Kind::Unique(index) => &index.constraint_comment,
+            Kind::Primary(index) | Kind::Unique(index) | Kind::Exclusion(index) => {
+                &index.constraint_comment
+            }
             Kind::Check(check) => &check.comment,
             Kind::Foreign(key) => &key.comment,
         };
@@ -130,16 +151,24 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
         let (code, validated, index, expression) = match constraint.kind {
             Kind::Primary(index) => ("p", true, index.oid, None),
             Kind::Unique(index) => ("u", true, index.oid, None),
+            Kind::Exclusion(index) => ("x", true, index.oid, None),
             Kind::Check(check) => ("c", check.validated, 0, Some(check.expression.shown(&namer))),
             Kind::Foreign(key) => ("f", key.validated, key.parent_index, None),
         };
         let key = constraint.foreign_key();
         let parent = match constraint.kind {
-            Kind::Primary(index) | Kind::Unique(index) => {
+            Kind::Primary(index) | Kind::Unique(index) | Kind::Exclusion(index) => {
                 index.inherits.and_then(|oid| cx.catalog.index(oid)?.1.constraint)
             }
             Kind::Foreign(key) => key.inherits,
             Kind::Check(_) => None,
+        };
+        let [deferrable, initially_deferred] = constraint.timing();
+        let columns = match constraint.kind {
+            Kind::Exclusion(index) => {
+                list(index.as_declared().keys.iter().map(|key| key.column().map_or(0, attnum)))
+            }
+            _ => list(constraint.columns().into_iter().map(attnum)),
         };
         let as_check = Item::Check(constraint.table.oid, constraint.oid);
         let is_inherited = parent.is_some() || original_of(&cx.catalog, as_check).is_some();
@@ -148,8 +177,8 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             constraint.name,
             constraint.table.schema,
             code,
-            key.is_some_and(|key| key.deferrable),
-            key.is_some_and(|key| key.initially_deferred),
+            deferrable,
+            initially_deferred,
             validated,
             constraint.table.oid,
             0,
@@ -162,7 +191,7 @@ fn constraint_rows(cx: &Context) -> Vec<Row> {
             !is_inherited,
             i32::from(is_inherited),
             code != "c" && !is_inherited,
-            list(constraint.columns().into_iter().map(attnum)),
+            columns,
             list(key.into_iter().flat_map(|key| &key.parent_columns).map(|id| attnum(*id))),
             expression,
         ]

@@ -143,6 +143,7 @@ pub(super) fn key_source(cx: &Context, table: &Relation, key: &IndexKey, pretty:
 }
 
 fn index_column(cx: &Context, table: &Relation, index: &Index, number: i64) -> String {
+    let index = &*index.as_declared();
     let keys = index.keys.iter().map(|key| key_source(cx, table, key, true));
     let mut all = keys.chain(index.include.iter().map(|id| column_list(table, &[*id])));
     usize::try_from(number - 1).ok().and_then(|at| all.nth(at)).unwrap_or_default()
@@ -170,6 +171,7 @@ fn when(condition: bool, text: &str) -> &str {
 }
 
 pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool) -> String {
+    let index = &*index.as_declared();
     let namer = &cx.namer();
     let keys = index.keys.iter().map(|key| {
         let order = match (key.descending, key.nulls_first) {
@@ -186,7 +188,7 @@ pub(super) fn index(cx: &Context, table: &Relation, index: &Index, pretty: bool)
         .map(|stored| expression(cx, table.oid, &stored.shown(namer), pretty));
     format!(
         "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
-        when(index.unique, "UNIQUE "),
+        when(index.is_declared_unique(), "UNIQUE "),
         quote_ident(&index.name),
         when(table.is_partitioned(), "ONLY "),
         table_name(namer, table, pretty),
@@ -219,12 +221,15 @@ fn constraint(cx: &Context, constraint: &Constraint, pretty: bool) -> String {
     let namer = &cx.namer();
     let table = constraint.table;
     let columns = column_list(table, &constraint.columns());
+    let [deferrable, deferred] = constraint.timing();
+    let timing = [when(deferrable, " DEFERRABLE"), when(deferred, " INITIALLY DEFERRED")].concat();
     match constraint.kind {
         Kind::Primary(index) => format!("PRIMARY KEY ({columns}){}", included(table, index)),
         Kind::Unique(index) => {
             let nulls = when(index.nulls_not_distinct, "NULLS NOT DISTINCT ");
-            format!("UNIQUE {nulls}({columns}){}", included(table, index))
+            format!("UNIQUE {nulls}({columns}){}{timing}", included(table, index))
         }
+        Kind::Exclusion(index) => exclusion(cx, table, &index.as_declared(), pretty) + &timing,
         Kind::Check(check) => {
             let condition = expression(cx, table.oid, &check.expression.shown(namer), pretty);
             format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID"))
@@ -236,18 +241,35 @@ fn constraint(cx: &Context, constraint: &Constraint, pretty: bool) -> String {
                 _ => format!(" ON {event} {}", spelling(action).1),
             };
             format!(
-                "FOREIGN KEY ({columns}) REFERENCES {}({}){}{}{}{}{}{}",
+                "FOREIGN KEY ({columns}) REFERENCES {}({}){}{}{}{timing}{}",
                 namer.relation(parent),
                 column_list(parent, &key.parent_columns),
                 when(key.match_full, " MATCH FULL"),
                 action("UPDATE", key.on_update),
                 action("DELETE", key.on_delete),
-                when(key.deferrable, " DEFERRABLE"),
-                when(key.initially_deferred, " INITIALLY DEFERRED"),
                 when(!key.validated, " NOT VALID"),
             )
         }
     }
+}
+
+fn exclusion(cx: &Context, table: &Relation, index: &Index, pretty: bool) -> String {
+    let range = index.exclusion.and_then(|it| it.range_position);
+    let keys = index.keys.iter().enumerate().map(|(at, key)| {
+        let operator = if Some(at) == range { "&&" } else { "=" };
+        format!("{} WITH {operator}", key_definition(cx, table, key, pretty))
+    });
+    let predicate = index.predicate.as_ref().map(|stored| {
+        format!(" WHERE ({})", expression(cx, table.oid, &stored.shown(&cx.namer()), pretty))
+    });
+    format!(
+        "EXCLUDE USING {} ({}){}{}{}",
+        index.method.name(),
+        keys.collect::<Vec<_>>().join(", "),
+        included(table, index),
+        storage_options(index),
+        predicate.unwrap_or_default()
+    )
 }
 
 pub(super) fn trigger_events(trigger: &Trigger) -> impl Iterator<Item = &'static str> {

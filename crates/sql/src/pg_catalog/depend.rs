@@ -117,7 +117,8 @@ fn dependencies(cx: &Context) -> Vec<Row> {
         );
     }
     for constraint in constraints::all(catalog) {
-        if let Kind::Primary(index) | Kind::Unique(index) = constraint.kind {
+        if let Kind::Primary(index) | Kind::Unique(index) | Kind::Exclusion(index) = constraint.kind
+        {
             all.push(((PG_CLASS, index.oid, 0), (PG_CONSTRAINT, constraint.oid, 0), "i"));
         }
     }

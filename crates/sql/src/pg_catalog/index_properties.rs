@@ -26,9 +26,8 @@ fn property(name: &Value) -> String {
 
 fn of_method(method: IndexMethod, property: &str) -> Option<bool> {
     match property {
-        "can_order" | "can_unique" | "can_exclude" | "can_include" => {
-            Some(method == IndexMethod::BTree)
-        }
+        "can_exclude" | "can_include" => Some(method != IndexMethod::Gin),
+        "can_order" | "can_unique" => Some(method == IndexMethod::BTree),
         "can_multi_col" => Some(true),
         _ => None,
     }

@@ -15,7 +15,7 @@ use ledgerline_value::{Result, SqlError, Value, Volatility, state};
 use super::report::{Kind, Problem, show_columns, show_key, show_row, show_value};
 use crate::Context;
 use crate::exec::modify::{
-    Entry, EntrySums, foreign_key, index_entry, index_needs_session, row_of_entry,
+    Entry, EntrySums, conflict_before, foreign_key, index_entry, index_needs_session, row_of_entry,
 };
 use crate::exec::{Run, RunState};
 use crate::parallel::{Span, needs_session};
@@ -166,6 +166,7 @@ impl Checker {
         let mut end = stretch.end.into_iter().chain(span.high.clone()).min();
         let mut cursor = Span { high: end.clone(), ..span.clone() }.scan(run.cx, &self.snapshot);
         let mut bytes = 0;
+        let mut last = None;
         let most_problems = self.problems.len() + MAX_STRETCH_PROBLEMS;
         loop {
             let (key, value) = match cursor.next(&mut run.cx.txn).await {
@@ -186,7 +187,10 @@ impl Checker {
             bytes += key.len() + value.len();
             self.checked += 1;
             match index {
-                Some(index) => self.check_entry(index, key, value),
+                Some(index) => {
+                    self.check_entry(index, key, value);
+                    self.check_exclusion(run.cx, index, &mut last, key).await?;
+                }
                 None => self.check_row(run, key, value).await?,
             }
             if self.probe_bytes > MAX_PROBE_BYTES {
@@ -338,6 +342,31 @@ impl Checker {
                 Sought::RowOfEntry { index, entry },
             );
         }
+    }
+
+    /// Compares an entry with the one before it, which is `last` unless the stretch has just begun.
+    async fn check_exclusion(
+        &mut self,
+        cx: &mut Context,
+        index: usize,
+        last: &mut Option<Vec<u8>>,
+        entry: &[u8],
+    ) -> Result<()> {
+        let index = &self.rules.indexes[index];
+        let Some(rule) = index.exclusion else { return Ok(()) };
+        let other = match last.replace(entry.to_vec()) {
+            Some(last) => Some(last).filter(|last| rule.conflict(last, entry)),
+            // The stretch before has reported any damage there.
+            None => (conflict_before(&mut cx.txn, &self.snapshot, rule, entry).await)
+                .or_else(|error| blame_row(error).map(|_| None))?,
+        };
+        if let Some(other) = other {
+            let shown = self.name_row(cx, rule.row_key(entry)).await?;
+            let other = self.name_row(cx, rule.row_key(&other)).await?;
+            let detail = format!("{other} has a conflicting key");
+            self.problems.push(Problem::new(Kind::Duplicate, &index.name, Some(shown), detail));
+        }
+        Ok(())
     }
 
     fn seek(&mut self, tree: TreeId, key: Vec<u8>, source: &[u8], seeks: Sought) {

@@ -95,6 +95,7 @@ pub(super) fn is_same_index(
             }
     };
     traits(model, wanted) == traits(table, own)
+        && wanted.exclusion == own.exclusion
         && wanted.method == own.method
         && wanted.include == own.include
         && (wanted.constraint.is_none() || own.constraint.is_some())

@@ -151,7 +151,17 @@ pub(in crate::ddl) fn check_rename(
 
 /// Each partition keeps a key unique by itself, so equal keys must lie in the same one.
 pub(in crate::ddl) fn check_index(table: &Relation, index: &Index) -> Result<()> {
-    let parts = table.partition_key().filter(|_| index.unique).into_iter().flat_map(|it| &it.parts);
+    if table.is_partitioned() && index.is_exclusion() {
+        bail!(
+            FEATURE_NOT_SUPPORTED,
+            "exclusion constraints are not supported on partitioned tables"
+        );
+    }
+    let parts = table
+        .partition_key()
+        .filter(|_| index.is_declared_unique())
+        .into_iter()
+        .flat_map(|it| &it.parts);
     for part in parts {
         if part.column().is_none() || index.keys.iter().all(|key| key.column() != part.column()) {
             bail!(

@@ -15,6 +15,7 @@ use ledgerline_planner::Command;
 use ledgerline_planner::write_rules::TriggerRule;
 use ledgerline_value::{Result, Value};
 
+use super::exclusion::EntryCheck;
 use super::foreign_key;
 use super::foreign_key::Obligation;
 use super::row::fire_trigger;
@@ -43,6 +44,7 @@ pub struct AfterQueue {
 
 enum Step {
     Key(Obligation),
+    Entry(EntryCheck),
     /// An `AFTER` row trigger, with the old row and the new.
     Row(Arc<TriggerRule>, [Option<Vec<Value>>; 2]),
     /// An `AFTER` statement trigger, with the value of [`Writes::ended`] when it was queued, which
@@ -54,11 +56,16 @@ impl Step {
     fn is_deferred(&self, cx: &Context) -> bool {
         match self {
             Step::Key(obligation) => obligation.is_deferred(cx),
+            Step::Entry(check) => check.is_deferred(cx),
             Step::Row(rule, _) => cx.exec.deferred.defers_trigger(&rule.trigger),
             Step::Statement(..) => false,
         }
     }
 }
+
+const KEY_STEP: u64 = 0;
+const ENTRY_STEP: u64 = 1;
+const FIRST_TRIGGER: u64 = 2;
 
 /// Steps that have been moved to disk.
 #[derive(Default)]
@@ -66,7 +73,7 @@ struct Overflow {
     rows: Option<Box<RowFile>>,
     taken: usize,
     /// The triggers that the stored steps refer to. Each stored row starts with its trigger's index
-    /// here plus one, or with zero if it is a foreign key's step.
+    /// here plus [`FIRST_TRIGGER`], or with [`KEY_STEP`] or [`ENTRY_STEP`].
     rules: Vec<Arc<TriggerRule>>,
 }
 
@@ -75,8 +82,12 @@ impl Overflow {
         let mut row = Packer::default();
         match step {
             Step::Key(obligation) => {
-                row.number(0);
+                row.number(KEY_STEP);
                 obligation.pack(&mut row);
+            }
+            Step::Entry(check) => {
+                row.number(ENTRY_STEP);
+                check.pack(&mut row);
             }
             Step::Row(rule, rows) => {
                 row.number(self.number_of(rule));
@@ -106,8 +117,10 @@ impl Overflow {
 
     fn get(&mut self, at: usize) -> Result<Step> {
         let mut row = Unpacker::new(self.rows.as_mut().expect("it has that step").get(at)?);
-        let Some(position) = row.number()?.checked_sub(1) else {
-            return Obligation::unpack(&mut row).map(Step::Key);
+        let position = match row.number()? {
+            KEY_STEP => return Obligation::unpack(&mut row).map(Step::Key),
+            ENTRY_STEP => return EntryCheck::unpack(&mut row).map(Step::Entry),
+            number => number - FIRST_TRIGGER,
         };
         let rule = self.rules[position as usize].clone();
         Ok(match row.number()? {
@@ -145,7 +158,7 @@ impl Overflow {
             self.rules.push(rule.clone());
             self.rules.len() - 1
         });
-        position as u64 + 1
+        position as u64 + FIRST_TRIGGER
     }
 }
 
@@ -181,6 +194,11 @@ impl AfterQueue {
             self.bytes += size_of::<Step>() + obligation.heap_bytes();
             self.steps.push_back(Step::Key(obligation));
         }
+    }
+
+    pub(super) fn push_entry(&mut self, check: EntryCheck) {
+        self.bytes += size_of::<Step>() + check.entry.len();
+        self.steps.push_back(Step::Entry(check));
     }
 
     /// Queues what these keys' children owe to a change of their parent. `new` is `None` for a delete.
@@ -313,6 +331,8 @@ impl AfterQueue {
                 Step::Key(obligation) => {
                     foreign_key::meet(run.cx, obligation, defers, self).await?
                 }
+                Step::Entry(check) if defers => run.cx.defer_entry(check)?,
+                Step::Entry(check) => Box::pin(check.make(run.cx)).await?,
                 Step::Row(rule, rows) if defers => {
                     run.cx.defer_trigger(&rule.relation, rule.trigger.oid, rule.event, rows)?;
                 }

@@ -99,6 +99,7 @@ pub async fn build_index(cx: &mut Context, table: &Relation, index: &Index) -> R
             index_values(rule, &mut Run::new(cx, &[], &mut RunState::default()), &row).await?;
         return Err(violation::not_unique(cx, table, index, &values));
     }
+    entries.check_exclusion(cx, table, index).await?;
     if cx.txn.may_have_changed_since_snapshot(layout.tree) {
         cx.catalog.withhold(index);
     }

@@ -91,6 +91,10 @@ impl TableWriter {
         if let Some(table) = bare.table_mut() {
             table.triggers.clear();
             table.foreign_keys.clear();
+            // A queued check would look for its index in the catalog, which has the old trees.
+            for exclusion in table.indexes.iter_mut().flat_map(|index| &mut index.exclusion) {
+                exclusion.deferrable = false;
+            }
             (table.partition_key, table.partition_of) = (None, None);
         }
         let mut writer = TableWriter::compile(cx, &bare, columns)?;

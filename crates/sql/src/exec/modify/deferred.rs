@@ -1,14 +1,15 @@
-//! The checks that wait for the end of a transaction: foreign keys and constraint triggers.
+//! The checks that wait for the end of a transaction: those of deferrable constraints and triggers.
 
 use std::ops::Range;
 
 use ledgerline_catalog::row_format::row_bytes;
-use ledgerline_catalog::{Catalog, ForeignKey, Oid, Relation, Trigger};
+use ledgerline_catalog::{Catalog, ForeignKey, Index, Oid, Relation, Trigger};
 use ledgerline_memory::Charge;
 use ledgerline_planner::Command;
 use ledgerline_value::{Result, Value, bail};
 
 use super::AfterQueue;
+use super::exclusion::{EntryCheck, find_constraint};
 use super::foreign_key::{Obligation, find_key, meet};
 use crate::exec::{Packer, RowFile, Unpacker};
 use crate::{Context, routine};
@@ -57,6 +58,7 @@ struct Subject {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Constraint {
     Key { child: Oid, key: Oid },
+    Index(Oid),
     Trigger(Oid),
 }
 
@@ -71,6 +73,7 @@ enum Progress {
 #[derive(Clone)]
 enum Check {
     Key(Obligation),
+    Entry(EntryCheck),
     /// A constraint trigger, with the old row and the new.
     Trigger {
         trigger: Oid,
@@ -87,6 +90,7 @@ impl Check {
         let mut row = Packer::default();
         match self {
             Check::Key(obligation) => obligation.pack(&mut row),
+            Check::Entry(check) => check.pack(&mut row),
             Check::Trigger { trigger, command, rows } => {
                 let command = ROW_COMMANDS.iter().position(|it| it == command);
                 row.number((*trigger).into());
@@ -100,8 +104,10 @@ impl Check {
     }
 
     fn unpack(subject: Subject, row: &mut Unpacker) -> Result<Check> {
-        if matches!(subject.constraint, Constraint::Key { .. }) {
-            return Obligation::unpack(row).map(Check::Key);
+        match subject.constraint {
+            Constraint::Key { .. } => return Obligation::unpack(row).map(Check::Key),
+            Constraint::Index(_) => return EntryCheck::unpack(row).map(Check::Entry),
+            Constraint::Trigger(_) => {}
         }
         let trigger = row.number()? as Oid;
         let command = ROW_COMMANDS[row.number()? as usize];
@@ -195,6 +201,8 @@ impl Deferred {
             Constraint::Key { child, key } => {
                 find_key(catalog, child, key).is_some_and(|key| self.defers_key(key))
             }
+            Constraint::Index(oid) => find_constraint(catalog, table, oid)
+                .is_some_and(|(_, index)| self.defers_index(index)),
             Constraint::Trigger(trigger) => find_trigger(catalog, table, trigger)
                 .is_some_and(|(_, trigger)| self.defers_trigger(trigger)),
         }
@@ -203,6 +211,7 @@ impl Deferred {
     fn push(&mut self, table: Oid, check: Check) -> Result<()> {
         let constraint = match &check {
             Check::Key(it) => Constraint::Key { child: it.child, key: it.constraint },
+            Check::Entry(it) => Constraint::Index(it.constraint),
             Check::Trigger { trigger, .. } => Constraint::Trigger(*trigger),
         };
         let subject = Subject { table, constraint };
@@ -252,6 +261,13 @@ impl Deferred {
         key.deferrable && self.is_put_off(key.oid, key.initially_deferred)
     }
 
+    pub(super) fn defers_index(&self, index: &Index) -> bool {
+        index.is_deferrable()
+            && index
+                .constraint
+                .is_some_and(|oid| self.is_put_off(oid, index.is_initially_deferred()))
+    }
+
     pub(super) fn defers_trigger(&self, trigger: &Trigger) -> bool {
         trigger
             .constraint
@@ -276,6 +292,12 @@ impl Context {
     pub(super) fn defer_key(&mut self, table: Oid, obligation: Obligation) -> Result<()> {
         let bytes = obligation.heap_bytes();
         self.defer(table, Check::Key(obligation), bytes)
+    }
+
+    pub(super) fn defer_entry(&mut self, check: EntryCheck) -> Result<()> {
+        self.require_unrestricted("fire deferred trigger")?;
+        let (table, bytes) = (check.table, check.entry.len());
+        self.defer(table, Check::Entry(check), bytes)
     }
 
     fn defer(&mut self, table: Oid, check: Check, heap_bytes: usize) -> Result<()> {
@@ -333,12 +355,12 @@ impl Context {
                 .filter_map(|it| it.table())
             {
                 let key = table.foreign_keys.iter().find(|key| key.name == name && key.deferrable);
+                let index = table.indexes.iter().find(|it| it.name == name && it.is_deferrable());
+                let oid = key.map(|key| key.oid).or(index.and_then(|index| index.constraint));
                 let trigger =
                     table.triggers.iter().find(|it| it.name == name).and_then(|it| it.constraint);
                 found.extend(trigger.map(|it| it.deferrable.then_some(it.oid)));
-                found.extend(
-                    table.constraint_names().any(|it| it == name).then_some(key.map(|key| key.oid)),
-                );
+                found.extend(table.constraint_names().any(|it| it == name).then_some(oid));
             }
             if !found.is_empty() {
                 break;
@@ -372,6 +394,7 @@ impl Context {
         let (table, check) = self.exec.deferred.check_at(at)?;
         self.exec.deferred.entries[at].progress = Progress::Done;
         match check {
+            Check::Entry(check) => Box::pin(check.make(self)).await,
             // Only checks are put off, and nothing follows a check.
             Check::Key(obligation) => {
                 meet(self, obligation, false, &mut AfterQueue::default()).await
@@ -404,7 +427,10 @@ fn with_copies(catalog: &Catalog, mut constraints: Vec<Oid>) -> Vec<Oid> {
             let (_, original) = find_trigger(catalog, place.parent, copy.inherits?)?;
             Some((original.constraint?.oid, copy.constraint?.oid))
         });
-        for (original, copy) in keys.chain(triggers) {
+        let indexes = table.indexes.iter().filter_map(|copy| {
+            Some((catalog.index(copy.inherits?)?.1.constraint?, copy.constraint?))
+        });
+        for (original, copy) in keys.chain(triggers).chain(indexes) {
             if constraints.contains(&original) && !constraints.contains(&copy) {
                 constraints.push(copy);
             }

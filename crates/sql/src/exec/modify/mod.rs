@@ -8,6 +8,7 @@ mod bulk;
 mod capture;
 mod deferred;
 mod entry_sums;
+mod exclusion;
 pub mod foreign_key;
 mod gin;
 mod in_use;
@@ -25,6 +26,7 @@ pub use bulk::{
 pub use capture::record_truncation;
 pub use deferred::{Deferred, DeferredMark};
 pub use entry_sums::EntrySums;
+pub use exclusion::conflict_before;
 pub use foreign_key::ActionPlans;
 pub use in_use::{InUse, TablesInUse};
 pub use policy::{Checked, check_policies};

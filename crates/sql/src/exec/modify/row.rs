@@ -18,6 +18,7 @@ use ledgerline_value::key::{self, Order};
 use ledgerline_value::{Result, SqlError, Value};
 
 use super::capture::record_row;
+use super::exclusion::{self, EntryCheck, Stage};
 use super::foreign_key::{self, Obligation};
 use super::{AfterQueue, Checked, check_policies, gin, violation};
 use crate::exec::Run;
@@ -304,6 +305,14 @@ async fn claim_arbiters(
             }
         }
         let entry = index_entry(index, run, row, row_key, key).await?;
+        if let Some(rule) = index.exclusion
+            && let Some([_, key]) =
+                Box::pin(exclusion::check(&mut run.cx.txn, rule, tree, key, Stage::Proposed))
+                    .await?
+        {
+            let (row_key, value) = (rule.row_key(&key).to_vec(), Blob::new());
+            return Ok(Some(Box::new(Conflict { row_key, tree: index.tree, key, value })));
+        }
         let first = run.cx.txn.next_stamp();
         if let Some(value) = add_entry(index, run, entry, key, row_key).await? {
             let (row_key, key) = (value.to_vec(), key.clone());
@@ -471,6 +480,9 @@ async fn propagate(
             gin::drop_shared_terms(old_entry, new_entry);
         }
         remove_entry(index, run, was, old_entry, old_key).await?;
+        if index.exclusion.is_some() {
+            Box::pin(check_exclusion(target, index, run, new_entry, after)).await?;
+        }
         if add_entry(index, run, is, new_entry, new_key).await?.is_some() {
             let key = index_values(index, run, new.unwrap_or_default()).await?;
             return Err(violation::duplicate(run.cx, &target.relation, &index.name, &key));
@@ -503,6 +515,30 @@ async fn propagate(
         }
     }
     after.charge(run.cx)
+}
+
+/// Checks an entry that is about to be added, or queues its check if its constraint is deferrable.
+async fn check_exclusion(
+    target: &Target,
+    index: &IndexRule,
+    run: &mut Run<'_>,
+    entry: &[u8],
+    after: &mut AfterQueue,
+) -> Result<()> {
+    let Some(rule) = index.exclusion.filter(|rule| rule.reach(entry).is_some()) else {
+        return Ok(());
+    };
+    let Target { relation, layout, .. } = target;
+    if rule.deferrable {
+        let (table, constraint) = (relation.oid, rule.constraint);
+        after.push_entry(EntryCheck { table, constraint, entry: entry.to_vec() });
+    } else if let Some(pair) =
+        exclusion::check(&mut run.cx.txn, rule, layout.tree, entry, Stage::Proposed).await?
+    {
+        let keys = exclusion::keys_of(run, layout, index, &pair).await?;
+        return Err(violation::conflicting(run.cx, relation, &index.name, &keys));
+    }
+    Ok(())
 }
 
 /// Keys to this table that it was not compiled with, as when a trigger or a function of the

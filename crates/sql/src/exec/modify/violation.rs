@@ -136,6 +136,51 @@ pub fn not_unique(cx: &Context, table: &Relation, index: &Index, key: &[Value]) 
     about(cx, table, error).with_constraint(&index.name).with_detail(detail)
 }
 
+/// The error for a new key that conflicts with another row's, in the index that has this name.
+#[cold]
+pub fn conflicting(cx: &Context, table: &Relation, name: &str, keys: &[Vec<Value>; 2]) -> SqlError {
+    let Some(index) = table.indexes().find(|it| it.name == name && it.is_exclusion()) else {
+        return duplicate(cx, table, name, &keys[0]);
+    };
+    let error = error!(
+        EXCLUSION_VIOLATION,
+        "conflicting key value violates exclusion constraint \"{name}\""
+    );
+    let detail = conflict_detail(cx, table, index, keys, "existing key");
+    about(cx, table, error).with_constraint(name).with_detail(detail)
+}
+
+/// The error for stored rows that a new constraint would keep apart.
+#[cold]
+pub fn already_conflicting(
+    cx: &Context,
+    table: &Relation,
+    index: &Index,
+    keys: &[Vec<Value>; 2],
+) -> SqlError {
+    if !index.is_exclusion() {
+        return not_unique(cx, table, index, &keys[0]);
+    }
+    let name = &index.name;
+    let error = error!(EXCLUSION_VIOLATION, "could not create exclusion constraint \"{name}\"");
+    let detail = conflict_detail(cx, table, index, keys, "key");
+    about(cx, table, error).with_constraint(name).with_detail(detail)
+}
+
+fn conflict_detail(
+    cx: &Context,
+    table: &Relation,
+    index: &Index,
+    keys: &[Vec<Value>; 2],
+    other: &str,
+) -> String {
+    let [first, second] = keys.each_ref().map(|key| match may_read_key(cx, table, &index.keys) {
+        true => index_key(cx, table, &index.as_declared().keys, &index.in_declared_order(key)),
+        false => "Key".to_owned(),
+    });
+    format!("{first} conflicts with {other}{}.", second.trim_start_matches("Key"))
+}
+
 #[cold]
 pub fn changed_by_trigger(event: Command) -> SqlError {
     let verb = if event == Command::Delete { "deleted" } else { "updated" };

@@ -49,6 +49,8 @@ pub(super) fn relations() -> Vec<SystemRelation> {
 
 fn named(cx: &Context) -> impl Iterator<Item = (Row, Constraint<'_>)> {
     let all = constraints::all(&cx.catalog).into_iter();
+    // The standard has no exclusion constraints.
+    let all = all.filter(|it| !matches!(it.kind, Kind::Exclusion(_)));
     all.map(|constraint| (name(cx, constraint.table.schema, constraint.name), constraint))
 }
 
@@ -77,12 +79,11 @@ fn table_constraints(cx: &Context) -> Vec<Row> {
         let (kind, nulls_distinct) = match constraint.kind {
             Kind::Primary(_) => ("PRIMARY KEY", None),
             Kind::Unique(index) => ("UNIQUE", Some(yes(!index.nulls_not_distinct))),
+            Kind::Exclusion(_) => unreachable!("they are not listed"),
             Kind::Check(_) => ("CHECK", None),
             Kind::Foreign(_) => ("FOREIGN KEY", None),
         };
-        let key = constraint.foreign_key();
-        let deferrable = yes(key.is_some_and(|key| key.deferrable));
-        let deferred = yes(key.is_some_and(|key| key.initially_deferred));
+        let [deferrable, deferred] = constraint.timing().map(yes);
         [name, table_name(cx, constraint.table), row![kind, deferrable, deferred, nulls_distinct]]
             .concat()
     });
@@ -131,7 +132,7 @@ fn used_tables(cx: &Context) -> Vec<Row> {
         let table = match constraint.kind {
             Kind::Check(_) => return None,
             Kind::Foreign(key) => cx.catalog.relation(key.parent)?,
-            Kind::Primary(_) | Kind::Unique(_) => constraint.table,
+            Kind::Primary(_) | Kind::Unique(_) | Kind::Exclusion(_) => constraint.table,
         };
         owns(cx, table).then(|| [table_name(cx, table), name].concat())
     };

@@ -1,0 +1,31 @@
+CREATE TABLE t (id int PRIMARY KEY, place int UNIQUE DEFERRABLE);
+INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, NULL), (5, NULL);
+UPDATE t SET place = place + 1;
+UPDATE t SET place = 2;
+BEGIN; SET CONSTRAINTS t_place_key DEFERRED; UPDATE t SET place = 3 WHERE id = 1;
+SELECT id FROM t WHERE place = 3 ORDER BY id;
+SAVEPOINT s; UPDATE t SET place = 2 WHERE id = 2; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s;
+COMMIT;
+BEGIN; SET CONSTRAINTS ALL DEFERRED; UPDATE t SET place = 3 WHERE id = 1; UPDATE t SET place = 2 WHERE id = 2; COMMIT;
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO t VALUES (6, 2); UPDATE t SET id = 7 WHERE id = 6; COMMIT;
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO t VALUES (6, 2); ALTER TABLE t ADD other int; ROLLBACK;
+COPY t FROM stdin;
+8	2
+\.
+MERGE INTO t USING (VALUES (8)) v (id) ON t.id = v.id WHEN NOT MATCHED THEN INSERT VALUES (8, 2);
+WITH added AS (INSERT INTO t VALUES (8, 2)) SELECT 1 WHERE false;
+INSERT INTO t VALUES (8, 2) ON CONFLICT DO NOTHING;
+INSERT INTO t VALUES (8, 2) ON CONFLICT (place) DO NOTHING;
+INSERT INTO t VALUES (8, 2) ON CONFLICT (id) DO NOTHING;
+ALTER TABLE t ADD UNIQUE NULLS NOT DISTINCT (place) DEFERRABLE;
+ALTER TABLE t ALTER place TYPE bigint USING place / 2;
+SELECT * FROM t ORDER BY id;
+CREATE TABLE p (a int, b text, UNIQUE NULLS NOT DISTINCT (a, b) INITIALLY DEFERRED) PARTITION BY LIST (a);
+CREATE TABLE p1 (b text, a int);
+ALTER TABLE p ATTACH PARTITION p1 DEFAULT;
+BEGIN; INSERT INTO p VALUES (1, NULL), (1, NULL); SET CONSTRAINTS p_a_b_key IMMEDIATE; ROLLBACK;
+ALTER TABLE p ADD UNIQUE (b) DEFERRABLE;
+SELECT conname, condeferrable, condeferred, pg_get_constraintdef(oid), pg_get_indexdef(conindid) FROM pg_constraint WHERE contype = 'u' AND connamespace = 'public'::regnamespace ORDER BY 1;
+SELECT is_deferrable, initially_deferred FROM information_schema.table_constraints WHERE constraint_name = 't_place_key';
+\set VERBOSITY default
+INSERT INTO p VALUES (1, 'x'), (1, 'x');
