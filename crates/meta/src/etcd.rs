@@ -27,6 +27,7 @@ use ledgerline_host::real::Current;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::patience::LONGEST_WAIT;
 use crate::{Delete, Patience, Put, Store, Unavailable, Version, Versioned};
 
 /// How long a member has to answer a read before the next is asked as well. It doubles with each
@@ -48,7 +49,7 @@ pub struct Config {
     /// Put before every key, so that clusters can share an etcd.
     pub prefix: String,
     pub tls: Option<Current<Tls>>,
-    /// This says whether to wait longer for an etcd that is slow. See [`Patience`].
+    /// This says whether to wait longer for an etcd that is silent. See [`Patience`].
     pub patient: bool,
 }
 
@@ -77,7 +78,7 @@ pub struct Client {
     /// The member that last answered first, or else the last that was tried.
     preferred: AtomicUsize,
     hedge_after: Mutex<Duration>,
-    patience: Patience,
+    patience: Arc<Patience>,
     compactor: compaction::Compactor,
 }
 
@@ -113,7 +114,7 @@ impl Client {
             prefix: config.prefix,
             preferred: AtomicUsize::new(0),
             hedge_after: Mutex::new(HEDGE_AFTER),
-            patience: Patience::new(config.patient),
+            patience: Arc::new(Patience::new(config.patient)),
             compactor: compaction::Compactor::default(),
         }
     }
@@ -147,8 +148,16 @@ impl Client {
         options: GetOptions,
     ) -> Result<(KvClient, GetResponse), String> {
         let connection = self.connect(member).await?;
-        let mut connection = connection.kv_client().max_decoding_message_size(usize::MAX);
-        let response = connection.get(key, Some(options)).await.map_err(|error| gist(&error))?;
+        let connection = connection.kv_client().max_decoding_message_size(usize::MAX);
+        let (mut reader, key, patience) =
+            (connection.clone(), key.to_owned(), self.patience.clone());
+        // The read outlives a call that is given up, since only its answer tells slow from silent.
+        let read = tokio::spawn(timeout(LONGEST_WAIT, async move {
+            let asked = Instant::now();
+            reader.get(key, Some(options)).await.inspect(|_| patience.note_answer(asked.elapsed()))
+        }));
+        let Ok(Ok(response)) = read.await else { return Err("it does not answer".into()) };
+        let response = response.map_err(|error| gist(&error))?;
         self.check_unity(member, response.header().ok_or("etcd gave no header")?).await?;
         Ok((connection, response))
     }
