@@ -332,7 +332,7 @@ impl World {
             return Arc::new(embedded::Client::new(host, SECOND_STORE_ADDRESS));
         }
         let inner = Arc::new(embedded::Client::new(host, META_ADDRESS));
-        let inner = Arc::new(WatchedStore { world: self.clone(), machine: node.id(), inner });
+        let inner = Arc::new(WatchedStore::new(self.clone(), node.id(), inner));
         let Some(costs) = self.plan.costs else { return inner };
         let patience = Patience::new(node.kind() == Kind::Storage);
         Arc::new(PricedStore {

@@ -2,6 +2,7 @@
 //! is recorded, and, when a fault says so, leaves the node unsure of its writes as etcd can.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,20 +26,37 @@ pub enum Unsure {
 /// Decides, for each write of a key by a machine, whether to leave its outcome unknown.
 pub type WriteFault = Box<dyn FnMut(MachineId, &str) -> Option<Unsure> + Send>;
 
+/// One process's way to the store.
 pub struct WatchedStore {
-    pub world: Arc<World>,
-    pub machine: MachineId,
-    pub inner: Arc<dyn Store>,
+    world: Arc<World>,
+    machine: MachineId,
+    inner: Arc<dyn Store>,
+    /// How many cuts there were when the process began, or the store has shown it since.
+    cuts_known: AtomicU32,
+    /// The same, as of when its last read of the volume began. A process may be paused just before that
+    /// read or just after, and so miss any later cut. Its claim then lands if the store has gone back.
+    cuts_missed_after: AtomicU32,
 }
 
 impl WatchedStore {
+    pub fn new(world: Arc<World>, machine: MachineId, inner: Arc<dyn Store>) -> Self {
+        let cuts = world.recorded().map_or(0, |it| it.history.length());
+        Self { world, machine, inner, cuts_known: cuts.into(), cuts_missed_after: cuts.into() }
+    }
+
     fn note_stored(&self, key: &str, version: Version, value: &[u8]) {
+        if key != VOLUME_KEY {
+            return;
+        }
         let mut referee = self.world.referee();
-        if key == VOLUME_KEY && referee.may_be_news(version) {
+        if referee.may_be_news(version) {
             referee.handle_recorded(
                 version,
                 codec::decode_metadata(value).expect("the product wrote it"),
             );
+        }
+        if let Some((_, state)) = referee.recorded.as_ref().filter(|(it, _)| *it == version) {
+            self.cuts_known.fetch_max(state.history.length(), Relaxed);
         }
     }
 
@@ -57,6 +75,9 @@ impl WatchedStore {
                 }
                 _ => None,
             };
+            if self.cuts_missed_after.load(Relaxed) <= next.history.length() {
+                referee.unaware_claims.insert(next.leader.nonce);
+            }
             referee.handle_proposal(expected, next);
             moment.into_iter().for_each(|moment| self.world.events.reach(moment, self.machine));
         }
@@ -66,7 +87,11 @@ impl WatchedStore {
 impl Store for WatchedStore {
     fn get<'a>(&'a self, key: &'a str) -> BoxFuture<'a, Result<Option<Versioned>, Unavailable>> {
         Box::pin(async move {
+            let cuts_known = self.cuts_known.load(Relaxed);
             let stored = self.inner.get(key).await?;
+            if key == VOLUME_KEY {
+                self.cuts_missed_after.store(cuts_known, Relaxed);
+            }
             stored.iter().for_each(|stored| self.note_stored(key, stored.version, &stored.value));
             Ok(stored)
         })

@@ -40,6 +40,8 @@ pub struct Referee {
     versions_repeat: bool,
     /// Where each old copy stood that database nodes were left to refuse, and its voters.
     old_copies: Vec<(Revision, Vec<Segment>)>,
+    /// The nonces of claims that were begun in good faith: see `WatchedStore::cuts_missed_after`.
+    unaware_claims: BTreeSet<u64>,
     /// Writes that may have replaced `recorded`, or may yet.
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
@@ -91,25 +93,31 @@ impl Referee {
     }
 
     /// For a copy from before the last cut that stands in for the store for a while. Its leader may not
-    /// yet know that it is deposed, and write its marks or name a learner there. It must have the present layout.
+    /// yet know that it is deposed, and write its marks, its cut or a learner there. It must have the present layout.
     pub fn expect_old_copy(&mut self, revision: Revision) {
         let layout = &self.recorded().expect("it was copied").layout;
         assert_eq!(layout.version, revision.layout_version);
         self.old_copies.push((revision, voters(layout)));
     }
 
-    /// Versions rise by random steps, so a write to an old copy can look like the latest.
+    /// Versions rise by random steps, so a write to an old copy can look like the latest. These are the
+    /// writes that no node can avoid. Any other takes a cut back.
     fn is_of_old_copy(&self, state: &VolumeState) -> bool {
-        let found = Revision::of(state);
-        let goes_on_from = |(copy, its_voters): &(Revision, Vec<Segment>)| {
-            (found.epoch, found.cuts) == (copy.epoch, copy.cuts)
+        let (found, Some(known)) = (Revision::of(state), self.recorded()) else { return false };
+        let is_prefix = known.history.extends(&state.history);
+        self.old_copies.iter().any(|(copy, its_voters)| {
+            let is_deposed = found.epoch == copy.epoch && known.epoch > state.epoch;
+            let is_unaware_claim = found.epoch == copy.epoch.next()
+                && self.unaware_claims.contains(&state.leader.nonce)
+                && known.history.length() > copy.cuts;
+            let has_cut = found.cuts == copy.cuts + 1
+                && state.history.opener(copy.epoch).is_some()
+                && known.history.fork(&state.history).as_ref() == state.history.cuts().last();
+            let is_uncut = found.cuts == copy.cuts && is_prefix;
+            (is_deposed && (is_uncut || has_cut) || is_unaware_claim && is_uncut)
                 && found.layout_version >= copy.layout_version
                 && voters(&state.layout) == *its_voters
-        };
-        self.old_copies.iter().any(goes_on_from)
-            && self.recorded().is_some_and(|known| {
-                known.epoch > state.epoch && known.history.extends(&state.history)
-            })
+        })
     }
 
     /// Notes that old copies have been put back, of the metadata and of enough disks that the next
