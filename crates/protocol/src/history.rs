@@ -168,6 +168,24 @@ impl History {
         self.beside(other).find(|(own, theirs)| own != theirs).map(|(_, theirs)| *theirs)
     }
 
+    /// Whether `other` has all our cuts but the last, and in its place one of a later epoch that keeps
+    /// no less. Only batches of our last epoch can then be missing from its log.
+    pub fn is_last_cut_abandoned_by(&self, other: &Self) -> bool {
+        self.beside(other).find(|(own, theirs)| own != theirs).is_some_and(|(own, theirs)| {
+            Some(own) == self.0.last()
+                && own.epoch < theirs.epoch
+                && own.at <= theirs.at
+                && !theirs.is_torn
+        })
+    }
+
+    pub fn without_cut_abandoned_by(mut self, other: &Self) -> Self {
+        if self.is_last_cut_abandoned_by(other) {
+            self.0.pop();
+        }
+        self
+    }
+
     pub fn last_cut(&self) -> Lsn {
         self.durable_point().lsn
     }

@@ -60,6 +60,9 @@ pub struct VolumeState {
     /// The voters from before that change, until they have witnessed it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub former_voters: Voters,
+    /// Set with each cut, and cleared by the first write after storage has confirmed its epoch (R13).
+    #[serde(default, skip_serializing_if = "crate::codec::is_default")]
+    pub is_cut_unconfirmed: bool,
     /// Ignored. Stored values may have it.
     #[serde(default, skip_serializing_if = "crate::codec::is_default")]
     pub store_mark: Option<u64>,
@@ -87,6 +90,15 @@ impl VolumeState {
             ),
         ];
         faults.into_iter().find(|(is_found, _)| *is_found).map_or(Ok(()), |(_, fault)| Err(fault))
+    }
+
+    /// Whether this forks from a `later` history only by a cut that may never have served. A deposed
+    /// claimant can record one on an old copy of the store. If the volume has really gone on from it,
+    /// the store will soon say that it is confirmed, or have another cut (R13).
+    pub fn may_be_abandoned_for(&self, later: &History) -> bool {
+        self.is_cut_unconfirmed
+            && later.cuts().last().is_some_and(|cut| cut.epoch > self.epoch)
+            && self.history.is_last_cut_abandoned_by(later)
     }
 
     /// Whether the next epoch can be claimed, and its cut recorded.

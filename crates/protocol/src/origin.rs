@@ -106,6 +106,7 @@ impl Origin {
             rebuilt_from: None,
             generation: Default::default(),
             former_voters: Default::default(),
+            is_cut_unconfirmed: false,
             store_mark: None,
             sealed: false,
         })

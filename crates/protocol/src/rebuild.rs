@@ -274,6 +274,7 @@ pub fn rebuild_on(
         rebuilt_from: Some(evidence),
         generation: Generation { number, claim: 0 },
         former_voters: BTreeSet::new(),
+        is_cut_unconfirmed: false,
         store_mark: None,
         sealed: false,
     };

@@ -68,7 +68,9 @@ pub async fn wait(
         if matches!(volume, Ok(None)) && log.end == Lsn::ZERO {
             return Ok(());
         }
-        if let (Ok(Some(volume)), Ok(registrations)) = (volume, registrations) {
+        if let (Ok(Some(volume)), Ok(registrations)) = (volume, registrations)
+            && !volume.value.may_be_abandoned_for(&log.history)
+        {
             fleet_pause = PAUSE_PER_NODE * registrations.len() as u32;
             let VolumeState { layout, history, .. } = volume.value;
             if let Some(lost) = LostCommits::find(disk, log.end, &log.history, &history) {

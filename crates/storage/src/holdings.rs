@@ -127,6 +127,10 @@ impl Holdings {
             it.hard_state <= hard_state.generation
                 || it.segments.iter().all(|(id, layers)| layers.is_empty() || assigned.contains(id))
         });
+        let history = match volume {
+            Some(volume) => history.without_cut_abandoned_by(&volume.history),
+            None => history,
+        };
         let mut durable = Prefix { history: history.clone(), end: told, tails: BTreeMap::new() };
         let mut all = Prefix { history, end, tails: BTreeMap::new() };
         for (segment, group) in groups {

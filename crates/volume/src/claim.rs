@@ -154,6 +154,7 @@ pub async fn claim(
                     rebuilt_from: None,
                     generation: Generation::default(),
                     former_voters: BTreeSet::new(),
+                    is_cut_unconfirmed: false,
                     store_mark: None,
                     sealed: false,
                 }

@@ -324,7 +324,9 @@ impl Follower<'_> {
     /// ours, and the process ends to be rid of them (R13).
     async fn halt_if_contradicted(&mut self, history: &History) {
         let annulled = self.replica.freshness.applied().and_then(|it| history.annulled_by(it));
-        let forked = self.node.reader.map().and_then(|known| known.history.fork(history));
+        let known = self.node.reader.map().map(|it| it.history.clone()).unwrap_or_default();
+        let is_abandoned = known.is_last_cut_abandoned_by(history);
+        let forked = known.fork(history).filter(|_| !is_abandoned);
         if let Some(cut) = forked.or(annulled) {
             self.node.host.runtime.halt(&format!(
                 "ACKNOWLEDGED COMMITS WERE LOST: epoch {} went on from {}, which leaves out some of \
@@ -333,15 +335,21 @@ impl Follower<'_> {
             ));
             std::future::pending::<()>().await;
         }
-        if self.node.reader.map().is_some_and(|known| history.has_outrun(known.history.length())) {
-            let why =
-                "this node has missed more failovers than the volume remembers; start it again";
-            self.node.host.runtime.halt(why);
-            std::future::pending::<()>().await;
-        }
+        let why = if is_abandoned {
+            "this node has followed a cut that the volume lacks; start it again"
+        } else if history.has_outrun(known.length()) {
+            "this node has missed more failovers than the volume remembers; start it again"
+        } else {
+            return;
+        };
+        self.node.host.runtime.halt(why);
+        std::future::pending().await
     }
 
     async fn handle_state(&mut self, now: Instant, state: VolumeState, readdressed: bool) {
+        if self.node.reader.map().is_some_and(|it| state.may_be_abandoned_for(&it.history)) {
+            return;
+        }
         self.halt_if_contradicted(&state.history).await;
         let claim = ClaimId::of(&state);
         let VolumeState { epoch, leader, history, layout, former_voters, .. } = state;

@@ -234,6 +234,9 @@ impl Leader {
             Phase::Open(shipping) => shipping.durable_point(),
             Phase::Recovering(_) => self.state.durable,
         };
+        let is_confirmed = self.is_open() && self.rounds.confirmed() > 0;
+        let is_cut_unconfirmed =
+            history != self.state.history || self.state.is_cut_unconfirmed && !is_confirmed;
         let (generation, former_voters) =
             self.witnesses.propose(self.view().claim, &self.state.layout, &layout);
         let next = VolumeState {
@@ -248,6 +251,7 @@ impl Leader {
             rebuilt_from,
             generation,
             former_voters,
+            is_cut_unconfirmed,
             store_mark: None,
             sealed: false,
         };

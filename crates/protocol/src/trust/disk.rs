@@ -55,6 +55,9 @@ pub enum Verdict {
     Condemned(Flaw),
     /// It has commits that the volume has gone on without, and is kept as it is for an operator.
     Contradicted(LostCommits),
+    /// The metadata is old, or the volume is about to go on without the disk's commits. The node waits
+    /// until the store shows which.
+    Undecided(OldMetadata),
     /// The node does not start, for this reason or either of the next two, and changes nothing.
     OldMetadata(OldMetadata),
     /// The metadata was rebuilt from an account of the disk that is out of date.
@@ -72,6 +75,7 @@ pub enum Flaw {
     OtherCopy { author: BootNumber, marked_boot: BootNumber },
     LossAccepted,
     Outrun,
+    AbandonedCut,
 }
 
 pub fn judge(facts: Facts<'_>) -> Verdict {
@@ -96,11 +100,17 @@ fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
     // The last boot may have been told a higher durable point than it had time to journal.
     let durable =
         contents.told_durable.max(facts.suspected_loss.map_or(Lsn::ZERO, |it| it.durable));
-    if let Some(lost) = LostCommits::find(disk, durable, contents.history, &volume.history) {
+    let forgotten = assignment.and_then(|id| OldMetadata::find_forgotten(id, volume));
+    let old = OldMetadata::find(contents.revision, volume).or(forgotten);
+    if let Some(old) = old.filter(|_| volume.may_be_abandoned_for(contents.history)) {
+        return Verdict::Undecided(old);
+    }
+    let is_abandoned = contents.history.is_last_cut_abandoned_by(&volume.history);
+    let history = contents.history.clone().without_cut_abandoned_by(&volume.history);
+    if let Some(lost) = LostCommits::find(disk, durable, &history, &volume.history) {
         return Verdict::Contradicted(lost);
     }
-    let forgotten = assignment.and_then(|id| OldMetadata::find_forgotten(id, volume));
-    if let Some(old) = OldMetadata::find(contents.revision, volume).or(forgotten) {
+    if let Some(old) = old {
         return Verdict::OldMetadata(old);
     }
     if volume.rebuilt_from.as_ref().is_some_and(|it| it.misdescribes(disk, assignment, position)) {
@@ -108,6 +118,9 @@ fn hold_against_volume(facts: Facts<'_>, contents: Contents<'_>) -> Verdict {
     }
     if volume.history.has_outrun(contents.history.length()) {
         return Verdict::Condemned(Flaw::Outrun);
+    }
+    if is_abandoned {
+        return Verdict::Condemned(Flaw::AbandonedCut);
     }
     match volume.marks.get(&disk) {
         Some(mark) if position < mark.position => {
@@ -164,6 +177,7 @@ impl fmt::Display for Flaw {
             Self::NoIdentity => f.write_str("its identity is missing or damaged"),
             Self::Accused => f.write_str("the writer remembers more of it than it has"),
             Self::Outrun => f.write_str("it has missed more failovers than the volume remembers"),
+            Self::AbandonedCut => f.write_str("it has followed a cut that the volume lacks"),
             Self::CondemnedBefore => f.write_str("it was condemned before"),
             Self::Damaged(reason) => f.write_str(reason),
             Self::BelowMark { position, marked } => write!(

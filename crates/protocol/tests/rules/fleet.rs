@@ -53,6 +53,7 @@ pub fn new_volume(layout: Layout) -> VolumeState {
         rebuilt_from: None,
         generation: Default::default(),
         former_voters: Default::default(),
+        is_cut_unconfirmed: false,
         store_mark: None,
         sealed: false,
     }

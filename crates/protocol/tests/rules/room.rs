@@ -26,6 +26,7 @@ fn room_with(spare: [u64; 6], answering: &[u64]) -> u64 {
         rebuilt_from: None,
         generation: Default::default(),
         former_voters: Default::default(),
+        is_cut_unconfirmed: false,
         store_mark: None,
         sealed: false,
     };

@@ -49,6 +49,7 @@ fn fence(history: History, nodes: u64) {
         cluster: None,
         generation: Default::default(),
         former_voters: Default::default(),
+        is_cut_unconfirmed: false,
         store_mark: None,
         sealed: false,
         durable: Default::default(),

@@ -259,10 +259,9 @@ fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
     });
 }
 
-/// A known limit: a deposed claimant's cut lands on a copy of the store that still names it (W504).
-#[test]
-#[should_panic(expected = "NoFalseAlarm: a1 says that the log was durable")]
-fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
+/// A deposed claimant's cut lands on a copy of the store that still names it (W504). `meanwhile` is
+/// given the claimant, which is paused, and runs before the current store is put back.
+fn record_a_cut_on_an_old_copy(meanwhile: impl AsyncFn(&Stage, &Node)) {
     play(six_nodes, async |stage| {
         let (meta, writer) = (stage.named("meta"), stage.writer().unwrap());
         let deposed = stage.replicas().remove(0);
@@ -295,17 +294,46 @@ fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
         stage.boot(&meta);
         stage.longest_commit(20 * SECOND).await;
         assert_eq!(stored_volume(stage).await.history.cuts().len(), 2, "the cut has landed");
-        stage.restart(&stage.nodes("a1"));
+        meanwhile(stage, &deposed).await;
         stage.wait(5 * SECOND).await;
 
         meta.power_off();
         meta.drive().restore(&current_image);
+        stage.boot(&meta);
+        stage.stop_steering();
+        stage.wait(10 * SECOND).await;
+        for node in stage.all() {
+            let reason = node.halted().unwrap_or_default();
+            assert!(!reason.contains("WERE LOST"), "{node:?}: {reason}");
+        }
         stage.heal_and_audit().await;
     });
 }
 
-/// The witnesses find what those of the last test do: a fork with a lower epoch than theirs, and no commit on it.
-/// But this one is open (W504).
+#[test]
+fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
+    record_a_cut_on_an_old_copy(async |stage, _| stage.restart(&stage.nodes("a1")));
+}
+
+#[test]
+fn database_nodes_raise_no_alarm_on_either_side_of_a_deposed_claimants_cut() {
+    record_a_cut_on_an_old_copy(async |stage, deposed| {
+        deposed.resume();
+        stage.restart(&[stage.writer().unwrap()]);
+    });
+}
+
+#[test]
+fn a_disk_that_knows_only_a_deposed_claimants_cut_is_replaced_without_an_alarm() {
+    record_a_cut_on_an_old_copy(async |stage, deposed| {
+        stage.wipe(&stage.nodes("a1"));
+        stage.restart(&stage.nodes("a1"));
+        deposed.resume();
+    });
+}
+
+/// The witnesses find what those of the last tests do: a fork with a lower epoch than theirs, and no commit on it.
+/// But this volume has opened on it.
 #[test]
 fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
     play(six_nodes, async |stage| {

@@ -104,6 +104,7 @@ impl Writer {
             rebuilt_from: None,
             generation: Default::default(),
             former_voters: Default::default(),
+            is_cut_unconfirmed: false,
             store_mark: None,
             sealed: false,
             epoch: EPOCH,

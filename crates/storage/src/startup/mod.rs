@@ -48,6 +48,8 @@ const METADATA_RETRY: Backoff = Backoff::new(Duration::from_millis(200), Duratio
 
 /// A process whose name another has taken waits this long for it to listen, and only then asks whether it runs.
 const NAMESAKE_STARTS_WITHIN: Duration = Duration::from_secs(5);
+/// A writer records that it is confirmed along with its marks, so about this soon.
+const EXAMINE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// About this many journals' worth of a disk is never free for segments.
 const RESERVED_JOURNALS: u64 = 3;
@@ -187,13 +189,18 @@ impl Process {
     /// `last` is the disk of this process's last boot, and how that ended.
     async fn boot(&self, last: Option<(NodeId, Ending)>) -> Result<Booted, StartError> {
         let Self { host, disk, config, .. } = self;
-        let records = self.claim_name(last.is_none()).await?;
         let suspected_loss = match last {
             Some((_, Ending::Contradicted(lost))) => Some(lost),
             _ => None,
         };
         let accused = last.filter(|(_, ending)| matches!(ending, Ending::Condemned)).map(|it| it.0);
-        let (sound, former) = self.examine(&records, accused, suspected_loss).await?;
+        let (records, (sound, former)) = loop {
+            let records = self.claim_name(last.is_none()).await?;
+            if let Some(examined) = self.examine(&records, accused, suspected_loss).await? {
+                break (records, examined);
+            }
+            self.await_other_cut(records.volume.as_ref()).await?;
+        };
         let Records { cluster, registered, volume, .. } = records;
 
         let is_new = sound.is_none();
@@ -285,12 +292,13 @@ impl Process {
     }
 
     /// Gives the folder's disk if it is sound, or else the one that has been given up, if there was any.
+    /// Gives `None` if the metadata does not yet allow a verdict.
     async fn examine(
         &self,
         records: &Records,
         accused: Option<NodeId>,
         suspected_loss: Option<LostCommits>,
-    ) -> Result<(Option<(Identity, Loaded)>, Option<Former>), StartError> {
+    ) -> Result<Option<(Option<(Identity, Loaded)>, Option<Former>)>, StartError> {
         let (registered, volume) = (records.registered.as_ref(), records.volume.as_ref());
         let (identity, loaded) = match (&records.identity, registered) {
             (Some(identity), _) => {
@@ -300,7 +308,7 @@ impl Process {
             (None, Some(entry)) if self.has_files_of(entry.id).await? => {
                 (self.identity_for(records.cluster, entry.id), None)
             }
-            (None, _) => return Ok((None, None)),
+            (None, _) => return Ok(Some((None, None))),
         };
         let found = match &loaded {
             None => Found::NoIdentity,
@@ -321,11 +329,14 @@ impl Process {
                         "a message implied that {lost}, which the metadata does not confirm"
                     );
                 }
-                return Ok((Some((identity, loaded)), None));
+                return Ok(Some((Some((identity, loaded)), None)));
+            }
+            Verdict::Undecided(old) => {
+                tracing::error!("{old}; this node waits for the current one");
+                return self.report_old_metadata(old).await.map(|()| None);
             }
             Verdict::OldMetadata(old) => {
-                // `status` reads this, and could not otherwise tell why the node is down.
-                self.amend(|entry| Some(Registration { old_metadata: Some(old), ..entry })).await?;
+                self.report_old_metadata(old).await?;
                 return Err(StartError::OldMetadata(old));
             }
             Verdict::Misdescribed => return Err(StartError::Misdescribed),
@@ -335,7 +346,28 @@ impl Process {
             }
             Verdict::Condemned(flaw) => flaw,
         };
-        Ok((None, Some(self.give_up(records, identity, flaw, is_accused).await?)))
+        Ok(Some((None, Some(self.give_up(records, identity, flaw, is_accused).await?))))
+    }
+
+    /// Returns once the last cut of `examined` is confirmed, or the store has gone on from it.
+    async fn await_other_cut(&self, examined: Option<&VolumeState>) -> Result<(), StartError> {
+        let gist = |it: &VolumeState| (it.is_cut_unconfirmed, it.history.view(it.epoch));
+        loop {
+            self.host.sleep(EXAMINE_AGAIN_AFTER).await;
+            let volume = self.ask(|| meta::read::<VolumeState>(&*self.meta, VOLUME_KEY)).await?;
+            if volume.map(|it| gist(&it.value)) != examined.map(gist) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `status` reads this, and could not otherwise tell why the node is down.
+    async fn report_old_metadata(&self, old: OldMetadata) -> Result<(), StartError> {
+        self.amend(|entry| {
+            (entry.old_metadata != Some(old))
+                .then_some(Registration { old_metadata: Some(old), ..entry })
+        })
+        .await
     }
 
     async fn has_files_of(&self, disk: NodeId) -> Result<bool, LoadError> {

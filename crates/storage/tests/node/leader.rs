@@ -161,6 +161,7 @@ impl Leader {
             rebuilt_from: None,
             generation: self.generation,
             former_voters: Default::default(),
+            is_cut_unconfirmed: false,
             store_mark: None,
             sealed: false,
         };
