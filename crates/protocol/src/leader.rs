@@ -194,7 +194,7 @@ impl Leader {
             lapse: Lapse::new(now),
             fence_check: FenceCheck::default(),
             repair: Repair::new(now, policy),
-            standbys: Standbys::default(),
+            standbys: Standbys::new(now),
             budget: Budget::default(),
             assignments: Assignments::default(),
             fan_out,
@@ -227,6 +227,19 @@ impl Leader {
         if let Phase::Recovering(recovery) = &mut self.phase {
             recovery.set_applied(applied);
         }
+    }
+
+    /// Takes note that the process which held the last epoch has closed its port.
+    pub fn handle_predecessor_ended(&mut self) {
+        // If that one never opened, the writer before it may only be paused.
+        if self.state.history.cuts().last().is_some_and(|it| it.epoch.next() == self.state.epoch) {
+            self.standbys.handle_predecessor_ended();
+        }
+    }
+
+    /// Says whose ports refuse connections at present.
+    pub fn set_refusing(&mut self, is_refusing: impl Fn(NodeId) -> bool) {
+        self.roster.set_refusing(is_refusing);
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {

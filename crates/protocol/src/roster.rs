@@ -19,6 +19,8 @@ pub const UP_WITHIN: Duration = Duration::from_secs(1);
 /// from taking over. So a leader that can send but not receive is replaced this much later than a
 /// silent one.
 const JUST_NOW: Duration = Duration::from_millis(300);
+/// A closed port alone may be a firewall that relays get around, so the node must miss two heartbeats too.
+const SILENCE_WHEN_REFUSED: Duration = Duration::from_millis(100);
 /// A disk is slow if its fsync takes this long, and `SLOW_FACTOR` times the median of the fleet and of its busy nodes.
 pub const SLOW_FSYNC: Duration = Duration::from_millis(20);
 const SLOW_FACTOR: u32 = 10;
@@ -38,6 +40,8 @@ pub struct Contact {
     pub heard: Option<Instant>,
     /// When it was last left out of a heartbeat for being idle. Its silence until then means nothing.
     spared: Option<Instant>,
+    /// Its port refuses the leader's connections.
+    is_refusing: bool,
     pub round: u64,
     pub assignment: Option<AssignmentId>,
     pub health: Health,
@@ -337,13 +341,30 @@ impl Roster {
         }
     }
 
+    pub fn set_refusing(&mut self, is_refusing: impl Fn(NodeId) -> bool) {
+        for (&node, contact) in &mut self.contacts {
+            contact.is_refusing = is_refusing(node);
+        }
+    }
+
+    /// For how long the node has left our messages unanswered.
+    pub fn silence(&self, now: Instant, node: NodeId) -> Duration {
+        let heard = self.get(node).and_then(|it| it.heard.max(it.spared)).unwrap_or_default();
+        now.since(heard.max(self.attentive_since))
+    }
+
+    /// Whether the node's process seems to have ended. One that is busy or paused keeps its port open.
+    pub fn has_ended(&self, now: Instant, node: NodeId) -> bool {
+        self.get(node).is_some_and(|it| it.is_refusing)
+            && self.silence(now, node) > SILENCE_WHEN_REFUSED
+    }
+
     /// Whether the node is away, or has been silent for long enough to begin a copy in its place. That
     /// changes no seat, so a wrong suspicion costs only the copy.
     pub fn is_suspect(&self, now: Instant, node: NodeId) -> bool {
-        let heard = self.get(node).and_then(|it| it.heard.max(it.spared)).unwrap_or_default();
         match self.condition(now, node) {
-            Condition::Up => now.since(heard.max(self.attentive_since)) > JUST_NOW,
-            Condition::Away(time) => time > JUST_NOW,
+            Condition::Up => self.silence(now, node) > JUST_NOW,
+            Condition::Away(time) => time > JUST_NOW || self.has_ended(now, node),
             Condition::Gone => true,
         }
     }
@@ -360,6 +381,9 @@ impl Roster {
             return Condition::Gone;
         };
         match (self.answers(now, node), contact.full_since) {
+            (true, None) if contact.is_refusing && self.has_ended(now, node) => {
+                Condition::Away(self.silence(now, node))
+            }
             (true, None) => Condition::Up,
             (true, Some(since)) => Condition::Away(now.since(since)),
             (false, _) if contact.superseded => Condition::Gone,

@@ -1,7 +1,7 @@
 //! Standbys: copies that stay caught up and have no vote, so that a group which is left with three
 //! voters need not wait for a fourth to be copied.
 //!
-//! A standby is never counted. Repair makes it the learner of a member in its zone, and it is then seated
+//! A standby is never counted. It becomes the learner of a member in its zone, and is then seated
 //! as any learner is (R8). So all that this file decides can be wrong, and cost only time or room.
 
 mod room;
@@ -17,7 +17,7 @@ use crate::layout::{COPIES, Member, Members, READ_QUORUM, Segment, WRITE_QUORUM}
 use crate::membership::Changes;
 use crate::placement::Placer;
 use crate::recovery::Facts;
-use crate::repair::Repair;
+use crate::repair::{Repair, URGENT_GRACE};
 use crate::roster::Condition;
 use crate::{Layout, NodeId};
 
@@ -43,13 +43,25 @@ enum Need {
     Wanted,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Standbys {
     evictions: Evictions,
+    /// No standby is seated before this. A predecessor that may still run counts on repair's grace (R9).
+    seats_from: Instant,
 }
 
 impl Standbys {
-    /// Adds standbys to `next` and removes them. A copy that has reached `recent` has caught up.
+    /// The epoch has been claimed at that time.
+    pub fn new(claimed: Instant) -> Self {
+        Self { evictions: Evictions::default(), seats_from: claimed + URGENT_GRACE }
+    }
+
+    pub fn handle_predecessor_ended(&mut self) {
+        self.seats_from = Instant::default();
+    }
+
+    /// Adds standbys to `next`, removes them, and makes learners of those that need not wait for repair.
+    /// A copy that has reached `recent` has caught up.
     pub fn plan(
         &mut self,
         now: Instant,
@@ -103,6 +115,10 @@ impl Standbys {
                     || room.evicts(standby.node, group)
                 {
                     members[at].standby = None;
+                } else if now >= self.seats_from
+                    && let Some(seat) = judge.seat_without_grace(&members, zone, standby)
+                {
+                    members[seat].learner = members[at].standby.take();
                 }
             }
             next.groups[group.index()] = members;
@@ -155,6 +171,22 @@ impl Judge<'_> {
         };
         // A learner is already the zone's next copy.
         if has_learner(zone) { need.min(Need::Keep) } else { need }
+    }
+
+    /// The member of `zone` whose process has ended, if three voters were lost together and the standby
+    /// has caught up. One that ends while a zone is already out is probably being restarted, and to
+    /// replace it could leave a node in every group just when the next fault would need an operator (R13).
+    fn seat_without_grace(&self, members: &Members, zone: Zone, standby: Segment) -> Option<usize> {
+        let (now, Facts { roster, quorum, .. }) = (self.now, self.facts);
+        let seat = zone.into_iter().find(|&at| roster.has_ended(now, members[at].voter.node))?;
+        let lost =
+            || members.iter().map(|it| it.voter.node).filter(|&it| roster.is_suspect(now, it));
+        let is_due = lost().count() == COPIES - READ_QUORUM
+            && lost().all(|node| !self.has_been_away(node, URGENT_GRACE))
+            && members.iter().all(|member| member.learner.is_none())
+            && !roster.is_suspect(now, standby.node)
+            && quorum.complete(standby.id) >= self.upto;
+        is_due.then_some(seat)
     }
 
     fn has_been_away(&self, node: NodeId, grace: Duration) -> bool {

@@ -29,6 +29,8 @@ pub struct Claim {
     pub registrations: Registrations,
     /// The epoch just before this one ended in a hand-over.
     pub handed_over: bool,
+    /// The leader of that epoch had closed its port.
+    pub has_predecessor_ended: bool,
     /// How long its calls to the metadata store took together.
     pub took: Duration,
 }
@@ -117,6 +119,7 @@ pub async fn claim(
                     version: ours.version,
                     registrations,
                     handed_over: false,
+                    has_predecessor_ended: false,
                     took: node.host.now().since(began),
                 }));
             }
@@ -169,6 +172,7 @@ pub async fn claim(
                 version,
                 registrations,
                 handed_over: false,
+                has_predecessor_ended: false,
                 took: node.host.now().since(began),
             }));
         }

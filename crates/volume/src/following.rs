@@ -552,6 +552,7 @@ impl Follower<'_> {
         let suspicion = self.leader.as_ref().map(|leader| &leader.suspicion);
         let is_stuck = suspicion.is_some_and(|it| it.is_stuck(node.host.now()));
         let mut is_for_repair = !is_asked && suspicion.is_some_and(Suspicion::is_only_for_repair);
+        let has_predecessor_ended = self.leader.as_ref().is_some_and(|it| it.link.is_refused());
         let mut seen = self.seen_by_fleet.join(node.reader.revision());
         self.node.host.spawn(async move {
             let claim = async {
@@ -568,7 +569,8 @@ impl Follower<'_> {
                     let (answering, seen_by_fleet) = reach::call_roll(&node).await?;
                     (ground, seen) = (Ground::Repair { answering }, seen.join(seen_by_fleet));
                 }
-                claim::claim(&node, suspected, seen, ground).await.ok().flatten()
+                let claim = claim::claim(&node, suspected, seen, ground).await.ok()??;
+                Some(Claim { has_predecessor_ended, ..claim })
             };
             let _ = inputs.send(Input::Claimed(claim.await.map(Box::new)));
         });

@@ -129,7 +129,7 @@ struct LeaderDriver<'a> {
 
 /// Holds the claimed epoch until it is lost or given up.
 pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
-    let Claim { state, version, registrations, handed_over, took } = claim;
+    let Claim { state, version, registrations, handed_over, has_predecessor_ended, took } = claim;
     let (host, config, epoch) = (&node.host, &node.config, state.epoch);
     let (inputs, mut received) = mpsc::channel(MAX_INPUTS);
     let (batches, mut appended) = mpsc::unbounded_channel();
@@ -181,6 +181,9 @@ pub async fn lead(node: &Arc<VolumeNode>, replica: &mut Replica, claim: Claim) {
         fleet_events: FleetEvents::default(),
     };
     driver.leader.kept_cuts = config.kept_cuts;
+    if has_predecessor_ended {
+        driver.leader.handle_predecessor_ended();
+    }
     if let Some(applied) = driver.replica.applied() {
         driver.leader.set_applied(applied.clone());
     }
@@ -299,6 +302,7 @@ impl LeaderDriver<'_> {
 
     fn tick(&mut self, now: Instant) -> Flow {
         self.review_snapshots(now);
+        self.leader.set_refusing(|node| self.links.is_refused(node));
         self.leader.tick(now);
         self.batch_bytes.store(self.leader.batch_bytes(), Relaxed);
         self.watch_for_isolation();

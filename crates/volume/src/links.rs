@@ -32,6 +32,10 @@ impl Links {
         self.get(layout, node).is_some_and(|link| link.send(frame))
     }
 
+    pub fn is_refused(&self, node: NodeId) -> bool {
+        self.open.get(&node).is_some_and(|(_, link)| link.is_refused())
+    }
+
     /// Encodes the requests to nodes that have been dialled, for a caller who sends them outside its lock.
     pub fn address(&self, requests: impl Iterator<Item = Request>) -> Vec<(Link, Bytes)> {
         requests

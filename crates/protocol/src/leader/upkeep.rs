@@ -7,18 +7,21 @@ use std::time::Duration;
 use ledgerline_host::Instant;
 use ledgerline_log::{Lsn, PAGE_SIZE};
 
-use super::{Action, Leader, Phase, is_due};
+use super::{Action, Leader, Phase};
 use crate::history::Cut;
 use crate::layout::WRITE_QUORUM;
 use crate::message::{CatchUp, RequestBody};
 use crate::metadata::{Registration, VolumeState};
 use crate::recovery::Facts;
 use crate::relay::Relays;
+use crate::repair::URGENT_GRACE;
 use crate::roster::Condition;
 use crate::trust::generation::Witnesses;
 use crate::{DurablePoint, Geometry, History, Layout, catch_up, placement};
 
 const REVIEW: Duration = Duration::from_millis(100);
+/// Seating a fourth copy takes several reviews, and commits wait for each.
+const HURRIED_REVIEW: Duration = Duration::from_millis(20);
 /// A segment counts as behind when it lacks what was durable this many reviews ago.
 const REVIEWS_KEPT: usize = 4;
 /// How often the marks are recorded. A disk rolled back by more than this is caught even if the
@@ -81,7 +84,8 @@ impl Leader {
                 self.propose(now, history, self.state.layout.clone());
             }
         }
-        if is_due(&mut self.due.review, now, REVIEW) {
+        if now >= self.due.review {
+            self.due.review = now + if self.is_hurried(now) { HURRIED_REVIEW } else { REVIEW };
             self.review(now);
         }
         // A successor would need the former voters for as long as they are recorded.
@@ -89,6 +93,15 @@ impl Leader {
         if self.proposed.is_none() && self.is_entitled() && lists_former_voters {
             self.propose(now, self.state.history.clone(), self.state.layout.clone());
         }
+    }
+
+    /// Whether commits wait, and some storage process has only just ended.
+    fn is_hurried(&self, now: Instant) -> bool {
+        let has_just_ended = |&node: &_| {
+            self.roster.has_ended(now, node) && self.roster.silence(now, node) < URGENT_GRACE
+        };
+        (!self.is_open() || self.waited(now) > REVIEW)
+            && self.state.layout.nodes.keys().any(has_just_ended)
     }
 
     fn review(&mut self, now: Instant) {

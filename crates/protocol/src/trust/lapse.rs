@@ -10,8 +10,8 @@ use ledgerline_host::Instant;
 
 use crate::repair::URGENT_GRACE;
 
-/// A successor replaces no silent voter sooner. Until it has, it needs four of every group, and one old
-/// disk cannot make up for them.
+/// While this leader's port is open, a successor replaces no silent voter sooner. Until it has, it needs
+/// four of every group, and one old disk cannot make up for them.
 const OUT_OF_TOUCH: Duration = URGENT_GRACE;
 
 #[derive(Clone, Debug)]

@@ -14,6 +14,8 @@ use crate::stage::{
 
 /// Repair's grace of two seconds, a failover, and a few reviews.
 const STALL: Duration = Duration::from_millis(2700);
+/// Processes that end together are given no grace.
+const SHORT_STALL: Duration = Duration::from_millis(800);
 
 fn permanent(plan: &mut Plan) {
     nine_nodes(plan);
@@ -79,7 +81,7 @@ fn a_small_volume_commits_soon_after_losing_a_zone_and_a_node_with_the_writer_or
             stage.commit_many(10).await;
             let mut lost = zone_and_node(stage);
             lost.extend(stage.writer().filter(|_| loses_writer));
-            assert!(stall_after(stage, &lost).await < STALL);
+            assert!(stall_after(stage, &lost).await < SHORT_STALL);
         });
     }
 }
@@ -253,5 +255,36 @@ fn a_short_pause_or_a_restart_costs_no_seat_and_needs_no_operator_while_a_zone_i
         stage.boot(&node);
         stage.commit().await;
         stage.always("the seats stay", 3 * SECOND, || voters(stage) == before).await;
+    });
+}
+
+#[test]
+fn the_successor_of_a_writer_that_may_still_run_replaces_nobody_within_the_grace() {
+    play(permanent, async |stage| {
+        stage.commit_many(20).await;
+        await_ready(stage, 9).await;
+        let (before, epoch) = (voters(stage), stage.epoch());
+        stage.writer().unwrap().pause();
+        zone_and_node(stage).iter().for_each(|node| node.kill());
+        stage.until("there is a claim", || stage.epoch() > epoch).await;
+        stage.always("the seats stay", 1900 * MILLISECOND, || voters(stage) == before).await;
+        stage.until("they change", || voters(stage) != before).await;
+    });
+}
+
+#[test]
+fn processes_that_are_back_before_a_standby_has_caught_up_keep_their_seats() {
+    play(nine_nodes, async |stage| {
+        stage.commit_many(20).await;
+        stage.wait(SECOND).await;
+        let (before, lost) = (voters(stage), zone_and_node(stage));
+        stage.lose(|sent| sent.is_between_peers());
+        lost.iter().for_each(|node| node.kill());
+        assert!(stage.within(500 * MILLISECOND, || !standbys(stage).is_empty()).await);
+        stage.always("none is a learner", SECOND, || stage.learners().is_empty()).await;
+        stage.restart(&lost);
+        stage.commit().await;
+        stage.heal_and_audit().await;
+        assert_eq!(voters(stage), before);
     });
 }
