@@ -64,7 +64,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W480: a `vouch` that came back with a copy of the metadata confirmed that copy](W480-a-vouch-came-back-with-a-copy.md) | Mended |
 | [W490: the mark of a new store was tied to an old layout](W490-the-mark-of-a-new-store-was-tied-to-an-old-layout.md) | Mended |
 | [W502, W503: a confirmation that lands late puts the metadata store in doubt](W502-W503-a-confirmation-lands-late.md) | Mended |
-| [W504: a deposed claimant writes to an old copy of the metadata](W504-a-deposed-claimant-writes-to-old-metadata.md) | **Open** |
+| [W504: a deposed claimant writes to an old copy of the metadata](W504-a-deposed-claimant-writes-to-old-metadata.md) | Mended |
 | [W506: a claim that began in doubt discards a watch that has begun since](W506-a-claim-in-doubt-discards-a-watch.md) | Mended |
 | [W530: a copy of a store that no writer had confirmed was trusted](W530-a-copy-of-an-unconfirmed-store-was-trusted.md) | Mended |
 | [W531: a new volume spoke for the old copy that was written over it](W531-a-new-volume-spoke-for-the-copy-that-replaced-it.md) | Mended |
@@ -75,7 +75,7 @@ Five ids have no file of their own: U12 is with U13, W131 with W130, W142 with W
 | [W574: a claim carried an operator's word across a restore](W574-a-claim-carried-a-vouch-across-a-restore.md) | Mended |
 | [W575: the node that made the volume had no watch that could lapse](W575-the-maker-of-a-volume-had-no-watch.md) | Mended |
 | [W576: a look at the store counted from when its answer was read](W576-a-look-counted-from-its-answer.md) | Mended |
-| [W577: a slow store uses a holder's watch up](W577-a-slow-store-uses-the-watch-up.md) | **Partly open** |
+| [W577: a slow store uses a holder's watch up](W577-a-slow-store-uses-the-watch-up.md) | Mended |
 | [W578: a watch forgot a layout that only storage nodes had named](W578-a-watch-forgets-what-storage-has-seen.md) | Mended |
 | [W579: the writer's answers speak for a clone of the store](W579-a-writer-speaks-for-a-clone-of-the-store.md) | Mended |
 | [W720: the maker of a volume began its watch again at each attempt](W720-a-maker-began-its-watch-twice.md) | Mended |

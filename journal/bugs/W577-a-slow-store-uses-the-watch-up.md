@@ -1,4 +1,4 @@
-# W577: a slow store uses a holder's watch up (partly open)
+# W577: a slow store uses a holder's watch up
 
 ## How it showed
 By script, in a review of W574 to W576. Every answer of the store to a database node was delayed, and nothing was put back. Each case ran twice for 300 s, at delays of up to 3 s.
@@ -26,9 +26,12 @@ So the watch still means that no ten seconds passed without such a look. The tas
 
 The first of these widened [W720](W720-a-maker-began-its-watch-twice.md).
 
-## What is open
+## A very slow store
 At 3 s a call, each claimant gave up after 4 s, just before the answer to the write of its cut. The cut had landed, so the limit was never doubled.
-A claimant now adds the time that its claim took. That mends the embedded store. With etcd a database node still gives each call one second.
+A claimant now adds the time that its claim took. That mends the embedded store. With etcd a database node also gave each call one second, so that a lost call would not hold a failover up.
+
+A read now outlives the call that gave it up, and its late answer raises the limit to four times its delay, up to 16 s. A prompt answer, or silence for the whole limit, puts it back to one second.
+Writes need no such care, as one that is given up still lands, and the next read finds it. The test, with real etcd behind a delay of 1.25 s, is `a_client_in_a_hurry_reads_and_writes_though_every_answer_is_late`.
 
 ## Test
 `a_volume_is_made_on_a_slow_store` and `three_copies_suffice_on_a_slow_store` fail without the two fixes, and `a_failover_ends_on_a_very_slow_store` without the last.

@@ -8,7 +8,7 @@ use ledgerline_log::Lsn;
 use ledgerline_meta as meta;
 use ledgerline_protocol::feed::Notice;
 use ledgerline_protocol::layout::Layout;
-use ledgerline_protocol::message::ReplyBody;
+use ledgerline_protocol::message::{ReplyBody, Request, RequestBody};
 use ledgerline_protocol::metadata::{
     CLUSTER_KEY, Registration, STORAGE_PREFIX, VOLUME_KEY, VolumeState,
 };
@@ -259,9 +259,72 @@ fn a_writer_sends_no_layout_to_a_store_that_it_has_found_old() {
     });
 }
 
-/// A deposed claimant's cut lands on a copy of the store that still names it (W504). `meanwhile` is
-/// given the claimant, which is paused, and runs before the current store is put back.
-fn record_a_cut_on_an_old_copy(meanwhile: impl AsyncFn(&Stage, &Node)) {
+/// The store goes back to between a claim and its cut, and a rival's claim lands there (W504). Unless it
+/// `was_on_its_way`, it is made afresh by a process that has seen the cut.
+fn claim_on_an_old_copy(was_on_its_way: bool) {
+    play(six_nodes, async |stage| {
+        let (meta, writer, rivals) =
+            (stage.named("meta"), stage.writer().unwrap(), stage.replicas());
+        stage.commit().await;
+        let (victims, mut writes) = (rivals.clone(), 0);
+        *stage.write_fault.lock() = Some(Box::new(move |machine, key| {
+            let victim = victims.iter().find(|it| it.id() == machine && key == VOLUME_KEY)?;
+            // The first rival claims and cuts, and then the second claims.
+            writes += 1;
+            (writes > 1).then(|| {
+                victim.pause();
+                // The cut is sent again when its leader wakes.
+                Unsure::ArrivesAfter(SECOND * if writes == 3 && was_on_its_way { 8 } else { 1000 })
+            })
+        }));
+        stage.power_off(&[writer, rivals[1].clone()]);
+        stage.until("the cut is on its way", || rivals[0].is_paused()).await;
+        stage.boot(&rivals[1]);
+        stage.until("the claim is on its way", || rivals[1].is_paused()).await;
+        let (old_image, mut claim) = (meta.drive().image(), stored_volume(stage).await);
+        *stage.write_fault.lock() = None;
+        rivals[0].resume();
+        stage.commit().await;
+        assert_eq!(stage.epoch(), claim.epoch);
+
+        meta.power_off();
+        let current_image = meta.drive().image();
+        meta.drive().restore(&old_image);
+        stage.referee().metadata_is_old = true;
+        stage.referee().forget_versions();
+        stage.referee().expect_old_copy(Revision::of(&claim));
+        stage.boot(&meta);
+        stage.longest_commit(10 * SECOND).await;
+        (claim.epoch, claim.leader.nonce) = (claim.epoch.next(), 1);
+        if !was_on_its_way {
+            meta::update(&*stage.bystander, VOLUME_KEY, |_| Some(claim.clone())).await.unwrap();
+        }
+        assert_eq!(stored_volume(stage).await.epoch, claim.epoch, "the claim has landed");
+        rivals[1].resume();
+        stage.longest_commit(5 * SECOND).await;
+        assert_eq!(stage.writer().as_ref(), Some(&rivals[0]));
+
+        meta.power_off();
+        meta.drive().restore(&current_image);
+        stage.restart(&rivals[1..]);
+        stage.heal_and_audit().await;
+    });
+}
+
+#[test]
+fn a_claim_that_was_on_its_way_to_an_old_copy_deposes_nobody() {
+    claim_on_an_old_copy(true);
+}
+
+#[test]
+#[should_panic(expected = "a cut was taken back")]
+fn the_referee_objects_to_any_other_claim_on_an_old_copy() {
+    claim_on_an_old_copy(false);
+}
+
+/// A deposed claimant's cut lands on a copy of the store that still names it (W504). `meanwhile` runs
+/// before the current store is put back. It is given the disk that `a1` had when the copy was made.
+fn record_a_cut_on_an_old_copy(meanwhile: impl AsyncFn(&Stage, &DiskImage)) {
     play(six_nodes, async |stage| {
         let (meta, writer) = (stage.named("meta"), stage.writer().unwrap());
         let deposed = stage.replicas().remove(0);
@@ -281,7 +344,7 @@ fn record_a_cut_on_an_old_copy(meanwhile: impl AsyncFn(&Stage, &Node)) {
         }));
         writer.power_off();
         stage.until("it is paused", || deposed.is_paused()).await;
-        let old_image = meta.drive().image();
+        let (old_image, old_disk) = (meta.drive().image(), stage.named("a1").drive().image());
         *stage.write_fault.lock() = None;
         stage.restart(&stage.of_kind(Kind::Database));
         stage.heal_and_audit().await;
@@ -294,19 +357,21 @@ fn record_a_cut_on_an_old_copy(meanwhile: impl AsyncFn(&Stage, &Node)) {
         stage.boot(&meta);
         stage.longest_commit(20 * SECOND).await;
         assert_eq!(stored_volume(stage).await.history.cuts().len(), 2, "the cut has landed");
-        meanwhile(stage, &deposed).await;
+        meanwhile(stage, &old_disk).await;
         stage.wait(5 * SECOND).await;
 
         meta.power_off();
         meta.drive().restore(&current_image);
         stage.boot(&meta);
-        stage.stop_steering();
         stage.wait(10 * SECOND).await;
         for node in stage.all() {
             let reason = node.halted().unwrap_or_default();
             assert!(!reason.contains("WERE LOST"), "{node:?}: {reason}");
         }
         stage.heal_and_audit().await;
+        let has_former_disk =
+            || stage.named("a1").drive().files().iter().any(|it| it.0.ends_with("-identity"));
+        stage.until("no disk is set aside", || !has_former_disk()).await;
     });
 }
 
@@ -317,18 +382,23 @@ fn a_deposed_claimants_cut_on_old_metadata_raises_no_alarm() {
 
 #[test]
 fn database_nodes_raise_no_alarm_on_either_side_of_a_deposed_claimants_cut() {
-    record_a_cut_on_an_old_copy(async |stage, deposed| {
-        deposed.resume();
-        stage.restart(&[stage.writer().unwrap()]);
-    });
+    record_a_cut_on_an_old_copy(async |stage, _| stage.restart(&[stage.writer().unwrap()]));
 }
 
 #[test]
 fn a_disk_that_knows_only_a_deposed_claimants_cut_is_replaced_without_an_alarm() {
-    record_a_cut_on_an_old_copy(async |stage, deposed| {
-        stage.wipe(&stage.nodes("a1"));
-        stage.restart(&stage.nodes("a1"));
-        deposed.resume();
+    record_a_cut_on_an_old_copy(async |stage, old_disk| {
+        let (node, copy) = (stage.named("a1"), stored_volume(stage).await);
+        stage.power_off(&[stage.of_kind(Kind::Database), stage.of_kind(Kind::Storage)].concat());
+        node.drive().restore(old_disk);
+        stage.boot(&node);
+        stage.wait(SECOND).await;
+        // Any later epoch has it store the history that it read at its start.
+        let (view, body) = (copy.history.view(copy.epoch.next()), RequestBody::Learn(copy.history));
+        let request = Request { to: stage.disk_of(&node), view, body };
+        let link = stage.bystander_host.network.dial(&node.address(), Arc::new(|_, _| {}));
+        link.send(codec::encode(&request));
+        stage.wait(SECOND).await;
     });
 }
 
