@@ -159,7 +159,11 @@ impl Leader {
         let contact = self.roster.get(id).cloned().unwrap_or_default();
         let state = match self.roster.condition(now, id) {
             Condition::Up => StorageState::Up,
-            Condition::Away(_) if self.roster.answers(now, id) => StorageState::DiskFull,
+            Condition::Away(_) if self.roster.answers(now, id) => match contact.full_since {
+                Some(_) => StorageState::DiskFull,
+                // It has only just ended, and still counts among the copies.
+                None => StorageState::Up,
+            },
             Condition::Away(_) if self.awaits(now, id) => StorageState::Up,
             Condition::Away(silent_for) => StorageState::Away { silent_for },
             Condition::Gone => StorageState::DiskLost,

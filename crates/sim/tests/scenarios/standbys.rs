@@ -6,6 +6,7 @@ use ledgerline_protocol::layout::Segment;
 use ledgerline_sim::cluster::Node;
 use ledgerline_sim::plan::Plan;
 use ledgerline_storage::Limits;
+use ledgerline_volume::status::StorageState;
 use ledgerline_volume::{StandbyPolicy, admin};
 
 use crate::stage::{
@@ -286,5 +287,15 @@ fn processes_that_are_back_before_a_standby_has_caught_up_keep_their_seats() {
         stage.commit().await;
         stage.heal_and_audit().await;
         assert_eq!(voters(stage), before);
+    });
+}
+
+#[test]
+fn a_node_that_has_just_ended_is_not_shown_as_full() {
+    play_times(1, nine_nodes, async |stage| {
+        stage.named("b1").kill();
+        let storage = || stage.writer().unwrap().status().unwrap().fleet.unwrap().storage;
+        let is_any_full = || storage().iter().any(|it| it.state == StorageState::DiskFull);
+        stage.always("no disk is full", 2 * SECOND, || !is_any_full()).await;
     });
 }
