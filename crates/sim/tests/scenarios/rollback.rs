@@ -406,6 +406,16 @@ fn a_disk_that_knows_only_a_deposed_claimants_cut_is_replaced_without_an_alarm()
 /// But this volume has opened on it.
 #[test]
 fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
+    return_to_an_idle_volume(false);
+}
+
+/// Only its confirmation tells this volume's cut from a deposed claimant's.
+#[test]
+fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_epoch_that_it_saw_skipped() {
+    return_to_an_idle_volume(true);
+}
+
+fn return_to_an_idle_volume(skips_an_epoch: bool) {
     play(six_nodes, async |stage| {
         let kept = stage.commit().await;
         stage.wait(2 * SECOND).await;
@@ -413,6 +423,12 @@ fn a_returning_zone_reports_its_loss_to_an_idle_volume_of_an_earlier_epoch() {
         let images: Vec<_> = restored.iter().map(|node| node.drive().image()).collect();
         let history = stored_volume(stage).await.history;
         stage.power_off(&stage.storage_in(2));
+        if skips_an_epoch {
+            let skipped = stage.epoch().next();
+            let claim = |state: Option<VolumeState>| Some(VolumeState { epoch: skipped, ..state? });
+            meta::update(&*stage.bystander, VOLUME_KEY, claim).await.unwrap();
+            stage.until("another opens", || stage.epoch() > skipped && stage.is_serving()).await;
+        }
         for _ in 0..3 {
             stage.restart(&[stage.writer().unwrap()]);
             stage.commit().await;
