@@ -81,7 +81,13 @@ impl Harm {
         let harmed = self.done.iter().filter(|(node, disk, _)| {
             placed.contains(disk) || referee.disks_of(node.name()).last() == Some(disk)
         });
-        harmed.map(|(node, _, loss)| (node.clone(), *loss)).collect()
+        // Where few cuts are kept, a mere absence can cost a node its disk.
+        let outrun = world.all().into_iter().filter(|node| {
+            let is_lost = |disk| placed.contains(disk) && referee.condemned.contains(disk);
+            referee.has_forgotten_cuts() && referee.disks_of(node.name()).iter().any(is_lost)
+        });
+        let outrun = outrun.map(|node| (node, Loss::Evident));
+        harmed.map(|(node, _, loss)| (node.clone(), *loss)).chain(outrun).collect()
     }
 }
 

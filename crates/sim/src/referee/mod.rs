@@ -46,6 +46,8 @@ pub struct Referee {
     proposed: Vec<Arc<VolumeState>>,
     /// Every disk that has registered, under its node's name, oldest first.
     disks: BTreeMap<String, Vec<NodeId>>,
+    /// The disks that have registered a verdict against themselves.
+    pub condemned: BTreeSet<NodeId>,
     /// When each epoch opened.
     opened: BTreeMap<Epoch, Duration>,
 }
@@ -148,6 +150,7 @@ impl Referee {
         if let Some(old) = entry.old_metadata {
             ensure!(self.metadata_is_old, NoFalseAlarm, "{name} says that {old}");
         }
+        self.condemned.extend(&entry.condemned);
         let disk = entry.id;
         let disks = self.disks.entry(name.to_owned()).or_default();
         disks.retain(|&known| known != disk);
