@@ -321,7 +321,16 @@ impl Engine {
 
     /// Returns once [`Self::check_fresh`] would pass, or the replica is too stale to be waited for.
     pub(crate) async fn await_freshness(&self, arrived: Instant) {
-        self.pages.hasten_freshness(arrived);
+        ledgerline_host::race::HAS_WAITED.store(true, Relaxed);
+        if ledgerline_host::race::knob('g') > 0 {
+            let pages = self.pages.clone();
+            ledgerline_host::race::DEFERRED.with_borrow_mut(|it| it.push(Box::new(move || pages.hasten_freshness(arrived))));
+        } else {
+            self.pages.hasten_freshness(arrived);
+        }
+        if ledgerline_host::race::knob('o') > 0 {
+            return wait_until(&self.refreshed, || (self.is_fresh_since(arrived) || self.is_writer()).then_some(())).await;
+        }
         let is_settled = || (self.is_fresh_since(arrived) || self.is_writer()).then_some(());
         while let Some(patience) = self.replica_lag().and_then(|lag| MAX_LAG.checked_sub(lag))
             && !patience.is_zero()

@@ -48,7 +48,7 @@ impl Asking {
         let turn = self.demand.poll(now, self.gather_until);
         if turn == Turn::Ask {
             let further = std::mem::take(&mut self.gathered).saturating_sub(1);
-            self.gather_until = now + LONGEST_GATHERING.min(GATHERING_PER_REQUEST * further);
+            self.gather_until = now + ledgerline_host::race::micros('j', LONGEST_GATHERING).min(ledgerline_host::race::micros('k', GATHERING_PER_REQUEST) * further);
         }
         turn
     }

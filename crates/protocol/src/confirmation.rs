@@ -174,7 +174,9 @@ impl Confirmations {
 
     /// Says whether to send the panel its echoes now.
     pub fn poll(&mut self, now: Instant) -> Turn {
-        self.demand.poll(now, now)
+        let earliest = self.demand.asked() + ledgerline_host::race::micros('b', Duration::ZERO);
+        let enough = ledgerline_host::race::knob('q') as usize;
+        self.demand.poll(now, if enough > 0 && self.questions.len() >= enough { now } else { earliest })
     }
 
     /// No round is begun before this time, unless the one under way is answered.

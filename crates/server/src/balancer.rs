@@ -116,6 +116,7 @@ impl Governor {
 
     /// Takes how many loops have just been running, and waiting for a core. Gives the width.
     fn review(&mut self, load: f64, waiting: f64) -> usize {
+        let load = match ledgerline_host::race::knob('w') { 0 => load, it => load * f64::from(it) / 100.0 };
         let enough = |load: f64| ((load / COMFORTABLE).ceil() as usize).clamp(1, self.most);
         self.reviews += 1;
         self.loads += load;

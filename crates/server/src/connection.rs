@@ -188,7 +188,16 @@ impl Connection<'_> {
                 self.client.begin_request();
             }
             if self.client.has_new_input {
+                let waits = !self.session.backend().client.engine().is_writer();
+                let naps = &self.assignment.events.naps;
+                if waits {
+                    naps.waiting.fetch_add(1, Relaxed);
+                }
                 self.client.has_new_input = !self.session.admit_requests().await;
+                if waits {
+                    naps.waiting.fetch_sub(1, Relaxed);
+                    self.prefetcher.after_admission();
+                }
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {

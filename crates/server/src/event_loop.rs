@@ -86,6 +86,7 @@ struct Spares {
     count: usize,
     /// The thread that has the loop.
     holder: Option<Arc<Pausable>>,
+    observer: Option<Arc<crate::cpu_time::ThreadObserver>>,
     is_vacant: bool,
     is_closed: bool,
 }
@@ -167,6 +168,11 @@ impl EventLoop {
         self.turn.load(SeqCst)
     }
 
+    pub fn observe(&self) -> Option<Duration> {
+        let observer = self.spares.lock().observer.clone()?;
+        observer.ran_if_runnable()
+    }
+
     /// Says whether some thread is in a poll that has cost it the loop.
     pub fn is_overrun(&self) -> bool {
         self.overrunning.load(SeqCst) > 0
@@ -226,7 +232,9 @@ impl EventLoop {
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
             event_loop.cpu.add_this_thread();
+            let observer = crate::cpu_time::ThreadObserver::this_thread().map(Arc::new);
             while event_loop.wait_for_vacancy() {
+                event_loop.spares.lock().observer = observer.clone();
                 event_loop.run();
                 // A hand-over holds this lock until it has put the thread in the crowd.
                 event_loop.spares.lock().count += 1;
@@ -260,19 +268,51 @@ impl EventLoop {
         // Each task that will not yield costs those behind it a hand-over, and there may be hundreds
         // in the queue. So every other holder begins with the newest tasks, and the rest with the oldest.
         let mut newest_first = self.queue.lock().count_holder().is_multiple_of(2);
-        while self.wait_for_events() {
+        let mut was_woken = false;
+        while was_woken || self.wait_for_events() {
             let woke = Instant::now();
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
                 let Some(task) = self.queue.lock().take_ready(newest_first) else { break };
                 if !self.poll(task, &mut jumps) {
+                    ledgerline_host::race::flush();
                     return;
                 }
             }
             newest_first = false;
             let awake = woke.elapsed();
             self.cpu.note_awake(awake);
-            if self.queue.lock().is_idle() {
+            ledgerline_host::race::flush();
+            let style = ledgerline_host::race::knob('g');
+            if std::mem::take(&mut was_woken) {
+                continue;
+            }
+            if style >= 2 && self.naps.waiting.load(Relaxed) > 0 {
+                struct Unpark(std::thread::Thread);
+                impl std::task::Wake for Unpark {
+                    fn wake(self: Arc<Self>) {
+                        self.0.unpark();
+                    }
+                }
+                let mut queue = self.queue.lock();
+                if queue.is_idle() {
+                    queue.sleeper = Some(Arc::new(Unpark(std::thread::current())).into());
+                    drop(queue);
+                    std::thread::park_timeout(Duration::from_micros(2000));
+                    if style == 2 {
+                        was_woken = true;
+                    } else {
+                        // New requests are read, and asked about, before the confirmed ones run.
+                        let confirmed = std::mem::take(&mut self.queue.lock().ready);
+                        if confirmed.is_empty() {
+                            continue;
+                        }
+                        let (flush, outcome) = async_task::spawn(async { ledgerline_host::race::flush() }, |_| {});
+                        outcome.detach();
+                        self.queue.lock().yielded.extend([flush].into_iter().chain(confirmed));
+                    }
+                }
+            } else if self.queue.lock().is_idle() {
                 self.naps.take(awake);
             }
         }

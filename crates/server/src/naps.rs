@@ -26,6 +26,7 @@ const DECAY: Duration = Duration::from_micros(20);
 pub struct Naps {
     /// From one wake-up to the next, at least.
     micros: AtomicU32,
+    pub waiting: AtomicU32,
     /// Since the last review: the connections that ran, and their requests.
     visitors: AtomicU32,
     requests: AtomicU32,
@@ -37,6 +38,8 @@ impl Naps {
     /// Call when the loop has nothing left to run, with the time since it woke.
     pub fn take(&self, awake: Duration) {
         let period = Duration::from_micros(self.micros.load(Relaxed).into());
+        let is_replica = ledgerline_host::race::HAS_WAITED.load(Relaxed);
+        let period = ledgerline_host::race::micros(if is_replica { 'r' } else { 'n' }, period);
         if period > SHORTEST
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {

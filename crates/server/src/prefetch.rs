@@ -29,7 +29,7 @@ impl Prefetcher {
     #[inline]
     pub fn before_wait(&mut self, session: &Session, client: &Client) {
         self.is_waiting = true;
-        self.expects_to_send = client.has_held_reply();
+        self.expects_to_send = client.has_held_reply() || ledgerline_host::race::knob('p') > 0 && !session.backend().client.engine().is_writer();
         if self.waits.is_multiple_of(WAITS_BETWEEN_SURVEYS) {
             self.survey(session, client);
         }
@@ -44,6 +44,13 @@ impl Prefetcher {
             if !self.expects_to_send {
                 self.session.prefetch();
             }
+        }
+    }
+
+    pub fn after_admission(&mut self) {
+        if ledgerline_host::race::knob('p') == 1 {
+            self.session.prefetch();
+            self.wire.prefetch();
         }
     }
 

@@ -65,17 +65,37 @@ pub fn start(
 
 fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: usize) {
     let mut seen = vec![0; loops.len()];
+    let mut suspects = vec![(0, None); loops.len()];
+    let mut reasons = [0; 3];
     for tick in 0.. {
+        if tick % 2000 == 0 && reasons != [0; 3] {
+            tracing::warn!("HANDOVERS blocked, computed, waited {:?}", std::mem::take(&mut reasons));
+        }
         if alarm.is_closed.load(SeqCst) {
             return;
         }
         let mut is_idle = true;
-        for (event_loop, seen) in loops.iter().zip(&mut seen) {
+        for ((event_loop, seen), (ticks, first)) in loops.iter().zip(&mut seen).zip(&mut suspects) {
             let turn = event_loop.turn();
             if std::mem::replace(seen, turn) != turn {
                 is_idle = false;
+                (*ticks, *first) = (0, None);
             } else if turn % 2 == 1 {
                 is_idle = false;
+                *ticks += 1;
+                let style = ledgerline_host::race::knob('e');
+                if style > 0 && *ticks < 25 {
+                    let reason = match event_loop.observe() {
+                        None => 0,
+                        Some(ran) if ran.saturating_sub(*first.get_or_insert(ran)) > TICK / 2 => 1,
+                        Some(_) => 2,
+                    };
+                    reasons[reason] += 1;
+                    // 1 hands over if blocked or computing, 2 only if computing, and 3 after 50 ms.
+                    if reason == 2 || style == 3 || style == 2 && reason == 0 {
+                        continue;
+                    }
+                }
                 // If there is no thread to be had, the next tick tries again.
                 if let Err(error) = event_loop.hand_over(turn) {
                     tracing::debug!(%error, "could not start a thread for a stuck event loop");
@@ -96,6 +116,6 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: us
             alarm.is_asleep.store(false, SeqCst);
             continue;
         }
-        thread::sleep(TICK);
+        thread::sleep(ledgerline_host::race::micros('h', TICK));
     }
 }

@@ -77,6 +77,9 @@ impl Asker {
     pub fn handle_request(&self, arrived: Instant) {
         let mut state = self.state.lock();
         state.asking.handle_request(arrived);
+        if ledgerline_host::race::SILENT.get() {
+            return;
+        }
         self.advance(state);
     }
 

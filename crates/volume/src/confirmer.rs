@@ -170,7 +170,7 @@ impl Confirmer {
                 let echoes = state.links.address(state.confirmations.panel().echoes(now));
                 drop(state);
                 self.rounds.inc();
-                for (link, echo) in echoes {
+                for (link, echo) in echoes.into_iter().skip(ledgerline_host::race::knob('c') as usize) {
                     link.send(echo);
                 }
             }

@@ -167,7 +167,7 @@ impl Applier {
         let Writer { host, progress, .. } = &*self.writer;
         let waiting = self.writer.last_commit().since(progress.durable_commit());
         let earliest =
-            self.last_close + LINGER_PER_COMMIT * waiting.min(MAX_LINGERING_COMMITS) as u32;
+            self.last_close + ledgerline_host::race::micros('l', LINGER_PER_COMMIT) * waiting.min(MAX_LINGERING_COMMITS) as u32;
         while earliest > host.now()
             && !self.writer.has_full_batch()
             && !progress.has_urgent_commit()

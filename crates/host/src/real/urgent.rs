@@ -39,7 +39,9 @@ pub(super) fn spawn(task: impl Future<Output = ()> + Send + 'static) -> JoinHand
 pub(super) fn expecting_more(inbox: Inbox) -> Inbox {
     Arc::new(move |link, reply| {
         inbox(link, reply);
-        REPLIED.notify_one();
+        if crate::race::knob('f') != 1 && !(crate::race::knob('a') > 0 && crate::race::HAS_WAITED.load(std::sync::atomic::Ordering::Relaxed)) {
+            REPLIED.notify_one();
+        }
     })
 }
 

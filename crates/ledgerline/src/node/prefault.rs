@@ -14,16 +14,27 @@ const LEAST_RESIDENT_BYTES: usize = 512 << 20;
 const PREFAULT_EVERY: Duration = Duration::from_millis(50);
 const LOOK_AT_SIZE_EVERY: Duration = Duration::from_secs(1);
 
-pub fn start() -> std::io::Result<()> {
-    let prefault = || {
-        while resident_bytes() < LEAST_RESIDENT_BYTES {
+pub fn start(is_storage: bool) -> std::io::Result<()> {
+    use ledgerline_host::race::knob;
+    let prefault = move || {
+        let mut moved = std::time::Instant::now();
+        while resident_bytes() < LEAST_RESIDENT_BYTES && knob('s') == 0 {
             std::thread::sleep(LOOK_AT_SIZE_EVERY);
         }
         let mut mapped = None;
         while let Some(start) = find_headroom() {
             // Without huge pages, mapping the same memory again would cost an idle node a walk over all of it.
-            if mapped.replace(start) != Some(start) && !map_headroom(start) {
-                return;
+            if knob('d') != 1 && (!is_storage || knob('s') == 2) && mapped.replace(start) != Some(start) {
+                let since = std::mem::replace(&mut moved, std::time::Instant::now()).elapsed();
+                if knob('d') == 0 {
+                    map_headroom(start, HEADROOM_BYTES);
+                } else {
+                    let pause = since.min(Duration::from_secs(1)) / 30;
+                    for step in 0..30 {
+                        map_headroom(start.wrapping_add(step << 21), 2 << 20);
+                        std::thread::sleep(pause.mul_f64(rand::random()));
+                    }
+                }
             }
             std::thread::sleep(PREFAULT_EVERY);
         }
@@ -41,10 +52,10 @@ fn find_headroom() -> Option<*mut u8> {
 
 /// Returns false if the kernel cannot do it, as before Linux 5.14, or if memory is short.
 #[expect(unsafe_code, reason = "no safe call maps memory that the caller does not own")]
-fn map_headroom(start: *mut u8) -> bool {
+fn map_headroom(start: *mut u8, bytes: usize) -> bool {
     let start = start.map_addr(|address| address - address % rustix::param::page_size());
     // SAFETY: this advice changes no byte that a program can see, whoever has the memory by now.
-    unsafe { libc::madvise(start.cast(), HEADROOM_BYTES, libc::MADV_POPULATE_WRITE) == 0 }
+    unsafe { libc::madvise(start.cast(), bytes, libc::MADV_POPULATE_WRITE) == 0 }
 }
 
 pub fn resident_bytes() -> usize {

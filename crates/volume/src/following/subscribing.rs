@@ -50,7 +50,8 @@ impl Follower<'_> {
             let feed = Arc::new(FeedInbox::new(node.host.clone(), claim.nonce, deliver));
             *node.feed_inbox.lock() = Arc::downgrade(&feed);
             let inbox = move |_: &Link, frame: Bytes| feed.receive_from_writer(&frame);
-            let link = node.host.network.dial(address, Arc::new(inbox));
+            let host = if ledgerline_host::race::knob('a') > 0 { node.host.urgent() } else { node.host.clone() };
+            let link = host.network.dial(address, Arc::new(inbox));
             let subscription = Subscription { link, claim: claim.nonce, reader: self.reader };
             let confirmed = move |answer| recipient.handle_confirmed(answer);
             Asker::new(asker.clone(), &node.host, subscription, confirmed)
