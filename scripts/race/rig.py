@@ -81,10 +81,13 @@ args = sys.argv[1:]
 while args:
     word = args.pop(0)
     if word == "up":
-        down(); switch("")
+        down(); switch("A")
         riders, replicas = args.pop(0), args.pop(0)
         sp.run([B, "up", "--detach", "--dir", D, "--port", "21800", "--cache-mb", E("CACHE", "2048"), "--replicas", replicas, "--storage-nodes", "9"], stdout=sp.DEVNULL, stderr=sp.DEVNULL, check=True)
         sp.run([G, "bench", "--dsn", status()["dsn"], "--riders", riders, "-T", "0"], capture_output=True, check=True)
     elif word == "down": down()
+    elif "=" in word:
+        k, v = word.split("=", 1); os.environ[k] = v; T = int(E("T", 3)); V = E("V", ""); B = E("B", B)
+    elif word == "handovers": sp.run(f"grep -rhao --include=*.log 'waited .[0-9, ]*' {D} | cut -c8- | tail -6 | xargs", shell=True)
     elif word == "pids": print(",".join(str(n["pid"]) for n in status()["nodes"] if n["role"] == args[0])); args.pop(0)
     else: turn(status(), word)
