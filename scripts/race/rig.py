@@ -22,13 +22,17 @@ def threads(s, bench):
             try: out.append((n["role"][0], open(d + "/comm").read().strip()[:7], os.open(d + "/schedstat", os.O_RDONLY)))
             except FileNotFoundError: pass
     return out
+LAST = {}
 def snap(s, files):
     c = collections.Counter()
     for role, name, f in files:
-        try: a = os.pread(f, 99, 0).split()
-        except OSError: continue
+        try: a = LAST[f] = os.pread(f, 99, 0).split()
+        except OSError: a = LAST.get(f, [0, 0, 0])
         for k in role, role + "." + name:
             c[k + "!"] += int(a[0]); c[k + "?"] += int(a[1]); c[k + "#"] += int(a[2])
+    c["w!"] = c["r!"] = 0
+    for n in s["nodes"]:
+        if n["role"] in ("writer", "replica"): c[n["role"][0] + "!"] += time.clock_gettime_ns(~n["pid"] << 3 | 2)
     n = next(n for n in s["nodes"] if n["role"] == "writer")
     for l in urllib.request.build_opener(urllib.request.ProxyHandler({})).open(n["http"].rstrip("/") + "/metrics").read().decode().splitlines():
         if l[0] != "#" and ("bucket" not in l or "commit_stage" in l):

@@ -72,25 +72,6 @@ impl Threads {
     }
 }
 
-pub struct ThreadObserver {
-    stat: File,
-    schedstat: File,
-}
-
-impl ThreadObserver {
-    pub fn this_thread() -> Option<Self> {
-        let [stat, schedstat] = ["stat", "schedstat"].map(|name| File::open(format!("/proc/thread-self/{name}")).ok());
-        Some(Self { stat: stat?, schedstat: schedstat? })
-    }
-
-    pub fn ran_if_runnable(&self) -> Option<Duration> {
-        let mut text = [0; 64];
-        let length = self.stat.read_at(&mut text, 0).ok()?;
-        let after_name = text[..length].rsplit(|&it| it == b')').next()?;
-        after_name.starts_with(b" R").then(|| read_schedstat(&self.schedstat))?.map(|it| it.ran)
-    }
-}
-
 fn read_schedstat(file: &File) -> Option<CpuTime> {
     let mut text = [0; 64];
     let length = file.read_at(&mut text, 0).ok()?;

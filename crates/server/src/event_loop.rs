@@ -86,7 +86,7 @@ struct Spares {
     count: usize,
     /// The thread that has the loop.
     holder: Option<Arc<Pausable>>,
-    observer: Option<Arc<crate::cpu_time::ThreadObserver>>,
+    observer: Option<Arc<crate::thread_observer::ThreadObserver>>,
     is_vacant: bool,
     is_closed: bool,
 }
@@ -168,9 +168,8 @@ impl EventLoop {
         self.turn.load(SeqCst)
     }
 
-    pub fn observe(&self) -> Option<Duration> {
-        let observer = self.spares.lock().observer.clone()?;
-        observer.ran_if_runnable()
+    pub fn observe(&self) -> Option<Arc<crate::thread_observer::ThreadObserver>> {
+        self.spares.lock().observer.clone()
     }
 
     /// Says whether some thread is in a poll that has cost it the loop.
@@ -232,7 +231,7 @@ impl EventLoop {
         thread.spawn(move || {
             let _inside = event_loop.handle().enter();
             event_loop.cpu.add_this_thread();
-            let observer = crate::cpu_time::ThreadObserver::this_thread().map(Arc::new);
+            let observer = crate::thread_observer::ThreadObserver::of_this_thread().map(Arc::new);
             while event_loop.wait_for_vacancy() {
                 event_loop.spares.lock().observer = observer.clone();
                 event_loop.run();

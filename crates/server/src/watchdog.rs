@@ -80,19 +80,22 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: us
             if std::mem::replace(seen, turn) != turn {
                 is_idle = false;
                 (*ticks, *first) = (0, None);
+                if turn % 2 == 1 && ledgerline_host::race::knob('e') > 0 {
+                    *first = event_loop.observe().and_then(|it| it.cpu_time());
+                }
             } else if turn % 2 == 1 {
                 is_idle = false;
                 *ticks += 1;
                 let style = ledgerline_host::race::knob('e');
                 if style > 0 && *ticks < 25 {
-                    let reason = match event_loop.observe() {
+                    let reason = match event_loop.observe().filter(|it| it.is_runnable()).and_then(|it| it.cpu_time()) {
                         None => 0,
                         Some(ran) if ran.saturating_sub(*first.get_or_insert(ran)) > TICK / 2 => 1,
                         Some(_) => 2,
                     };
                     reasons[reason] += 1;
                     // 1 hands over if blocked or computing, 2 only if computing, and 3 after 50 ms.
-                    if reason == 2 || style == 3 || style == 2 && reason == 0 {
+                    if reason == 2 || style == 4 && *ticks < 4 || style == 3 || style == 2 && reason == 0 {
                         continue;
                     }
                 }
