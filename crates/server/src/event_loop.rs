@@ -27,6 +27,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::cpu_time::CpuMeter;
 use crate::naps::Naps;
+use crate::thread_observer::ThreadObserver;
 use crate::watchdog::Alarm;
 
 /// A loop that always has tasks to run still looks at its sockets and timers after this many.
@@ -86,6 +87,7 @@ struct Spares {
     count: usize,
     /// The thread that has the loop.
     holder: Option<Arc<Pausable>>,
+    observer: Option<Arc<ThreadObserver>>,
     is_vacant: bool,
     is_closed: bool,
 }
@@ -165,6 +167,11 @@ impl EventLoop {
     /// Returns the number of the present turn, which is odd while a task is being polled.
     pub fn turn(&self) -> u64 {
         self.turn.load(SeqCst)
+    }
+
+    /// Returns an observer of the thread that last took the loop.
+    pub fn observer(&self) -> Option<Arc<ThreadObserver>> {
+        self.spares.lock().observer.clone()
     }
 
     /// Says whether some thread is in a poll that has cost it the loop.
@@ -251,6 +258,7 @@ impl EventLoop {
         }
         if spares.is_vacant {
             spares.holder = Some(Pausable::this_thread());
+            spares.observer = ThreadObserver::of_this_thread().map(Arc::new);
         }
         std::mem::take(&mut spares.is_vacant)
     }

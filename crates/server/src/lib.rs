@@ -24,6 +24,7 @@ mod requests;
 mod socket;
 mod stages;
 mod stats;
+mod thread_observer;
 mod watchdog;
 
 use std::io;
