@@ -20,8 +20,9 @@ pub struct Prefetcher {
     waits: u32,
     /// This is set from [`Prefetcher::before_wait`] until the next [`Prefetcher::after_wait`].
     is_waiting: bool,
-    /// A reply is held for storage, so the next wake-up is probably only for sending that.
-    expects_to_send: bool,
+    /// The next wake-up probably runs a request. It does not if a reply is held for storage, or on a
+    /// replica, where a request first waits for the writer.
+    expects_to_run: bool,
 }
 
 impl Prefetcher {
@@ -29,7 +30,8 @@ impl Prefetcher {
     #[inline]
     pub fn before_wait(&mut self, session: &Session, client: &Client) {
         self.is_waiting = true;
-        self.expects_to_send = client.has_held_reply();
+        self.expects_to_run =
+            !client.has_held_reply() && session.backend().client.engine().is_writer();
         if self.waits.is_multiple_of(WAITS_BETWEEN_SURVEYS) {
             self.survey(session, client);
         }
@@ -41,10 +43,16 @@ impl Prefetcher {
     pub fn after_wait(&mut self) {
         if std::mem::take(&mut self.is_waiting) {
             self.wire.prefetch();
-            if !self.expects_to_send {
+            if self.expects_to_run {
                 self.session.prefetch();
             }
         }
+    }
+
+    /// Call on a replica, once a request has waited for the writer.
+    pub fn after_admission(&self) {
+        self.session.prefetch();
+        self.wire.prefetch();
     }
 
     #[cold]
