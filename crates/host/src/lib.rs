@@ -11,6 +11,7 @@ mod disk;
 mod metrics;
 mod net;
 mod objects;
+pub mod race;
 pub mod real;
 mod stages;
 mod temporary;

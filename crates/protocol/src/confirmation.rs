@@ -186,7 +186,7 @@ impl Confirmations {
     /// Many busy replicas would keep rounds going without a pause, each for a few questions, on the threads
     /// of storage that also receive the log. So a round waits to serve half as many as are busy.
     pub fn poll(&mut self, now: Instant) -> Turn {
-        let is_enough = 2 * self.gathered >= self.busy_replicas(now);
+        let is_enough = 100 * self.gathered >= ledgerline_host::race::knob('q') as usize * self.busy_replicas(now);
         let earliest = if is_enough { now } else { self.demand.asked() + LONGEST_GATHERING };
         let turn = self.demand.poll(now, earliest);
         if turn == Turn::Ask {

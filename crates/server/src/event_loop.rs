@@ -299,7 +299,7 @@ impl EventLoop {
             return false;
         }
         let mut queue = self.queue.lock();
-        self.scheduled.wait_while_for(&mut queue, |it| it.is_idle(), LONGEST_NAP_FOR_ANSWER);
+        self.scheduled.wait_while_for(&mut queue, |it| it.is_idle(), ledgerline_host::race::micros('r', LONGEST_NAP_FOR_ANSWER));
         !queue.is_idle()
     }
 

@@ -53,7 +53,7 @@ impl Drop for AwaitingWriter<'_> {
 impl Naps {
     /// Says whether the loop reads requests only between an answer and the next question.
     pub fn follow_questions(&self) -> bool {
-        self.is_alone.load(Relaxed) && self.period() > SHORTEST
+        match ledgerline_host::race::knob('g') { 0 => false, 1 => self.is_alone.load(Relaxed) && self.period() > SHORTEST, 2 => self.period() > SHORTEST, _ => true }
     }
 
     /// Says whether the next nap is to last until the writer answers.
@@ -72,7 +72,7 @@ impl Naps {
 
     /// Call when the loop has nothing left to run, with the time since it woke.
     pub fn take(&self, awake: Duration) {
-        let period = self.period();
+        let period = if self.is_alone.load(Relaxed) { self.period() } else { self.period().min(ledgerline_host::race::micros('n', LONGEST)) };
         if period > SHORTEST
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {

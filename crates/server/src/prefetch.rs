@@ -31,7 +31,7 @@ impl Prefetcher {
     pub fn before_wait(&mut self, session: &Session, client: &Client) {
         self.is_waiting = true;
         self.expects_to_run =
-            !client.has_held_reply() && session.backend().client.engine().is_writer();
+            !client.has_held_reply() && (ledgerline_host::race::knob('p') == 0 || session.backend().client.engine().is_writer());
         if self.waits.is_multiple_of(WAITS_BETWEEN_SURVEYS) {
             self.survey(session, client);
         }
@@ -51,6 +51,7 @@ impl Prefetcher {
 
     /// Call on a replica, once a request has waited for the writer.
     pub fn after_admission(&self) {
+        if ledgerline_host::race::knob('p') == 0 { return; }
         self.session.prefetch();
         self.wire.prefetch();
     }

@@ -99,7 +99,7 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: us
                 *seen = Sighting { turn, cpu_time: poller.and_then(|it| it.cpu_time()) };
             } else if turn % 2 == 1 {
                 is_idle = false;
-                if event_loop.observer().is_some_and(|it| seen.was_only_preempted(&it)) {
+                if ledgerline_host::race::knob('e') > 0 && event_loop.observer().is_some_and(|it| seen.was_only_preempted(&it)) {
                     continue;
                 }
                 // If there is no thread to be had, the next tick tries again.
@@ -122,7 +122,7 @@ fn watch(loops: &[Arc<EventLoop>], alarm: &Alarm, node: &SharedState, places: us
             alarm.is_asleep.store(false, SeqCst);
             continue;
         }
-        thread::sleep(TICK);
+        thread::sleep(ledgerline_host::race::micros('h', TICK));
     }
 }
 

@@ -181,7 +181,7 @@ impl Shared {
 
     /// Sends the answers from the caller's thread if that is quick, and otherwise from the publisher's.
     fn answer(&self, answers: Vec<Answer>) {
-        if answers.len() <= MAX_INLINE_ANSWERS
+        if answers.len() < (match ledgerline_host::race::knob('m') { 0 => MAX_INLINE_ANSWERS + 1, it => it as usize })
             && let Some(mut sender) = self.sender.try_lock()
         {
             self.handle_inputs(&mut sender);

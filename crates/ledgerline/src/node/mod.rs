@@ -62,6 +62,10 @@ pub fn run(cluster: Cluster, node: Node) -> anyhow::Result<()> {
         Role::Storage => (cores / 2).clamp(1, 2),
         Role::Meta => 1,
     };
+    let threads = match (node.role, ledgerline_host::race::knob('t')) {
+        (Role::Db, 1 | 3) | (Role::Storage, 2 | 3) => 1,
+        _ => threads,
+    };
     if node.role == Role::Db {
         prefault::start()?;
     }

@@ -28,7 +28,7 @@ pub fn start() -> std::io::Result<()> {
             // Without huge pages, mapping the same memory again would cost an idle node a walk over all of it.
             if mapped.replace(start) != Some(start) {
                 let lasted = std::mem::replace(&mut moved, Instant::now()).elapsed();
-                if !map_headroom(start, lasted.min(LONGEST_MAPPING), std::thread::sleep) {
+                if !map_headroom(start, lasted.min(LONGEST_MAPPING) * ledgerline_host::race::knob('d'), std::thread::sleep) {
                     return;
                 }
             }
