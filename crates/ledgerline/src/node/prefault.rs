@@ -3,7 +3,7 @@
 //! The first touch of a huge page takes milliseconds in a virtual machine whose host has yet to back
 //! it. A growing cache would cost the applier that, and so every commit, many times a second.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How much free memory is kept mapped. mimalloc gives each size of block whole chunks of 32 MB, and
 /// only a block that is larger than one is sure to lie in the chunks that it will use next.
@@ -12,6 +12,10 @@ const HEADROOM_BYTES: usize = 60 << 20;
 const LEAST_RESIDENT_BYTES: usize = 512 << 20;
 /// The headroom outlasts this at a growth of 500 MB a second.
 const PREFAULT_EVERY: Duration = Duration::from_millis(50);
+/// One huge page.
+const STEP_BYTES: usize = 2 << 20;
+/// New headroom is mapped within this long, however slowly the process grows.
+const LONGEST_MAPPING: Duration = Duration::from_secs(1);
 const LOOK_AT_SIZE_EVERY: Duration = Duration::from_secs(1);
 
 pub fn start() -> std::io::Result<()> {
@@ -19,11 +23,14 @@ pub fn start() -> std::io::Result<()> {
         while resident_bytes() < LEAST_RESIDENT_BYTES {
             std::thread::sleep(LOOK_AT_SIZE_EVERY);
         }
-        let mut mapped = None;
+        let (mut mapped, mut moved) = (None, Instant::now() - LOOK_AT_SIZE_EVERY);
         while let Some(start) = find_headroom() {
             // Without huge pages, mapping the same memory again would cost an idle node a walk over all of it.
-            if mapped.replace(start) != Some(start) && !map_headroom(start) {
-                return;
+            if mapped.replace(start) != Some(start) {
+                let lasted = std::mem::replace(&mut moved, Instant::now()).elapsed();
+                if !map_headroom(start, lasted.min(LONGEST_MAPPING), std::thread::sleep) {
+                    return;
+                }
             }
             std::thread::sleep(PREFAULT_EVERY);
         }
@@ -39,12 +46,24 @@ fn find_headroom() -> Option<*mut u8> {
     Some(std::hint::black_box(block.as_mut_ptr()))
 }
 
+/// Maps a step at a time, with pauses that add up to less than `within`. Replicas all grow at the same
+/// moments, so those that share a machine would otherwise take all its cores at once.
+///
 /// Returns false if the kernel cannot do it, as before Linux 5.14, or if memory is short.
+fn map_headroom(start: *mut u8, within: Duration, mut pause: impl FnMut(Duration)) -> bool {
+    let longest_pause = within / (HEADROOM_BYTES / STEP_BYTES) as u32;
+    (0..HEADROOM_BYTES).step_by(STEP_BYTES).all(|offset| {
+        let is_mapped = map_step(start.wrapping_add(offset));
+        pause(longest_pause.mul_f64(rand::random()));
+        is_mapped
+    })
+}
+
 #[expect(unsafe_code, reason = "no safe call maps memory that the caller does not own")]
-fn map_headroom(start: *mut u8) -> bool {
+fn map_step(start: *mut u8) -> bool {
     let start = start.map_addr(|address| address - address % rustix::param::page_size());
     // SAFETY: this advice changes no byte that a program can see, whoever has the memory by now.
-    unsafe { libc::madvise(start.cast(), HEADROOM_BYTES, libc::MADV_POPULATE_WRITE) == 0 }
+    unsafe { libc::madvise(start.cast(), STEP_BYTES, libc::MADV_POPULATE_WRITE) == 0 }
 }
 
 pub fn resident_bytes() -> usize {
@@ -62,7 +81,10 @@ mod tests {
         // The block is held, since under test the allocator gives free memory back to the kernel.
         let mut block = vec![0_u8; HEADROOM_BYTES];
         block[..1 << 20].fill(7);
-        let is_supported = map_headroom(block.as_mut_ptr());
+        let mut pauses = Vec::new();
+        let is_supported = map_headroom(block.as_mut_ptr(), LONGEST_MAPPING, |it| pauses.push(it));
+        assert!(!is_supported || pauses.len() == HEADROOM_BYTES / STEP_BYTES);
+        assert!(pauses.iter().sum::<Duration>() <= LONGEST_MAPPING);
         assert!(!is_supported || resident_bytes() >= HEADROOM_BYTES * 3 / 4);
         let (written, rest) = block.split_at(1 << 20);
         assert!(written.iter().all(|&it| it == 7) && rest.iter().all(|&it| it == 0));
