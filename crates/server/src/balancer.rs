@@ -87,9 +87,9 @@ impl Balancer {
 
             let [ran, waited] = [used.ran, used.waited].map(|time| time.div_duration_f64(interval));
             nap = naps::adjust(nap, used);
-            self.loops.iter().for_each(|it| it.events.naps.review(nap, interval));
-            self.review.fetch_add(1, Relaxed);
             let width = governor.review(ran, waited);
+            self.loops.iter().for_each(|it| it.events.naps.review(nap, interval, width == 1));
+            self.review.fetch_add(1, Relaxed);
             if self.width.swap(width, Relaxed) != width {
                 self.plan.fetch_add(1, Relaxed);
             }

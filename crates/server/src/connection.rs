@@ -188,7 +188,7 @@ impl Connection<'_> {
                 self.client.begin_request();
             }
             if self.client.has_new_input {
-                self.client.has_new_input = !self.session.admit_requests().await;
+                self.client.has_new_input = !self.admit_requests().await;
             }
             let handled = panics::contain(pin!(self.handle(&frame))).await;
             if let Err(error) = handled.unwrap_or_else(|panic| Err(self.recover(&panic))) {
@@ -208,6 +208,17 @@ impl Connection<'_> {
                 self.queue_replies();
             }
         }
+    }
+
+    /// Does what [`Session::admit_requests`] does, in step with the loop's naps.
+    #[inline]
+    async fn admit_requests(&mut self) -> bool {
+        if self.session.backend().client.engine().is_writer() {
+            return true;
+        }
+        let naps = &self.assignment.events.naps;
+        let _awaiting = naps.note_awaiting_writer();
+        Box::pin(self.session.admit_requests(naps.follow_questions())).await
     }
 
     /// Waits for the next message, and for room for its replies. Gives `None` if the client has gone,

@@ -34,6 +34,8 @@ const POLLS_BETWEEN_EVENTS: usize = 61;
 /// A task that another has just woken, as by granting it a lock, runs next. After this many in a
 /// row it goes to the back, so that two tasks cannot keep the loop between them.
 const MAX_QUEUE_JUMPS: u8 = 3;
+/// A replica asks the writer again if an answer takes longer, so new requests must be read by then.
+const LONGEST_NAP_FOR_ANSWER: Duration = Duration::from_millis(2);
 /// A spare thread keeps its compiled statements, so it is worth keeping for a while.
 const SPARE_LIFETIME: Duration = Duration::from_secs(10);
 /// For sorts and for hashing passwords. More of those wait, or they would crowd out the log's threads.
@@ -54,6 +56,8 @@ pub struct EventLoop {
     /// The reactor is `None` only while the loop is being dropped.
     reactor: Option<Runtime>,
     queue: Mutex<Queue>,
+    /// Ends a nap that lasts until the writer answers.
+    scheduled: Condvar,
     /// Rises as each poll starts and as it ends, so it is odd during one. Whoever makes it even
     /// again, the polling thread or the watchdog, decides who runs the loop from then on.
     turn: AtomicU64,
@@ -108,6 +112,7 @@ impl EventLoop {
             name,
             reactor: Some(reactor.build()?),
             queue: Mutex::default(),
+            scheduled: Condvar::new(),
             turn: AtomicU64::new(0),
             spares: Mutex::new(Spares { is_vacant: true, ..Spares::default() }),
             vacancy: Condvar::new(),
@@ -211,6 +216,7 @@ impl EventLoop {
         }
         let sleeper = queue.sleeper.take();
         drop(queue);
+        self.scheduled.notify_one();
         let Some(sleeper) = sleeper else { return };
         // Events may wake several loops, as a slow task's socket stays with its first. One can wait.
         let due_now =
@@ -260,7 +266,8 @@ impl EventLoop {
         // Each task that will not yield costs those behind it a hand-over, and there may be hundreds
         // in the queue. So every other holder begins with the newest tasks, and the rest with the oldest.
         let mut newest_first = self.queue.lock().count_holder().is_multiple_of(2);
-        while self.wait_for_events() {
+        let mut was_woken = false;
+        while was_woken || self.wait_for_events() {
             let woke = Instant::now();
             let mut jumps = MAX_QUEUE_JUMPS;
             for _ in 0..POLLS_BETWEEN_EVENTS {
@@ -272,10 +279,20 @@ impl EventLoop {
             newest_first = false;
             let awake = woke.elapsed();
             self.cpu.note_awake(awake);
-            if self.queue.lock().is_idle() {
-                self.naps.take(awake);
-            }
+            let is_idle = self.queue.lock().is_idle();
+            was_woken = is_idle && !was_woken && self.nap(awake);
         }
+    }
+
+    /// Says whether a task ended the nap. It is then to run before the sockets are looked at.
+    fn nap(&self, awake: Duration) -> bool {
+        if !self.naps.last_until_answer() {
+            self.naps.take(awake);
+            return false;
+        }
+        let mut queue = self.queue.lock();
+        self.scheduled.wait_while_for(&mut queue, |it| it.is_idle(), LONGEST_NAP_FOR_ANSWER);
+        !queue.is_idle()
     }
 
     /// Says whether this thread still has the loop.
@@ -366,6 +383,24 @@ mod tests {
     use parking_lot::RwLock;
 
     use super::*;
+
+    #[test]
+    fn tasks_and_timers_run_although_the_writer_never_answers() {
+        let event_loop = EventLoop::start("test", Arc::default()).unwrap();
+        event_loop.naps.note_visitor();
+        event_loop.naps.review(LONGEST_NAP_FOR_ANSWER, Duration::from_secs(1), true);
+        let _request = event_loop.naps.note_awaiting_writer();
+        assert!(event_loop.naps.last_until_answer());
+        for _ in 0..3 {
+            let (sender, slept) = mpsc::channel();
+            event_loop.spawn(async move {
+                tokio::time::sleep(2 * LONGEST_NAP_FOR_ANSWER).await;
+                sender.send(()).unwrap();
+            });
+            slept.recv().unwrap();
+        }
+        event_loop.close();
+    }
 
     #[test]
     fn a_task_behind_many_that_do_not_yield_waits_for_few_of_them_and_starves_none() {

@@ -3,6 +3,11 @@
 //! Each wake-up of a loop interrupts some core, and on a crowded machine then waits in its queue; a
 //! request's tail is the sum of such waits. So a loop that finds itself waiting for a core wakes less
 //! often, as a network card coalesces its interrupts, but only as far as its clients hardly notice.
+//!
+//! A request that reaches a replica just after a question has left must wait for the next one (R10), so
+//! it loses nothing by staying unread. A replica's only loop therefore naps until the answer comes. It
+//! then runs the requests that were waiting, reads all the new ones, and asks once for them. Several loops
+//! cannot do that, since each would just miss the question of another.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -31,12 +36,43 @@ pub struct Naps {
     requests: AtomicU32,
     /// A transaction that is waiting for its client may hold locks, which a nap would prolong.
     left_transaction_open: AtomicBool,
+    /// No other loop takes connections.
+    is_alone: AtomicBool,
+    awaiting_writer: AtomicU32,
+}
+
+/// Counts a request that waits for the writer's answer, until it is dropped.
+pub struct AwaitingWriter<'a>(&'a Naps);
+
+impl Drop for AwaitingWriter<'_> {
+    fn drop(&mut self) {
+        self.0.awaiting_writer.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Naps {
+    /// Says whether the loop reads requests only between an answer and the next question.
+    pub fn follow_questions(&self) -> bool {
+        self.is_alone.load(Relaxed) && self.period() > SHORTEST
+    }
+
+    /// Says whether the next nap is to last until the writer answers.
+    pub fn last_until_answer(&self) -> bool {
+        self.awaiting_writer.load(Relaxed) > 0 && self.follow_questions()
+    }
+
+    pub fn note_awaiting_writer(&self) -> AwaitingWriter<'_> {
+        self.awaiting_writer.fetch_add(1, Relaxed);
+        AwaitingWriter(self)
+    }
+
+    fn period(&self) -> Duration {
+        Duration::from_micros(self.micros.load(Relaxed).into())
+    }
+
     /// Call when the loop has nothing left to run, with the time since it woke.
     pub fn take(&self, awake: Duration) {
-        let period = Duration::from_micros(self.micros.load(Relaxed).into());
+        let period = self.period();
         if period > SHORTEST
             && let Some(left) = (period - SHORTEST).checked_sub(awake)
         {
@@ -59,7 +95,8 @@ impl Naps {
     }
 
     /// Grants as much of `wanted` as the clients of the last `interval` can bear.
-    pub fn review(&self, wanted: Duration, interval: Duration) {
+    pub fn review(&self, wanted: Duration, interval: Duration, is_alone: bool) {
+        self.is_alone.store(is_alone, Relaxed);
         let (visitors, requests) = (self.visitors.swap(0, Relaxed), self.requests.swap(0, Relaxed));
         let bearable = match self.left_transaction_open.swap(false, Relaxed) {
             true => Duration::ZERO,
@@ -88,8 +125,24 @@ mod tests {
         let naps = Naps::default();
         (0..visitors).for_each(|_| naps.note_visitor());
         (0..requests).for_each(|_| naps.note_request(in_transaction));
-        naps.review(LONGEST, INTERVAL);
-        Duration::from_micros(naps.micros.load(Relaxed).into())
+        naps.review(LONGEST, INTERVAL, true);
+        naps.period()
+    }
+
+    #[test]
+    fn only_a_lone_loop_that_naps_anyway_naps_until_the_writer_answers() {
+        let naps = Naps::default();
+        let lasts = |wanted, is_alone| {
+            naps.note_visitor();
+            naps.review(wanted, INTERVAL, is_alone);
+            naps.last_until_answer()
+        };
+        let request = naps.note_awaiting_writer();
+        assert!(lasts(LONGEST, true));
+        assert!(!lasts(LONGEST, false));
+        assert!(!lasts(Duration::ZERO, true));
+        drop(request);
+        assert!(!lasts(LONGEST, true));
     }
 
     #[test]

@@ -70,17 +70,18 @@ impl Session {
     /// Call when requests have arrived, before they run: on a replica they wait for the writer's word
     /// (R10). False if a cancel or the timeout ended that wait. The message at hand is to run all the
     /// same, as it may be a `ROLLBACK` that needs no such word, and the next is to wait again.
-    #[inline]
-    pub async fn admit_requests(&mut self) -> bool {
-        self.backend().client.engine().is_writer() || Box::pin(self.wait_for_writer()).await
-    }
-
-    async fn wait_for_writer(&mut self) -> bool {
+    ///
+    /// If `yields_first`, the requests that this thread is about to read share the question to the writer.
+    pub async fn admit_requests(&mut self, yields_first: bool) -> bool {
         let backend = self.backend();
         if !self.is_active && self.wait_ended_by != Some(Interrupt::Cancel) {
             backend.forget_cancel();
         }
-        let wait = backend.interruptible(backend.client.admit_requests());
+        let admitted = backend.client.admit_requests();
+        if yields_first {
+            tokio::task::yield_now().await;
+        }
+        let wait = backend.interruptible(admitted);
         let outcome = match self.statement_timeout() {
             Some(limit) => timeout(limit, wait).await,
             None => Ok(wait.await),
